@@ -161,7 +161,7 @@ public final class Admin {
     return answer.path("serving").asInt();
   }
 
-  /** Vouches for the disk of whichever node answers, so give this client only one. */
+  /** Trusts the disk of whichever node answers, so give this client only one node. */
   public JsonNode vouch() {
     return requests.ask("POST", "/v1/admin/vouch", null, TO_ANSWER, JsonNode.class);
   }

@@ -19,14 +19,14 @@ import javax.net.ssl.SSLHandshakeException;
 /** Sends one request to one node, once, with the JDK's HTTP client. */
 final class Transport implements AutoCloseable {
   static final Duration TO_CONNECT = Duration.ofSeconds(1);
-  private static final Duration TO_SHAKE_HANDS = Duration.ofSeconds(3);
+  private static final Duration TO_CONNECT_WITH_TLS = Duration.ofSeconds(3);
 
   private final Credentials credentials;
   private final HttpClient http;
 
   Transport(Credentials credentials, boolean tls) {
     this.credentials = credentials;
-    var builder = HttpClient.newBuilder().connectTimeout(tls ? TO_SHAKE_HANDS : TO_CONNECT);
+    var builder = HttpClient.newBuilder().connectTimeout(tls ? TO_CONNECT_WITH_TLS : TO_CONNECT);
     if (tls && credentials.authority() != null) {
       builder.sslContext(Credentials.trusting(credentials.authority()));
     }

@@ -47,7 +47,7 @@ final class Processes implements AutoCloseable {
             System.getProperty("java.class.path"),
             Fermata.class.getName());
     var builder = new ProcessBuilder(Stream.concat(java, arguments.stream()).toList());
-    builder.environment().put("FERMATA_PRELUDE", "false");
+    builder.environment().put("FERMATA_JIT_WARMUP", "false");
     return builder.redirectErrorStream(true);
   }
 

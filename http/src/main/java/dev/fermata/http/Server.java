@@ -126,7 +126,7 @@ public final class Server {
     if (largest == null || connection.heldBytes() > largest.heldBytes()) {
       largest = connection;
     }
-    if (heldByTheRest() > limits.maxHeldBytes() && !sheddingIsDue) {
+    if (heldByOthers() > limits.maxHeldBytes() && !sheddingIsDue) {
       sheddingIsDue = true;
       // As a task of its own, since closing a connection calls back into its requests.
       loop.thread().execute(() -> loop.run(this::shed));
@@ -136,7 +136,7 @@ public final class Server {
   /**
    * Returns the bytes held without the largest connection, since one response may exceed the limit.
    */
-  private long heldByTheRest() {
+  private long heldByOthers() {
     return heldBytes - (largest == null ? 0 : largest.heldBytes());
   }
 
@@ -145,7 +145,7 @@ public final class Server {
    */
   private void shed() {
     sheddingIsDue = false;
-    long excess = heldByTheRest() - limits.maxHeldBytes() / 4 * 3;
+    long excess = heldByOthers() - limits.maxHeldBytes() / 4 * 3;
     var largestFirst = Comparator.comparingLong(Connection::heldBytes).reversed();
     for (var connection : connections.stream().sorted(largestFirst).skip(1).toList()) {
       if (excess <= 0 || connection.heldBytes() == 0) {

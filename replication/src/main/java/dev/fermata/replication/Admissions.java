@@ -119,7 +119,7 @@ final class Admissions {
   private boolean othersHaveAnswered(Admission admission, FollowerProgress newcomer) {
     long round = admission.round;
     if (admission.unanimous) {
-      return allHaveAnswered(guard.elections.electorate(), round, newcomer);
+      return allHaveAnswered(guard.elections.unanimityMembers(), round, newcomer);
     }
     // A member whose removal is not yet committed could still win with a forgotten vote.
     boolean membersCommitted = engine.members().getIndex() <= engine.commit();

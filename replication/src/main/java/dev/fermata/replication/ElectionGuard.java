@@ -127,7 +127,7 @@ final class ElectionGuard {
   }
 
   /** The members whose votes make an election unanimous, including this replica. */
-  Stream<String> electorate() {
+  Stream<String> unanimityMembers() {
     return Stream.concat(engine.voters().stream(), nonVotersToHear());
   }
 
@@ -322,7 +322,7 @@ final class ElectionGuard {
 
   /** The members that a unanimous vote needs and that have not granted the latest request. */
   List<String> missingVoters() {
-    return electorate()
+    return unanimityMembers()
         .filter(voter -> !voter.equals(host.self) && !granted.containsKey(voter))
         .filter(other -> !grantingNonVoters.contains(other))
         .toList();

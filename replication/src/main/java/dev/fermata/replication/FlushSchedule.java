@@ -13,7 +13,7 @@ final class FlushSchedule {
   private long periodEndsAt;
   private int periodsSinceFlush;
   private long logBytes;
-  private boolean hurried;
+  private boolean flushRequested;
   private boolean flushing;
 
   FlushSchedule(Host host) {
@@ -27,8 +27,8 @@ final class FlushSchedule {
   }
 
   /** Makes the next flush come after one period, however little was written. */
-  void hurry() {
-    hurried = true;
+  void requestFlush() {
+    flushRequested = true;
   }
 
   /** True once in each period. */
@@ -43,12 +43,12 @@ final class FlushSchedule {
 
   /** Says whether this period has a flush. If so, the caller makes it and calls {@link #end}. */
   boolean tryBegin() {
-    boolean busy = hurried || logBytes >= host.settings.keptLogBytes() / 4;
+    boolean busy = flushRequested || logBytes >= host.settings.keptLogBytes() / 4;
     if (flushing || !(busy || periodsSinceFlush == MAX_PERIODS)) {
       return false;
     }
     flushing = true;
-    hurried = false;
+    flushRequested = false;
     periodsSinceFlush = 0;
     logBytes = 0;
     return true;

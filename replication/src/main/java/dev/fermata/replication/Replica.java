@@ -204,7 +204,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private void handleDamage() {
     if (host.disk.takeLogLoss(group)) {
       log.rewriteRecent();
-      flushes.hurry();
+      flushes.requestFlush();
     }
     repair.check(applier.store);
     if (leader() != null || canLead()) {

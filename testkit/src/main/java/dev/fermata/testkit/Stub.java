@@ -87,7 +87,7 @@ public final class Stub<Q extends Record, A extends Record> {
   private final Set<String> cancelled = new HashSet<>();
 
   /** What the next requests get in place of an answer. */
-  private final Queue<CallTransport.Result> mishaps = new ArrayDeque<>();
+  private final Queue<CallTransport.Result> faults = new ArrayDeque<>();
 
   Stub(String name, Class<Q> requestType, SoloCluster cluster, SkippedTime time) {
     this.name = name;
@@ -150,15 +150,15 @@ public final class Stub<Q extends Record, A extends Record> {
   }
 
   void receive(CallTransport.Post post, Consumer<CallTransport.Result> then) {
-    var mishap = mishaps.poll();
-    boolean arrives = !(mishap instanceof CallTransport.Broken broken && broken.unsent());
+    var fault = faults.poll();
+    boolean arrives = !(fault instanceof CallTransport.Broken broken && broken.unsent());
     var request =
         HttpRequests.decode(name, new HttpRequests.Request(post.http(), post.body()), requestType);
     if (arrives) {
       requests.add(request);
       keys.add(post.idempotencyKey());
     }
-    var result = mishap != null ? mishap : respond(request, post);
+    var result = fault != null ? fault : respond(request, post);
     cluster.scheduler().after(1, () -> then.accept(result));
   }
 
@@ -185,8 +185,8 @@ public final class Stub<Q extends Record, A extends Record> {
         answer.getStatus(), answer.getBody(), answer.getHeadersList());
   }
 
-  private Stub<Q, A> enqueue(int calls, CallTransport.Result mishap) {
-    mishaps.addAll(Collections.nCopies(calls, mishap));
+  private Stub<Q, A> enqueue(int calls, CallTransport.Result fault) {
+    faults.addAll(Collections.nCopies(calls, fault));
     return this;
   }
 }

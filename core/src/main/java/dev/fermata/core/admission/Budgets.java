@@ -6,7 +6,7 @@ package dev.fermata.core.admission;
  *
  * @param minLimit the lowest concurrency limit. Below it, the batches of replicated writes would be
  *     too small
- * @param restingLimit the concurrency limit to which an idle lane returns
+ * @param idleLimit the concurrency limit to which an idle lane returns
  * @param maxLimit the highest concurrency limit
  * @param queueBytes the memory that the refusable tasks of one class may hold
  * @param sliceTuples how many tuples or deltas one task may examine
@@ -15,7 +15,7 @@ package dev.fermata.core.admission;
  */
 public record Budgets(
     int minLimit,
-    int restingLimit,
+    int idleLimit,
     int maxLimit,
     long queueBytes,
     int sliceTuples,
@@ -25,7 +25,7 @@ public record Budgets(
       new Budgets(64, 128, 4_096, 64 << 20, 512, 256 << 10, 16 << 20);
 
   public Budgets {
-    if (minLimit < 1 || restingLimit < minLimit || maxLimit < restingLimit || sliceTuples < 1) {
+    if (minLimit < 1 || idleLimit < minLimit || maxLimit < idleLimit || sliceTuples < 1) {
       throw new IllegalArgumentException("Limits must be in order, and slices not empty.");
     }
   }

@@ -27,7 +27,7 @@ final class ConcurrencyLimit {
   ConcurrencyLimit(Budgets budgets, AdmissionTimings timings, long now) {
     this.timings = timings;
     this.budgets = budgets;
-    this.limit = budgets.restingLimit();
+    this.limit = budgets.idleLimit();
     this.steppedAt = now;
   }
 
@@ -54,7 +54,7 @@ final class ConcurrencyLimit {
               : limit;
     } else {
       double kept = StrictMath.pow(1 - RELAXATION, (double) steps);
-      limit = budgets.restingLimit() + (limit - budgets.restingLimit()) * kept;
+      limit = budgets.idleLimit() + (limit - budgets.idleLimit()) * kept;
     }
     steppedAt = now;
     heldWorkBack = false;

@@ -44,7 +44,7 @@ final class ClusterBootstrap {
   private final AdminJobs.Job<Outcome<String>> job;
   private final Map<String, Gossip> answers = new HashMap<>();
   private View initialView = View.getDefaultInstance();
-  private String arbiter = "";
+  private String firstNode = "";
   private View clusterView;
   private int roundsSpread;
 
@@ -73,7 +73,7 @@ final class ClusterBootstrap {
     var silent = addresses.stream().filter(address -> !answers.containsKey(address)).toList();
     return new Outcome.Unknown<>(
         "a new cluster needs every listed node, and %s did not answer. Start them and ask again."
-            .formatted(silent.isEmpty() ? List.of(arbiter) : silent));
+            .formatted(silent.isEmpty() ? List.of(firstNode) : silent));
   }
 
   private void onAnswer(Gossip answer) {
@@ -88,7 +88,7 @@ final class ClusterBootstrap {
     if (Views.isBootstrapped(clusterView)) {
       spread();
     } else if (Views.isBootstrapped(initialView)) {
-      send(arbiter, initialView);
+      send(firstNode, initialView);
     } else if (answers.size() == addresses.size()) {
       proposeInitialView();
     } else {
@@ -124,8 +124,8 @@ final class ClusterBootstrap {
                 .setInitialShards(Math.min(origin.getInitialShards(), shards))
                 .build();
       }
-      arbiter = initialNodes.getFirst().getAskedAs();
-      send(arbiter, initialView);
+      firstNode = initialNodes.getFirst().getAskedAs();
+      send(firstNode, initialView);
     }
   }
 

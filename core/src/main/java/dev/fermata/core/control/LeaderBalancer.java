@@ -96,8 +96,8 @@ final class LeaderBalancer {
             continue;
           }
           var to = binOf.apply(voter, group);
-          boolean spoilsLanes = to != lane(voter, group) && !keepsLanesEven(group, voter);
-          if (spoilsLanes || visited.contains(to)) {
+          boolean unbalancesLanes = to != lane(voter, group) && !keepsLanesEven(group, voter);
+          if (unbalancesLanes || visited.contains(to)) {
             continue;
           }
           if (directly

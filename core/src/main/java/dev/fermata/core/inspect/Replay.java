@@ -89,13 +89,13 @@ public record Replay(TracedReplay run, Optional<String> difference) {
   }
 
   private static Optional<String> differ(@Nullable Ending before, @Nullable Ending now) {
-    return gist(before).equals(gist(now))
+    return summaryOf(before).equals(summaryOf(now))
         ? Optional.empty()
         : Optional.of("The recorded run %s, but this one %s.".formatted(fate(before), fate(now)));
   }
 
   /** Describes an ending without its detail, which names source lines that may have moved. */
-  private static String gist(@Nullable Ending ending) {
+  private static String summaryOf(@Nullable Ending ending) {
     return fate(ending == null ? null : ending.toBuilder().clearDetail().build());
   }
 

@@ -48,7 +48,7 @@ public interface ExecutionHandle {
 
   void found(Found found);
 
-  void lookAgain();
+  void readAgain();
 
   List<Claim> claims();
 

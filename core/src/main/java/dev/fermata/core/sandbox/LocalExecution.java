@@ -50,7 +50,7 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
   }
 
   @Override
-  public void lookAgain() {
+  public void readAgain() {
     execution.readAgain();
   }
 

@@ -64,7 +64,7 @@ final class RemoteExecution implements ExecutionHandle {
           fresh = true;
           undrained = answer.getProgress();
           supervision.usage.add(answer.getUsedMillis(), 0);
-          if (!answer.hasLooking() && !answer.hasYielded()) {
+          if (!answer.hasReading() && !answer.hasYielded()) {
             close();
           }
           then.run();
@@ -78,7 +78,7 @@ final class RemoteExecution implements ExecutionHandle {
     }
     fresh = false;
     return switch (response.getOutcomeCase()) {
-      case LOOKING -> new Pause.Looking(response.getLooking());
+      case READING -> new Pause.Reading(response.getReading());
       case YIELDED -> new Pause.Yielded();
       case WAITING -> new Pause.Waiting(response.getWaiting().getBlockedOnList());
       case RETURNED ->
@@ -106,8 +106,8 @@ final class RemoteExecution implements ExecutionHandle {
   }
 
   @Override
-  public void lookAgain() {
-    next.setLookAgain(true);
+  public void readAgain() {
+    next.setReadAgain(true);
   }
 
   @Override

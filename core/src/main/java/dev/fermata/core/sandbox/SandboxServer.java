@@ -68,7 +68,7 @@ public final class SandboxServer {
     } catch (RuntimeException bug) {
       response.setBug(bug.toString());
     }
-    if (!response.hasLooking() && !response.hasYielded()) {
+    if (!response.hasReading() && !response.hasYielded()) {
       execution = null;
     }
     return response.setUsedMillis(usage.cpuMillis()).build();
@@ -124,13 +124,13 @@ public final class SandboxServer {
       running.found(request.getFound());
     }
     request.getAnswersList().forEach(running::answer);
-    if (request.getLookAgain()) {
+    if (request.getReadAgain()) {
       running.readAgain();
     }
     var response = SandboxResponse.newBuilder();
     switch (running.run(request.getWallMillis())) {
-      case Pause.Looking(var find) -> {
-        return response.setLooking(find);
+      case Pause.Reading(var find) -> {
+        return response.setReading(find);
       }
       case Pause.Yielded _ -> response.setYielded(true);
       case Pause.Waiting(var blockedOn) -> {

@@ -101,7 +101,7 @@ public final class Supervision {
   }
 
   long usedMillis() {
-    usage.forgive(supervisor.loop.millis());
+    usage.decay(supervisor.loop.millis());
     return usage.cpuMillis();
   }
 

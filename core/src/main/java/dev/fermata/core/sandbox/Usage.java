@@ -8,7 +8,7 @@ public final class Usage {
   private final String workflow;
   private long cpuMillis;
   private long bytes;
-  private long forgivenAt;
+  private long decayedAt;
 
   public Usage(String workflow) {
     this.workflow = workflow;
@@ -18,9 +18,7 @@ public final class Usage {
     return workflow;
   }
 
-  /**
-   * The CPU time of calls that outlasted a time slice, less what {@link #forgive} has subtracted.
-   */
+  /** The CPU time of calls that outlasted a time slice, less what {@link #decay} has subtracted. */
   public long cpuMillis() {
     return cpuMillis;
   }
@@ -38,11 +36,11 @@ public final class Usage {
   /**
    * Drains the CPU time like a leaky bucket, so that a long life of small steps reaches no limit.
    */
-  void forgive(long nowMillis) {
-    long free = (nowMillis - forgivenAt) / WALL_MILLIS_PER_FREE_MILLI;
+  void decay(long nowMillis) {
+    long free = (nowMillis - decayedAt) / WALL_MILLIS_PER_FREE_MILLI;
     if (cpuMillis == 0 || free > 0) {
       cpuMillis -= Math.clamp(free, 0, cpuMillis);
-      forgivenAt = nowMillis;
+      decayedAt = nowMillis;
     }
   }
 

@@ -16,29 +16,29 @@ import org.jspecify.annotations.Nullable;
 /** Starts one trigger's workflows, and keeps a long poll open on each until it has ended. */
 final class RunWatcher {
   /** The latest that is known of a workflow. */
-  sealed interface Sighting {}
+  sealed interface RunStatus {}
 
   /** A request about it is on its way, or will be sent again. */
-  record Pending() implements Sighting {}
+  record Pending() implements RunStatus {}
 
-  record Running() implements Sighting {}
+  record Running() implements RunStatus {}
 
   /**
    * Its home has no such workflow. It may yet be started by a controller that has been replaced.
    */
-  record Missing() implements Sighting {}
+  record Missing() implements RunStatus {}
 
   /** It never started, and now never can. */
-  record Abandoned() implements Sighting {}
+  record Abandoned() implements RunStatus {}
 
-  record Committed() implements Sighting {}
+  record Committed() implements RunStatus {}
 
-  record Failed(String why) implements Sighting {}
+  record Failed(String why) implements RunStatus {}
 
   private final ClientService client;
   private final Loop loop;
   private final Runnable changed;
-  private final Map<String, Sighting> runs = new HashMap<>();
+  private final Map<String, RunStatus> runs = new HashMap<>();
 
   RunWatcher(ClientService client, Loop loop, Runnable changed) {
     this.client = client;
@@ -47,7 +47,7 @@ final class RunWatcher {
   }
 
   /** Begins to watch the workflow if it is new. */
-  Sighting latest(String id) {
+  RunStatus latest(String id) {
     if (runs.putIfAbsent(id, new Pending()) == null) {
       poll(id, 0);
     }
@@ -98,7 +98,7 @@ final class RunWatcher {
     };
   }
 
-  private static Sighting ending(Status status) {
+  private static RunStatus ending(Status status) {
     var ending = status.getEnding();
     if (status.getType().equals(Program.TRANSACTION)) {
       return new Abandoned();
@@ -108,9 +108,9 @@ final class RunWatcher {
         : new Failed((ending.getReason() + " " + ending.getDetail()).strip());
   }
 
-  private void see(String id, Sighting sighting) {
-    var before = runs.replace(id, sighting);
-    if (before != null && !(sighting instanceof Running || sighting instanceof Pending)) {
+  private void see(String id, RunStatus runStatus) {
+    var before = runs.replace(id, runStatus);
+    if (before != null && !(runStatus instanceof Running || runStatus instanceof Pending)) {
       changed.run();
     }
   }

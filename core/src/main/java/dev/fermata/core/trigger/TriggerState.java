@@ -96,7 +96,7 @@ final class TriggerState {
   }
 
   /** Takes a run off the list. After a failure a consumer's tuple stays on it, for a retry. */
-  void end(Run run, RunWatcher.Sighting how, long nowMillis) {
+  void end(Run run, RunWatcher.RunStatus how, long nowMillis) {
     runs.remove(run);
     switch (how) {
       case RunWatcher.Committed _ -> committed++;

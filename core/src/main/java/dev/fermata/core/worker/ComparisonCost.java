@@ -65,7 +65,7 @@ final class ComparisonCost {
   static boolean isTooHigh(ExecutionHandle execution, Pause pause) {
     long cost =
         switch (pause) {
-          case Pause.Preempted _, Pause.Looking _ -> 0;
+          case Pause.Preempted _, Pause.Reading _ -> 0;
           case Pause.Returned returned -> of(execution.claims(), returned.deltas());
           case Pause.Waiting(var blockedOn) ->
               of(execution.claims(), List.of()) + of(blockedOn, List.of());

@@ -12,12 +12,12 @@ final class Inbox {
   private List<Answer> answers = new ArrayList<>();
   private Wake newest = Wake.getDefaultInstance();
   private boolean woken;
-  private boolean lookAgain;
+  private boolean readAgain;
 
   void add(Wake wake) {
     answers.addAll(wake.getAnswersList());
     woken = true;
-    lookAgain |= wake.getLookAgain();
+    readAgain |= wake.getReadAgain();
     if (wake.getRevision() >= newest.getRevision()) {
       newest = wake;
     }
@@ -43,9 +43,9 @@ final class Inbox {
     return was;
   }
 
-  boolean takeLookAgain() {
-    boolean was = lookAgain;
-    lookAgain = false;
+  boolean takeReadAgain() {
+    boolean was = readAgain;
+    readAgain = false;
     return was;
   }
 }

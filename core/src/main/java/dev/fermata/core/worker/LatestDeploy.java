@@ -29,7 +29,7 @@ final class LatestDeploy {
 
   /** Loads the programs that the children need, and then calls back. */
   void load(Runnable then) {
-    for (var child : ending.getSequel().getWorkflowsList()) {
+    for (var child : ending.getCommitActions().getWorkflowsList()) {
       var hash = newerProgram(child);
       if (hash != null && !loaded.containsKey(hash)) {
         worker.programLoader.accept(
@@ -46,7 +46,7 @@ final class LatestDeploy {
 
   Ending apply() {
     var moved = ending.toBuilder();
-    for (var child : moved.getSequelBuilder().getWorkflowsBuilderList()) {
+    for (var child : moved.getCommitActionsBuilder().getWorkflowsBuilderList()) {
       var program = loaded.get(newerProgram(child.build()));
       var problem =
           program == null

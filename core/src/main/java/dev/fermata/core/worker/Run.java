@@ -161,9 +161,9 @@ final class Run {
       pendingAppend.saw(answer);
       execution.answer(answer);
     }
-    if (inbox.takeLookAgain()) {
+    if (inbox.takeReadAgain()) {
       mustRecheck = true;
-      execution.lookAgain();
+      execution.readAgain();
     }
   }
 
@@ -190,7 +190,7 @@ final class Run {
     }
     switch (pause) {
       case Pause.Preempted() -> yieldLane();
-      case Pause.Looking(var find) -> read(execution, find);
+      case Pause.Reading(var find) -> read(execution, find);
       case Pause.Yielded() -> {
         markYielded();
         checkAndAppend(execution, false, Append.newBuilder());
@@ -246,7 +246,7 @@ final class Run {
   }
 
   private void chooseChildrensPrograms(ExecutionHandle execution, Pause.Returned returned) {
-    if (returned.ending().getSequel().getWorkflowsCount() == 0) {
+    if (returned.ending().getCommitActions().getWorkflowsCount() == 0) {
       commit(execution, returned);
       return;
     }

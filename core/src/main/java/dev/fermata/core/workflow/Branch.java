@@ -2,7 +2,7 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Claim;
-import dev.fermata.core.schema.Sequel;
+import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,7 +22,7 @@ final class Branch implements OwnChannels.Observer {
       long path,
       int forks,
       long[] occurrences,
-      Sequel sequel,
+      CommitActions commitActions,
       @Nullable Routine routine,
       @Nullable Wait waitingFor,
       @Nullable Reply outcome,
@@ -55,7 +55,7 @@ final class Branch implements OwnChannels.Observer {
    */
   @Nullable List<Claim> blockedOn;
 
-  Sequel sequel = Sequel.getDefaultInstance();
+  CommitActions commitActions = CommitActions.getDefaultInstance();
 
   private int forks;
   private @Nullable Set<Branch> children;
@@ -143,7 +143,7 @@ final class Branch implements OwnChannels.Observer {
         path,
         forks,
         occurrences,
-        sequel,
+        commitActions,
         routine,
         waitingFor,
         outcome,
@@ -153,7 +153,7 @@ final class Branch implements OwnChannels.Observer {
   static Branch restore(Saved saved) {
     var branch = new Branch(saved.number(), saved.parentNumber(), saved.path(), saved.routine());
     branch.forks = saved.forks();
-    branch.sequel = saved.sequel();
+    branch.commitActions = saved.commitActions();
     branch.waitingFor = saved.waitingFor();
     branch.outcome = saved.outcome();
     branch.endedAs = saved.endedAs();

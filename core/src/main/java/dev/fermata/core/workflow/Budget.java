@@ -8,12 +8,13 @@ import java.util.function.Supplier;
 enum Budget {
   EVENTS(2_000_000, "waits", "Look for an endless loop, or go on in another workflow."),
   /** Computation, as {@link Interpreter#computeUnits} counts it. */
-  TOIL(1_000_000, "units of computing (some seconds)", "Move heavy work to a service."),
+  COMPUTATION(1_000_000, "units of computing (some seconds)", "Move heavy work to a service."),
   BRANCHES(10_000, "branches that are not joined", "Fork them in batches."),
   CALLS(20_000, "calls, timers and readings of the clock", "Go on in another workflow."),
   /** After-commit calls and starts. */
-  SEQUEL(1_000, "calls and starts that wait for its commit", "Let those workflows start the rest."),
-  SEQUEL_BYTES(4 << 20, "bytes of calls and starts that wait for its commit", "Send less."),
+  COMMIT_ACTIONS(
+      1_000, "calls and starts that wait for its commit", "Let those workflows start the rest."),
+  COMMIT_ACTION_BYTES(4 << 20, "bytes of calls and starts that wait for its commit", "Send less."),
   UNSENT_BYTES(8 << 20, "bytes of requests that are open at once", "Call in batches."),
   ANSWER_BYTES(
       Limits.MAX_ANSWER_BYTES,

@@ -8,9 +8,9 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.Sequel;
 import dev.fermata.core.schema.journal.SavedChannels;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ final class Checkpoints implements HostObjects {
           Pattern.getDefaultInstance(),
           ChannelId.getDefaultInstance(),
           Intent.getDefaultInstance(),
-          Sequel.getDefaultInstance());
+          CommitActions.getDefaultInstance());
 
   private final Interpreter interpreter;
 

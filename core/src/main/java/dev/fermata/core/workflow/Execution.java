@@ -11,11 +11,11 @@ import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Checkpoint;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Progress;
-import dev.fermata.core.schema.Sequel;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.workflow.matching.PageCache;
 import java.util.ArrayList;
@@ -298,7 +298,7 @@ public final class Execution {
       }
       var find = pageCache().wanted();
       if (find != null) {
-        return new Pause.Looking(find);
+        return new Pause.Reading(find);
       }
       if (journal.expected() == null && (effort() >= sliceEnd || sliceMoves >= SLICE_MOVES)) {
         return new Pause.Yielded();
@@ -356,8 +356,8 @@ public final class Execution {
       throw journal.diverged(recorded, "the program returns", Location.UNKNOWN);
     }
     var ending = Ending.newBuilder().setCommitted(true).setResult(interpreter.result(root));
-    if (root.sequel != Sequel.getDefaultInstance()) {
-      ending.setSequel(AfterCommitActions.startingAt(root.sequel, wallMillis));
+    if (root.commitActions != CommitActions.getDefaultInstance()) {
+      ending.setCommitActions(AfterCommitActions.startingAt(root.commitActions, wallMillis));
     }
     return new Pause.Returned(atSnapshot(ending), interpreter.deltas());
   }

@@ -132,7 +132,7 @@ final class Interpreter {
     var step = encoding() == Encoding.V0 ? Formats.asTheJdkDoes(next) : next.get();
     running = null;
     computeUnits += (frames.spent() - spentBefore) / FUEL_PER_COMPUTE_UNIT;
-    Budget.TOIL.check(computeUnits, routine::location);
+    Budget.COMPUTATION.check(computeUnits, routine::location);
     switch (step) {
       case Step.Suspended _ -> queues.makeReady(branch);
       case Step.Returned(var value) when branch.children().isEmpty() ->

@@ -9,7 +9,7 @@ import java.util.List;
 /** Why an execution stopped running. */
 public sealed interface Pause {
   /** The workflow needs this page of the space, and does nothing else until it has it. */
-  record Looking(Find find) implements Pause {}
+  record Reading(Find find) implements Pause {}
 
   /** The slice is used up. The workflow can continue once its progress is drained. */
   record Yielded() implements Pause {}

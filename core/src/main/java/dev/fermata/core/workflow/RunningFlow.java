@@ -12,8 +12,8 @@ import dev.fermata.api.Operation;
 import dev.fermata.api.Pattern;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.schema.Sequel;
 import dev.fermata.core.workflow.Wait.Form;
 import dev.fermata.core.workflow.matching.Want;
 import dev.fermata.core.workflow.matching.Want.Verb;
@@ -208,7 +208,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
     var intent =
         withKey(
             "call after commit", Requests.call(operation.keyed(), request, interpreter.encoding()));
-    stage(Sequel.newBuilder().addCalls(intent));
+    stage(CommitActions.newBuilder().addCalls(intent));
   }
 
   @Override
@@ -222,7 +222,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
     var id = HexFormat.of().formatHex(Keys.derive(secret, 0, "id", ByteString.EMPTY).toByteArray());
     var start =
         interpreter.start().toBuilder().clearTake().setWorkflow(id).setType(type).setInput(json);
-    stage(Sequel.newBuilder().addWorkflows(start.setSecret(secret)));
+    stage(CommitActions.newBuilder().addWorkflows(start.setSecret(secret)));
     return id;
   }
 
@@ -289,7 +289,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
     return call.setCall(interpreter.nextKey(name, call.getRequest())).build();
   }
 
-  private void stage(Sequel.Builder more) {
+  private void stage(CommitActions.Builder more) {
     AfterCommitActions.add(interpreter.running(), more.build(), Location::here);
   }
 

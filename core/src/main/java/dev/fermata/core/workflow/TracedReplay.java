@@ -193,9 +193,9 @@ public final class TracedReplay {
       }
     }
     for (; noticed < interpreter.tree().forked(); noticed++) {
-      var born = interpreter.tree().find(noticed);
-      if (born != null && living.size() < MAX_BRANCHES) {
-        living.add(new Lifetime(born, position()));
+      var newBranch = interpreter.tree().find(noticed);
+      if (newBranch != null && living.size() < MAX_BRANCHES) {
+        living.add(new Lifetime(newBranch, position()));
       }
     }
     while (living.size() + ended.size() > MAX_BRANCHES) {

@@ -1,6 +1,6 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.core.schema.Sequel;
+import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -159,9 +159,9 @@ final class Tree {
     var parent = branch.parent;
     if (parent != null) {
       channels.merge(branch.number(), parent.number());
-      if (branch.sequel != Sequel.getDefaultInstance()) {
-        AfterCommitActions.add(parent, branch.sequel, parent::location);
-        branch.sequel = Sequel.getDefaultInstance();
+      if (branch.commitActions != CommitActions.getDefaultInstance()) {
+        AfterCommitActions.add(parent, branch.commitActions, parent::location);
+        branch.commitActions = CommitActions.getDefaultInstance();
       }
       remove(branch);
     }
@@ -177,7 +177,7 @@ final class Tree {
       beneath.addAll(branch.children());
       queues.remove(branch);
       queues.signalJoinersOf(branch);
-      branch.sequel = Sequel.getDefaultInstance();
+      branch.commitActions = CommitActions.getDefaultInstance();
       if (!(branch.outcome instanceof Reply.Failure)) {
         branch.end(Reply.CANCELLED, ++ended);
       }

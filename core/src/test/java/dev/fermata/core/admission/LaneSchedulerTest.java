@@ -132,7 +132,7 @@ class LaneSchedulerTest {
         atShard.remove().release();
       }
     }
-    assertThat(longestQueue).as("a quarter of a second's").isBetween(BUDGETS.restingLimit(), 1_250);
+    assertThat(longestQueue).as("a quarter of a second's").isBetween(BUDGETS.idleLimit(), 1_250);
   }
 
   @Test
@@ -140,7 +140,7 @@ class LaneSchedulerTest {
     offerLarge(20, 100, 1 << 20);
     loop.runFor(2_000);
     assertThat(started).hasSizeBetween(9, 11);
-    assertThat(scheduler.limit()).isLessThanOrEqualTo(BUDGETS.restingLimit());
+    assertThat(scheduler.limit()).isLessThanOrEqualTo(BUDGETS.idleLimit());
   }
 
   @Test

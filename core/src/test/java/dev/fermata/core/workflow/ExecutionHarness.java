@@ -92,7 +92,7 @@ final class ExecutionHarness {
   Pause settle() {
     while (true) {
       var pause = execution.run(wallMillis);
-      if (pause instanceof Pause.Looking(var find)) {
+      if (pause instanceof Pause.Reading(var find)) {
         execution.found(space.find(find));
         continue;
       }

@@ -86,9 +86,9 @@ class ExecutionTest {
   @Test
   void noCallLeavesOnAnUncheckedView() {
     var stage = new ExecutionHarness(PROGRAM, "onTheSpace", new Item(1), space.with("a", 1, 1));
-    var looking = (Pause.Looking) stage.execution.run(0);
-    assertThat(stage.execution.run(0)).isEqualTo(looking);
-    stage.execution.found(space.find(looking.find()));
+    var reading = (Pause.Reading) stage.execution.run(0);
+    assertThat(stage.execution.run(0)).isEqualTo(reading);
+    stage.execution.found(space.find(reading.find()));
 
     assertThat(stage.execution.run(0)).isEqualTo(new Pause.Waiting(List.of()));
     assertThat(stage.execution.needsCheck()).isTrue();
@@ -140,13 +140,14 @@ class ExecutionTest {
   @Test
   void whatFollowsTheCommitSharesTheFateOfItsBranch() {
     var ending =
-        new ExecutionHarness(PROGRAM.resumingAtEveryWait(), "sequels", new Item(0), space).finish();
+        new ExecutionHarness(PROGRAM.resumingAtEveryWait(), "commitActions", new Item(0), space)
+            .finish();
 
-    assertThat(ending.getSequel().getCallsList())
+    assertThat(ending.getCommitActions().getCallsList())
         .singleElement()
         .matches(call -> call.getRequest().toStringUtf8().equals("{\"n\":2}"))
         .matches(call -> call.getKind() == Intent.Kind.KEYED);
     assertThat(ending.getResult().toStringUtf8())
-        .contains(ending.getSequel().getWorkflows(0).getWorkflow());
+        .contains(ending.getCommitActions().getWorkflows(0).getWorkflow());
   }
 }

@@ -83,7 +83,7 @@ final class LongPrograms {
   }
 
   @Workflow
-  static String sequels(Flow flow, Item unused) {
+  static String commitActions(Flow flow, Item unused) {
     var dropped = flow.spawn(branch -> branch.callAfterCommit(ECHO, new Item(1)));
     flow.spawn(branch -> branch.callAfterCommit(ECHO, new Item(2)));
     flow.sleep(Duration.ofSeconds(1));

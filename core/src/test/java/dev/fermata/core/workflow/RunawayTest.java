@@ -19,7 +19,7 @@ class RunawayTest {
           """
           endlessLoop             | halted    | endless loop
           endlessWaits            | halted    | 2000000 waits
-          endlessToil             | halted    | units of computing
+          endlessWork             | halted    | units of computing
           endlessPuts             | halted    | bytes of tuples and claims
           endlessReading          | halted    | matched tuples in its journal
           endlessClock            | halted    | readings of the clock

@@ -45,7 +45,7 @@ final class Runaways {
   }
 
   @Workflow
-  static void endlessToil(Flow flow, None none) {
+  static void endlessWork(Flow flow, None none) {
     for (int i = 0; ; i++) {
       if (i % 100_000 == 0) {
         flow.tryRead(B);

@@ -28,7 +28,7 @@ final class Callbacks implements AutoCloseable {
   private final AtomicInteger owed = new AtomicInteger();
 
   /** An event loop's timers are up to 1 ms late, which would be measured as the cluster's. */
-  private final ScheduledExecutorService alarm =
+  private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("callbacks").factory());
 
@@ -69,7 +69,7 @@ final class Callbacks implements AutoCloseable {
   void postAt(long micros, ReceivedCall call, int termsBytes) {
     owed.incrementAndGet();
     var answer = new Answer(call, termsBytes);
-    alarm.schedule(() -> post(answer), micros - Clock.LOCAL.now(), TimeUnit.MICROSECONDS);
+    timer.schedule(() -> post(answer), micros - Clock.LOCAL.now(), TimeUnit.MICROSECONDS);
   }
 
   synchronized void hold(ReceivedCall call, int termsBytes) {
@@ -94,7 +94,7 @@ final class Callbacks implements AutoCloseable {
 
   @Override
   public void close() {
-    alarm.shutdownNow();
+    timer.shutdownNow();
     cluster.close();
   }
 

@@ -36,13 +36,13 @@ public final class ClockSync {
   /** Sets the clock, and keeps it set for as long as the process lives. */
   @SuppressWarnings("FutureReturnValueIgnored") // If the stubs go away, the clock runs on alone.
   public static ClockSync follow(URI stubs) {
-    var keeper = new ClockSync(stubs);
-    var first = keeper.bestOf(FIRST_READINGS);
+    var clockSync = new ClockSync(stubs);
+    var first = clockSync.bestOf(FIRST_READINGS);
     Clock.LOCAL.move(first.leadMicros());
-    keeper.worstErrorMicros = first.errorMicros();
+    clockSync.worstErrorMicros = first.errorMicros();
     Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name("clock").factory())
-        .scheduleWithFixedDelay(keeper::correct, GAP_SECONDS, GAP_SECONDS, TimeUnit.SECONDS);
-    return keeper;
+        .scheduleWithFixedDelay(clockSync::correct, GAP_SECONDS, GAP_SECONDS, TimeUnit.SECONDS);
+    return clockSync;
   }
 
   /** The largest error that any reading allowed, in milliseconds. */

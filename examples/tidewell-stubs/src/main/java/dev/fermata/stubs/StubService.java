@@ -25,7 +25,7 @@ final class StubService {
   private static final AsciiString TOKEN = AsciiString.cached("fermata-reply-token");
 
   private final Service service;
-  private final Manners manners;
+  private final HttpBehaviour httpBehaviour;
   private final Callbacks callbacks;
   private final RequestCounts requestCounts;
   private final StubListener stubListener;
@@ -37,12 +37,12 @@ final class StubService {
 
   StubService(
       Service service,
-      Manners manners,
+      HttpBehaviour httpBehaviour,
       Callbacks callbacks,
       RequestCounts requestCounts,
       StubListener stubListener) {
     this.service = service;
-    this.manners = manners;
+    this.httpBehaviour = httpBehaviour;
     this.callbacks = callbacks;
     this.requestCounts = requestCounts;
     this.stubListener = stubListener;
@@ -86,17 +86,17 @@ final class StubService {
         service == Service.AUDITOR
             ? asked.path("digest").asText()
             : Long.toString(refs.incrementAndGet(), Character.MAX_RADIX),
-        disposition == Disposition.THROTTLED ? 1_000L * Manners.RETRY_AFTER_SECONDS : value);
+        disposition == Disposition.THROTTLED ? 1_000L * HttpBehaviour.RETRY_AFTER_SECONDS : value);
   }
 
   private Disposition disposition(String subject, Behaviour now) {
     if (subject.equals(now.silentSupplier())) {
       return Disposition.IGNORED;
     }
-    if (subject.equals(manners.downSupplier())) {
+    if (subject.equals(httpBehaviour.downSupplier())) {
       return Disposition.FAILED;
     }
-    if (happens(manners.throttleRate())) {
+    if (happens(httpBehaviour.throttleRate())) {
       return Disposition.THROTTLED;
     }
     if (happens(now.dropRate())) {
@@ -124,12 +124,12 @@ final class StubService {
     switch (call.disposition()) {
       case ANSWERED ->
           RequestAggregator.respond(
-              request, manners.successStatus(), call.answer(now.termsBytes()));
+              request, httpBehaviour.successStatus(), call.answer(now.termsBytes()));
       case DEFERRED -> RequestAggregator.respond(request, 202, "");
-      case FAILED -> RequestAggregator.respond(request, manners.failureStatus(), "");
+      case FAILED -> RequestAggregator.respond(request, httpBehaviour.failureStatus(), "");
       case THROTTLED -> {
         var wait =
-            new Response.Header("retry-after", Integer.toString(Manners.RETRY_AFTER_SECONDS));
+            new Response.Header("retry-after", Integer.toString(HttpBehaviour.RETRY_AFTER_SECONDS));
         request.respond(new Response(429, "text/plain", List.of(wait), ByteString.EMPTY));
       }
       case DROPPED -> request.hangUp();

@@ -68,7 +68,7 @@ public final class Stubs implements AutoCloseable {
     for (var service : Service.values()) {
       stubServices.put(
           path(service),
-          new StubService(service, Manners.POLITE, callbacks, requestCounts, stubListener));
+          new StubService(service, HttpBehaviour.STANDARD, callbacks, requestCounts, stubListener));
     }
   }
 
@@ -148,10 +148,10 @@ public final class Stubs implements AutoCloseable {
    * @param connections how many it keeps open. It closes any further one at once
    */
   public URI openSupplier(
-      Behaviour behaviour, Manners manners, Supplier<SslHandler> tls, int connections)
+      Behaviour behaviour, HttpBehaviour httpBehaviour, Supplier<SslHandler> tls, int connections)
       throws IOException {
     var stubService =
-        new StubService(Service.SUPPLIER, manners, callbacks, requestCounts, stubListener);
+        new StubService(Service.SUPPLIER, httpBehaviour, callbacks, requestCounts, stubListener);
     stubService.behave(behaviour);
     var servers = new ArrayList<Server>();
     while (servers.size() < loops) {

@@ -111,16 +111,16 @@ final class Connector {
   private void startTls(Channel channel, Target target, SslContext tls, Listener listener) {
     var handler = tls.newHandler(channel.alloc(), target.host(), target.port());
     channel.pipeline().addFirst(handler);
-    var shaken = handler.handshakeFuture();
+    var handshake = handler.handshakeFuture();
     Runnable tell =
         () -> {
-          if (shaken.isSuccess()) {
+          if (handshake.isSuccess()) {
             handOver(channel, HTTP_2.equals(handler.applicationProtocol()), listener);
           } else {
-            listener.refused(String.valueOf(shaken.cause().getMessage()));
+            listener.refused(String.valueOf(handshake.cause().getMessage()));
           }
         };
-    var _ = shaken.addListener(_ -> loop.run(tell));
+    var _ = handshake.addListener(_ -> loop.run(tell));
   }
 
   private static void handOver(Channel channel, boolean multiplexed, Listener listener) {

@@ -89,10 +89,10 @@ public final class Gateway implements Request.Handler {
               meters.answered(route, status, System.nanoTime() - since);
             });
     openRequests++;
-    var objection = RequestAuthorizer.objection(accessMode, request, route.role());
-    if (objection != null) {
-      audit.refused(request, route, objection);
-      exchange.refuse(objection);
+    var refusalOf = RequestAuthorizer.refusalOf(accessMode, request, route.role());
+    if (refusalOf != null) {
+      audit.refused(request, route, refusalOf);
+      exchange.refuse(refusalOf);
     } else if (openRequests > MAX_OPEN_REQUESTS) {
       exchange.refuse(new Problem(429, "This node holds too many open requests."));
     } else {

@@ -22,7 +22,7 @@ final class RequestAuthorizer {
   private RequestAuthorizer() {}
 
   /** Returns why the request is refused, or null if it may use a route that needs this role. */
-  static @Nullable Problem objection(AccessMode accessMode, Request request, Role needed) {
+  static @Nullable Problem refusalOf(AccessMode accessMode, Request request, Role needed) {
     if (isCrossSite(request)) {
       return new Problem(403, "Pages of other sites may not use this cluster.");
     }
@@ -33,7 +33,7 @@ final class RequestAuthorizer {
               ? new Problem(403, "A node on loopback answers only to its address or its --host.")
               : null;
       case AccessMode.Locked(var security) ->
-          needed == Role.ANYONE ? null : tokenObjection(request, security.tokens(), needed);
+          needed == Role.ANYONE ? null : tokenRefusal(request, security.tokens(), needed);
     };
   }
 
@@ -83,7 +83,7 @@ final class RequestAuthorizer {
         : null;
   }
 
-  private static @Nullable Problem tokenObjection(Request request, Tokens tokens, Role needed) {
+  private static @Nullable Problem tokenRefusal(Request request, Tokens tokens, Role needed) {
     var token = tokenOf(request);
     if (token == null) {
       return new Problem(

@@ -35,7 +35,7 @@ final class Tuning implements AutoCloseable {
   /** Deletion is no longer rate-limited once obsolete files are this many times the live ones. */
   private static final double MAX_TRASH = 3;
 
-  private final SstFileManager files = gentleDeletions();
+  private final SstFileManager files = rateLimitedDeletions();
   private final LRUCache cache = new LRUCache(64 * MB, 3);
   private final BloomFilter filter = new BloomFilter(10);
 
@@ -74,7 +74,7 @@ final class Tuning implements AutoCloseable {
    * Rate-limits the deletion of files that a compaction leaves behind, because a file system that
    * discards (trims) freed blocks delays every sync meanwhile.
    */
-  private static SstFileManager gentleDeletions() {
+  private static SstFileManager rateLimitedDeletions() {
     try {
       return new SstFileManager(Env.getDefault(), null, 96 * MB, MAX_TRASH, 4 * MB);
     } catch (RocksDBException e) {

@@ -671,7 +671,7 @@ paths:
   /v1/admin/vouch:
     post:
       operationId: vouch
-      summary: Vouch that the disk of the node that is asked has all that it ever acknowledged
+      summary: Declare that the disk of the node that is asked has all that it ever acknowledged
       description: If that is not so, acknowledged commits can be lost.
       responses:
         '200':

@@ -122,17 +122,17 @@ class StorageTest {
     return singleReplica;
   }
 
-  private interface Meddling {
+  private interface Tampering {
     void run() throws IOException;
   }
 
-  private void restartOnceFlushed(String name, Meddling meddling) throws Exception {
+  private void restartOnceFlushed(String name, Tampering tampering) throws Exception {
     Path state = root.resolve(name).resolve("state");
     List<Path> before = filesEndingIn(".sst", state);
     add(1);
     await(() -> group.get(name).keys() == added && !filesEndingIn(".sst", state).equals(before));
     group.get(name).close();
-    meddling.run();
+    tampering.run();
     start(name, THREE, false);
   }
 

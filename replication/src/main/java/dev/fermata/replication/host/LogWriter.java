@@ -35,7 +35,7 @@ public final class LogWriter {
     this.disk = disk;
   }
 
-  public void enlist(Source source) {
+  public void register(Source source) {
     if (waiting.isEmpty()) {
       loop.soon(this::write);
     }

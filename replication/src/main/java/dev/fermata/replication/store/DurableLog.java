@@ -378,7 +378,7 @@ public final class DurableLog {
       var write = new Write();
       write.since = host.now();
       writes.add(write);
-      host.writer.enlist(changes -> handOver(write, changes));
+      host.writer.register(changes -> handOver(write, changes));
     }
     return writes.getLast();
   }

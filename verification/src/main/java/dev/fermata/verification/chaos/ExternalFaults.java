@@ -13,13 +13,13 @@ import java.time.Duration;
  * lists those faults, as history events, one a line.
  */
 public record ExternalFaults(Path account) implements FaultSource {
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   @Override
   public void inject(Context context) throws IOException {
     System.out.println("Under load. Cause the faults, undo them, then create " + account + ".");
     while (Files.notExists(account)) {
-      Await.sleep(BETWEEN_LOOKS);
+      Await.sleep(POLL_INTERVAL);
     }
     for (var line : Files.readAllLines(account)) {
       context.rig().driver().record(Json.parse(line, Event.class));

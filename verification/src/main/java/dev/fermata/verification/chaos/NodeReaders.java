@@ -32,7 +32,7 @@ final class NodeReaders implements AutoCloseable {
 
   private final Driver driver;
   private final Credentials credentials;
-  private final Supplier<List<Query>> glance;
+  private final Supplier<List<Query>> queriesToRun;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("lookouts").factory());
@@ -44,10 +44,10 @@ final class NodeReaders implements AutoCloseable {
   /** When reads went unanswered, and when groups were seen under a new leader. */
   record Signs(List<Long> unanswered, List<Long> successions) {}
 
-  NodeReaders(Rig rig, Supplier<List<Query>> glance) {
+  NodeReaders(Rig rig, Supplier<List<Query>> queriesToRun) {
     this.driver = rig.driver();
     this.credentials = rig.credentials();
-    this.glance = glance;
+    this.queriesToRun = queriesToRun;
     var open = new Semaphore(1);
     every(SURVEY_EVERY_MILLIS, () -> survey(open));
   }
@@ -82,7 +82,7 @@ final class NodeReaders implements AutoCloseable {
     }
     var _ =
         reader
-            .readOn(0, glance.get())
+            .readOn(0, queriesToRun.get())
             .whenComplete(
                 (_, failure) -> {
                   open.release();

@@ -81,16 +81,16 @@ final class Quotes {
     for (var supplier : ended.input().path("suppliers")) {
       var name = supplier.path("name").asText();
       boolean once = !supplier.path("keyed").asBoolean();
-      boolean excused = mayBeLate || (once && disturbed);
-      excused |= ended.mayHaveFailed("quote", name, once ? 1 : attempts(ended));
+      boolean mayFail = mayBeLate || (once && disturbed);
+      mayFail |= ended.mayHaveFailed("quote", name, once ? 1 : attempts(ended));
       boolean confirmed = false;
       for (var call : requests) {
         if (call.subject().equals(name)) {
-          excused |= once && call.handling() == Handling.DROPPED;
+          mayFail |= once && call.handling() == Handling.DROPPED;
           confirmed |= once && ended.confirmedAt(call).isPresent();
         }
       }
-      if (confirmed || !excused) {
+      if (confirmed || !mayFail) {
         sure.add(name);
       }
     }

@@ -56,7 +56,8 @@ final class LoadCommand implements Runnable {
   @Option(
       names = "--rate",
       split = ",",
-      description = "Purchases a second. Several are tried in turn, until the cluster is swamped.")
+      description =
+          "Purchases a second. Several are tried in turn, until the cluster is saturated.")
   List<Double> rates = List.of(500.0);
 
   @Option(names = "--ramp", description = "Seconds in which to climb to each rate.")
@@ -108,7 +109,7 @@ final class LoadCommand implements Runnable {
         load.crowd(crowd, rates.getFirst(), ids(driver));
       } else {
         var ramp = Duration.ofSeconds(rampSeconds);
-        load.trade(rates, ramp, Duration.ofSeconds(seconds), progressReporter::isSwamped);
+        load.trade(rates, ramp, Duration.ofSeconds(seconds), progressReporter::isSaturated);
       }
     }
     System.out.printf(

@@ -35,7 +35,7 @@ final class Approvals {
 
   private final Client client;
   private final Supplier<Purchase> wishes;
-  private final SortedMap<String, Item> tray = new ConcurrentSkipListMap<>();
+  private final SortedMap<String, Item> pendingApprovals = new ConcurrentSkipListMap<>();
   private final AtomicInteger orders = new AtomicInteger();
 
   Approvals(Client client, Supplier<Purchase> wishes) {
@@ -47,7 +47,7 @@ final class Approvals {
   void order() {
     var id = PREFIX + "%02d".formatted(orders.incrementAndGet());
     client.start(id, Purchase.TYPE, wishes.get());
-    Await.require("the request for an approval", () -> tray.containsKey(id));
+    Await.require("the request for an approval", () -> pendingApprovals.containsKey(id));
   }
 
   /** Empty if it is for the person. The purchases in the background are approved at once. */
@@ -55,12 +55,12 @@ final class Approvals {
     if (!request.order().startsWith(PREFIX)) {
       return Optional.of(new Verdict("routine", true));
     }
-    tray.putIfAbsent(request.order(), new Item(request, token, null));
+    pendingApprovals.putIfAbsent(request.order(), new Item(request, token, null));
     return Optional.empty();
   }
 
   void decide(String order, boolean approved) {
-    var item = tray.get(order);
+    var item = pendingApprovals.get(order);
     if (item == null) {
       return;
     }
@@ -71,10 +71,10 @@ final class Approvals {
     }
     var status = client.await(order, TO_END);
     var outcome = status.state() + (status.reason() == null ? "" : ": " + status.reason());
-    tray.put(order, new Item(item.request(), item.token(), outcome));
+    pendingApprovals.put(order, new Item(item.request(), item.token(), outcome));
   }
 
-  Collection<Item> tray() {
-    return tray.values();
+  Collection<Item> pendingApprovals() {
+    return pendingApprovals.values();
   }
 }

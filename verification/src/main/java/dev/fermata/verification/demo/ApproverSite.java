@@ -60,7 +60,7 @@ final class ApproverSite implements AutoCloseable {
   private void servePerson(HttpExchange exchange) throws IOException {
     try (exchange) {
       if (!exchange.getRequestMethod().equals("POST")) {
-        var items = approvals.tray().stream().map(this::item).collect(joining("\n"));
+        var items = approvals.pendingApprovals().stream().map(this::item).collect(joining("\n"));
         exchange.getResponseHeaders().set("Content-Security-Policy", POLICY);
         send(exchange, "text/html; charset=utf-8", page.replace("<!-- purchases -->", items));
       } else if (url().equals(exchange.getRequestHeaders().getFirst("Origin"))) {

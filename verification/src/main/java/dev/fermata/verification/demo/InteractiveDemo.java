@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** What follows the demo if it is to stay up: some trade to watch, and purchases to approve. */
 final class InteractiveDemo {
-  private static final int IN_THE_TRAY = 3;
+  private static final int PENDING_APPROVALS = 3;
   private static final Duration BETWEEN_PURCHASES = Duration.ofMillis(200);
 
   /** An hour's worth. A demo that is forgotten should not fill the disk. */
@@ -40,7 +40,7 @@ final class InteractiveDemo {
         Await.require(
             "all nodes to be back",
             () -> !client.cluster().findValuesAsText("up").contains("false"));
-        IntStream.range(0, IN_THE_TRAY).forEach(_ -> approvals.order());
+        IntStream.range(0, PENDING_APPROVALS).forEach(_ -> approvals.order());
         out.printf("%nAll three nodes are up again, and stay up until Ctrl-C.%n");
         cluster
             .members()

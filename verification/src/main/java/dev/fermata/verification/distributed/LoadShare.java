@@ -51,7 +51,7 @@ public final class LoadShare {
    * Climbs to each rate in turn and holds it. Each hold is a window of the history. The climb gives
    * the nodes' compilers time, and is checked but not timed.
    */
-  public void trade(List<Double> rates, Duration ramp, Duration hold, BooleanSupplier swamped) {
+  public void trade(List<Double> rates, Duration ramp, Duration hold, BooleanSupplier saturated) {
     long at = driver.clock().now();
     double from = 0;
     for (double rate : rates) {
@@ -63,7 +63,7 @@ public final class LoadShare {
       driver.record(new Window(due, due + Await.micros(hold)));
       at = trade(rate, at, hold);
       from = rate;
-      if (swamped.getAsBoolean()) {
+      if (saturated.getAsBoolean()) {
         break;
       }
     }

@@ -16,8 +16,8 @@ import org.HdrHistogram.Recorder;
 /** Tells how a share is doing while it runs. The figures that count come from the histories. */
 public final class ProgressReporter implements Consumer<Event>, AutoCloseable {
   private static final long BEAT_SECONDS = 5;
-  private static final long SWAMPED_MEDIAN_MICROS = 1_000_000;
-  private static final double SWAMPED_REFUSALS = 0.05;
+  private static final long SATURATED_MEDIAN_MICROS = 1_000_000;
+  private static final double SATURATED_REFUSALS = 0.05;
 
   private final Recorder waits = new Recorder(2);
   private final AtomicLong submitted = new AtomicLong();
@@ -26,7 +26,7 @@ public final class ProgressReporter implements Consumer<Event>, AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("pulse").factory());
-  private volatile boolean swamped;
+  private volatile boolean saturated;
 
   @SuppressWarnings("FutureReturnValueIgnored") // Prints progress at intervals until it is closed.
   public ProgressReporter() {
@@ -51,8 +51,8 @@ public final class ProgressReporter implements Consumer<Event>, AutoCloseable {
   /**
    * Whether the cluster was so far behind at the last report that a higher rate would show nothing.
    */
-  public boolean isSwamped() {
-    return swamped;
+  public boolean isSaturated() {
+    return saturated;
   }
 
   @Override
@@ -65,7 +65,7 @@ public final class ProgressReporter implements Consumer<Event>, AutoCloseable {
     long offered = submitted.getAndSet(0);
     long refusals = refused.getAndSet(0);
     long median = lately.getValueAtPercentile(50);
-    swamped = median > SWAMPED_MEDIAN_MICROS || refusals > offered * SWAMPED_REFUSALS;
+    saturated = median > SATURATED_MEDIAN_MICROS || refusals > offered * SATURATED_REFUSALS;
     System.out.printf(
         "%tT  %d/s offered, %d refused, %d open; p50 %.1f  p99 %.1f  max %.0f ms%n",
         Clock.LOCAL.now() / 1000,

@@ -57,12 +57,12 @@ public final class Await {
   }
 
   /** Polls until a result is acceptable, and returns it. */
-  public static <T> T poll(String what, Supplier<T> look, Predicate<T> good) {
+  public static <T> T poll(String what, Supplier<T> probe, Predicate<T> good) {
     long deadline = Clock.LOCAL.now() + micros(AMPLE);
     for (; Clock.LOCAL.now() < deadline; sleep(POLL)) {
-      var sight = look.get();
-      if (good.test(sight)) {
-        return sight;
+      var observed = probe.get();
+      if (good.test(observed)) {
+        return observed;
       }
     }
     throw new IllegalStateException("Gave up waiting for " + what + ". See the nodes' logs.");

@@ -15,7 +15,7 @@ final class Trials {
   private static final Duration RAMP = Duration.ofSeconds(2);
 
   /** A system that is so far behind has failed, and more load would only take longer to clear. */
-  private static final double HOPELESS_SECONDS = 4;
+  private static final double MAX_BACKLOG_SECONDS = 4;
 
   /** For each purchase: enough to time them, and the same share of every system's work. */
   private static final double MIN_READS = 0.05;
@@ -69,9 +69,9 @@ final class Trials {
     var trading = market.trade((double) rate, whole);
     Clock.LOCAL.sleepUntil(opens);
     var before = reading();
-    double hopeless = rate * (traffic.approvalMillis() / 1e3 + HOPELESS_SECONDS);
+    double maxBacklog = rate * (traffic.approvalMillis() / 1e3 + MAX_BACKLOG_SECONDS);
     var left = Duration.ofNanos(1000 * (whole.endedAt() - Clock.LOCAL.now()));
-    boolean cutShort = Await.until(left, () -> system.driver().open() > hopeless);
+    boolean cutShort = Await.until(left, () -> system.driver().open() > maxBacklog);
     var after = reading();
     if (cutShort) {
       trading.complete(null);

@@ -48,10 +48,10 @@ final class DeathAtPeak implements Scenario {
       for (int death = 0; death < terms.scaled(DEATHS); death++) {
         outages.add(die(run.rig, variant, run.leader(death % 3 == 0), card));
       }
-      var stormy = new Window(run.calm.endedAt(), run.rig.now());
+      var duringFault = new Window(run.calm.endedAt(), run.rig.now());
       var history = run.finish(card);
       var affected = affectedBy(outages, history);
-      var all = run.figures(stormy);
+      var all = run.figures(duringFault);
       card.note("allMs", all.answerToAck());
       card.note("refused", all.refused());
       card.note("affectedMs", affected);

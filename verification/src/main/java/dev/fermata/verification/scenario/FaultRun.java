@@ -43,7 +43,7 @@ final class FaultRun implements AutoCloseable {
   /** The purchases that a death hits hardest have their approval due this soon after it. */
   private static final long JUST_AFTER_MICROS = 300_000;
 
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** What a death may add to the p99 of purchases that need none of the dead node's shards. */
   private static final double BYSTANDER_MILLIS = 50;
@@ -92,7 +92,7 @@ final class FaultRun implements AutoCloseable {
           leaderChanges.add(new LeaderChange(group.id(), rig.now()));
         }
       }
-      Await.sleep(BETWEEN_LOOKS);
+      Await.sleep(POLL_INTERVAL);
     }
   }
 

@@ -37,7 +37,7 @@ final class HotItem implements Scenario {
     /** Each order names three hot items, and every other one names them backwards. */
     CROSSED,
     /** A fifth of the buyers have no money, and there is stock just for the others. */
-    PENNILESS,
+    LACKING_FUNDS,
     READERS,
     /** All approvals share a pool of HTTP/1.1 connections. It is last, as the stubs stay so. */
     HTTP1
@@ -87,13 +87,13 @@ final class HotItem implements Scenario {
 
     long releasedAt = crowd.release();
     long settledAt = crowd.settledAt();
-    var storm = new Window(releasedAt, settledAt);
+    var burst = new Window(releasedAt, settledAt);
     trading.complete(null);
 
     var history = rig.endPhase(market.seededChannels());
     var before = Figures.of(history, calm).answerToAck();
-    var during = Figures.of(history, storm);
-    card.atMost("settledSeconds", storm.seconds(), SETTLED_SECONDS);
+    var during = Figures.of(history, burst);
+    card.atMost("settledSeconds", burst.seconds(), SETTLED_SECONDS);
     card.note("rewindsEach", crowd.meanRewinds());
     card.note("bystandersCalmMs", before);
     card.note("bystandersMs", during.answerToAck());
@@ -125,20 +125,20 @@ final class HotItem implements Scenario {
       SeededChannels seededChannels,
       Variant variant,
       List<String> items,
-      String penniless,
+      String lackingFunds,
       int size) {
     long units =
         switch (variant) {
           case SCARCE -> size * 3L * 3 / 5; // The mean quantity is 3.
-          case PENNILESS -> size - size / 5;
+          case LACKING_FUNDS -> size - size / 5;
           case ENOUGH, HOT_BUYER, CROSSED, READERS, HTTP1 -> size;
         };
     seededChannels.stock(items, units);
-    seededChannels.fund(List.of(penniless), 0);
+    seededChannels.fund(List.of(lackingFunds), 0);
   }
 
   private static String buyer(Variant variant, int n, String name, Market market) {
-    if (variant == Variant.PENNILESS && n % 5 == 4) {
+    if (variant == Variant.LACKING_FUNDS && n % 5 == 4) {
       return name + "-penniless";
     }
     return variant == Variant.HOT_BUYER ? market.buyer(0) : market.nextBuyer();

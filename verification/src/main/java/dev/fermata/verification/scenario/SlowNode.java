@@ -19,7 +19,7 @@ import java.util.Set;
  * group's. Two variants check that the cluster does not flap when there is no one node to blame.
  */
 final class SlowNode implements Scenario {
-  private static final Duration SICKNESS = Duration.ofSeconds(20);
+  private static final Duration SLOW_PERIOD = Duration.ofSeconds(20);
   private static final Duration RECOVERY = Duration.ofSeconds(45);
   private static final Duration TURN = Duration.ofSeconds(4);
   private static final int TURNS = 15;
@@ -66,17 +66,17 @@ final class SlowNode implements Scenario {
     var reports = new ArrayList<Runnable>();
     for (boolean control : List.of(false, true)) {
       var victim = run.leader(control);
-      var cure = slowDown(variant, victim, run, shaper);
-      var sickness = run.pass(SICKNESS);
+      var undo = slowDown(variant, victim, run, shaper);
+      var degradation = run.pass(SLOW_PERIOD);
       boolean named = isNamedAsSlow(victim, run);
-      cure.close();
-      run.rig.driver().record(asFault(variant, sickness));
+      undo.close();
+      run.rig.driver().record(asFault(variant, degradation));
       var recovery = run.pass(RECOVERY);
       reports.add(
           () -> {
             var section = card.section(control ? "control-leader" : "shard-leader");
             section.atLeast("namedInStatus", named ? 1 : 0, 1);
-            run.judgeSlowness(sickness, section);
+            run.judgeSlowness(degradation, section);
             run.judgeReturn(recovery, section);
           });
     }
@@ -112,10 +112,10 @@ final class SlowNode implements Scenario {
     int leads = Math.ceilDiv(groups, run.rig.urls().size());
     long began = run.rig.now();
     for (int turn = 0; turn < terms.scaled(TURNS); turn++) {
-      var cure = slowDown(variant, victim, run, shaper);
+      var undo = slowDown(variant, victim, run, shaper);
       Await.sleep(TURN);
       if (variant == Variant.BY_TURNS) {
-        cure.close();
+        undo.close();
       }
       Await.sleep(TURN);
     }

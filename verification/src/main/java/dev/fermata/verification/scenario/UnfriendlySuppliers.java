@@ -3,7 +3,7 @@ package dev.fermata.verification.scenario;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.security.Security;
 import dev.fermata.stubs.Behaviour;
-import dev.fermata.stubs.Manners;
+import dev.fermata.stubs.HttpBehaviour;
 import dev.fermata.verification.bench.Costs;
 import dev.fermata.verification.bench.Figures;
 import dev.fermata.verification.bench.Scorecard;
@@ -40,7 +40,7 @@ final class UnfriendlySuppliers implements Scenario {
   private static final Duration QUOTE_TIMEOUT = Duration.ofSeconds(4);
   private static final Traffic TRAFFIC =
       new Traffic(10_000, 0.99, 0.8, 10, 10, 2, 1, 0, 5_000, 20, 16, 0);
-  private static final Manners MANNERS = new Manners(201, 503, 0.05, "s1");
+  private static final HttpBehaviour HTTP_BEHAVIOUR = new HttpBehaviour(201, 503, 0.05, "s1");
   private static final Behaviour BEHAVIOUR =
       Behaviour.PROMPT.after(TRAFFIC.stubMillis()).failing(0.05).dropping(0.01);
   private static final int ATTEMPTS = 8;
@@ -70,17 +70,17 @@ final class UnfriendlySuppliers implements Scenario {
                           Stream.concat(plan.jvmFlags().stream(), flags.stream()).toList()));
       try (var rig = Rig.start(setup, Example.TIDEWELL)) {
         TRAFFIC.tune(rig.stubs());
-        double polite = trade(rig, terms, card.section("polite"));
+        double standard = trade(rig, terms, card.section("polite"));
 
         int connections =
             Math.max(
                 MIN_CONNECTIONS, (int) (terms.load().rate() * CONNECTIONS_FOR_A_PURCHASE_A_SECOND));
-        var url = rig.stubs().openSupplier(BEHAVIOUR, MANNERS, tls, connections);
+        var url = rig.stubs().openSupplier(BEHAVIOUR, HTTP_BEHAVIOUR, tls, connections);
         rig.deploy(
             Example.TIDEWELL, Map.of("supplier", url.toString()), Map.of("supplier", connections));
         var section = card.section("unfriendly");
         section.note("connections", connections);
-        section.atMost("slowdown", trade(rig, terms, section) / polite, MAX_SLOWDOWN);
+        section.atMost("slowdown", trade(rig, terms, section) / standard, MAX_SLOWDOWN);
       }
     }
   }

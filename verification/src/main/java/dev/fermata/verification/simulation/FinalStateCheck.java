@@ -47,13 +47,13 @@ final class FinalStateCheck {
   }
 
   /** The reasons that replicas give for not serving. */
-  List<String> troubles() {
-    var troubles = new ArrayList<String>();
+  List<String> problems() {
+    var problems = new ArrayList<String>();
     var view = fleet.view();
     for (int group = 0; group < view.getGroupsCount(); group++) {
       var info = view.getGroups(group);
       if (info.getMoving()) {
-        troubles.add(
+        problems.add(
             "group %d is moving from %s to %s"
                 .formatted(group, info.getReplicasList(), info.getWantedList()));
       }
@@ -63,24 +63,24 @@ final class FinalStateCheck {
                 ? "its state is damaged"
                 : computer
                     .replicaOf(group)
-                    .map(FinalStateCheck::troubleWith)
+                    .map(FinalStateCheck::problemWith)
                     .orElse("it is not running");
         if (!trouble.isEmpty()) {
-          troubles.add("group %d on %s: %s".formatted(group, computer, trouble));
+          problems.add("group %d on %s: %s".formatted(group, computer, trouble));
         }
       }
     }
-    return troubles;
+    return problems;
   }
 
-  private static String troubleWith(WatchedMachine<?, ?> watchedMachine) {
+  private static String problemWith(WatchedMachine<?, ?> watchedMachine) {
     var report = watchedMachine.report();
     return report.waitingFor().isEmpty() && watchedMachine.isCurrent() ? "" : report.toString();
   }
 
   private List<String> leftovers(boolean thorough) {
     var left = new ArrayList<>(censuses());
-    left.addAll(troubles());
+    left.addAll(problems());
     for (var computer : fleet.all()) {
       for (var lane : computer.lanes()) {
         for (int shard = 0; shard < fleet.shape.finalShards(); shard++) {

@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  * Measures what a cluster sends with nothing to do: during its bootstrap, and then when idle. Rates
  * are packets a second, sent and received.
  *
- * @param foundingMillis until every group is led from where it should be
+ * @param bootstrapMillis until every group is led from where it should be
  * @param bareRate of the busiest node that has no replica
  * @param replicaRate of the busiest that has replicas of shards alone
  * @param controlRate of the control group's leader
@@ -37,9 +37,9 @@ import java.util.stream.IntStream;
 public record IdleTraffic(
     int nodes,
     int shards,
-    long foundingMillis,
-    long foundingPackets,
-    long foundingBytes,
+    long bootstrapMillis,
+    long bootstrapPackets,
+    long bootstrapBytes,
     long elections,
     long bareRate,
     long replicaRate,
@@ -122,7 +122,7 @@ public record IdleTraffic(
         world.fail(Check.FINISHES, "the leads are not in place");
       }
     }
-    long foundingMillis = world.scheduler.millis();
+    long bootstrapMillis = world.scheduler.millis();
     stopMetering.run();
     world.scheduler.runFor(SETTLING_MILLIS);
     var idle = new Meter();
@@ -132,7 +132,7 @@ public record IdleTraffic(
     return new IdleTraffic(
         fleet.shape.stores(),
         fleet.shape.shards(),
-        foundingMillis,
+        bootstrapMillis,
         founding.total,
         founding.bytes,
         world.counts().getOrDefault(CoveragePoint.ELECTION, 0L),
@@ -166,9 +166,9 @@ public record IdleTraffic(
         .formatted(
             nodes,
             shards,
-            foundingMillis,
-            foundingPackets,
-            foundingBytes,
+            bootstrapMillis,
+            bootstrapPackets,
+            bootstrapBytes,
             elections,
             bareRate,
             maxPeers,

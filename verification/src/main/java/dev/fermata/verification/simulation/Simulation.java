@@ -190,7 +190,7 @@ public final class Simulation {
       var waits = clients.unanswered().stream().limit(WAITS_SHOWN).toList();
       world.fail(
           Check.FINISHES,
-          "clients still wait for %s. %s".formatted(waits, finalStateCheck.troubles()));
+          "clients still wait for %s. %s".formatted(waits, finalStateCheck.problems()));
     }
   }
 

@@ -35,7 +35,7 @@ final class CheckpointsTarget implements Target {
     var stock = Found.newBuilder().addRows(Row.newBuilder().setTuple(Shop.json("{}")).setCount(9));
     for (Pause pause = null; !(pause instanceof Pause.Waiting); ) {
       pause = execution.run(0);
-      if (pause instanceof Pause.Looking) {
+      if (pause instanceof Pause.Reading) {
         execution.found(stock.build());
       } else {
         taken.add(execution.drain().getCheckpoint());

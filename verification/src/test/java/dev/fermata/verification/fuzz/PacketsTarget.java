@@ -37,7 +37,7 @@ final class PacketsTarget implements Target {
   private static final List<String> NODES = List.of("n1", "n2", "n3");
   private static final int PACKETS_A_CLUSTER = 4_000;
   private static final int SEEDS_OF_A_KIND = 3;
-  private static final int TWISTS_A_SEED = 20;
+  private static final int MUTATIONS_A_SEED = 20;
   private static final int CHOICES = 48;
 
   private final List<Packet> overheard = new ArrayList<>();
@@ -61,7 +61,8 @@ final class PacketsTarget implements Target {
     return overheard.stream()
         .filter(packet -> packet.getSerializedSize() < 2_000)
         .filter(packet -> kinds.merge(kindOf(packet), 1, Integer::sum) <= SEEDS_OF_A_KIND)
-        .flatMap(packet -> Stream.generate(() -> withChoices(packet, random)).limit(TWISTS_A_SEED))
+        .flatMap(
+            packet -> Stream.generate(() -> withChoices(packet, random)).limit(MUTATIONS_A_SEED))
         .toList();
   }
 

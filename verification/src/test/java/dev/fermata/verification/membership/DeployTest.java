@@ -108,15 +108,15 @@ class DeployTest {
 
   /** One of several chunks. */
   private static ByteString bulkyJar() throws IOException {
-    var ballast = new byte[400_000];
-    new Random(1).nextBytes(ballast);
+    var fillerFile = new byte[400_000];
+    new Random(1).nextBytes(fillerFile);
     var jar = ByteString.newOutput();
     try (var in = new ZipInputStream(Program.pack(List.of(Greeter.class)).newInput());
         var out = new ZipOutputStream(jar)) {
       for (var entry = in.getNextEntry(); entry != null; entry = in.getNextEntry()) {
         add(out, entry.getName(), in.readAllBytes());
       }
-      add(out, "ballast", ballast);
+      add(out, "ballast", fillerFile);
     }
     return jar.toByteString();
   }

@@ -86,8 +86,8 @@ class FoundingTest {
         .extracting(ClusterOverview.Group::leader)
         .containsOnlyNulls();
 
-    Outcome<List<Integer>> vouched = fleet.await(fleet.admin("n3")::trustDisk);
-    assertThat(vouched).isEqualTo(new Outcome.Done<>(List.of(0, 1, 2, 3, 4)));
+    Outcome<List<Integer>> trusted = fleet.await(fleet.admin("n3")::trustDisk);
+    assertThat(trusted).isEqualTo(new Outcome.Done<>(List.of(0, 1, 2, 3, 4)));
     fleet.awaitRest();
   }
 

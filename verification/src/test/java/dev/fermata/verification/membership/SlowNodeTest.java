@@ -26,14 +26,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The cluster leaves a node that is slow, silent or drained, and does not flap. In virtual time.
  */
 class SlowNodeTest {
-  enum Sickness {
+  enum Degradation {
     DELAY("round trip"),
     SLOW_DISK("sync"),
     THROTTLED("lag");
 
     final String reason;
 
-    Sickness(String reason) {
+    Degradation(String reason) {
       this.reason = reason;
     }
   }
@@ -69,18 +69,18 @@ class SlowNodeTest {
     "THROTTLED, 6, true"
   })
   void aSlowNodeLosesItsLeadsAndItsReadinessAndGetsThemBack(
-      Sickness sickness, int nodes, boolean leadsControl) {
+      Degradation degradation, int nodes, boolean leadsControl) {
     start(nodes, nodes);
     var victim = leaders().get(leadsControl ? 0 : 1);
 
-    setSick(victim, sickness, true);
+    setSlow(victim, degradation, true);
     fleet.scheduler.runFor(4_000);
     assertThat(leaders()).doesNotContain(victim);
-    assertThat(whyNotReady(victim)).singleElement().asString().contains(sickness.reason);
+    assertThat(whyNotReady(victim)).singleElement().asString().contains(degradation.reason);
     assertThat(changesOfLeaderIn(60_000)).isZero();
     assertThat(unready()).containsExactly(victim);
 
-    setSick(victim, sickness, false);
+    setSlow(victim, degradation, false);
     fleet.awaitRest();
     assertThat(leaders()).contains(victim);
     assertThat(unready()).isEmpty();
@@ -90,7 +90,7 @@ class SlowNodeTest {
   @Test
   void aLastingDelayIsNotMistakenForTheDistanceBetweenZonesEvenAfterARestart() {
     startInZones(3);
-    setSick("n2", Sickness.DELAY, true);
+    setSlow("n2", Degradation.DELAY, true);
     fleet.scheduler.runFor(330_000);
     assertThat(unready()).containsExactly("n2");
 
@@ -127,7 +127,7 @@ class SlowNodeTest {
             .toList();
     assertThat(slow).hasSize(2);
 
-    slow.forEach(node -> setSick(node, Sickness.DELAY, true));
+    slow.forEach(node -> setSlow(node, Degradation.DELAY, true));
     fleet.scheduler.runFor(10_000);
     assertThat(unready()).containsExactlyInAnyOrderElementsOf(slow);
   }
@@ -137,7 +137,7 @@ class SlowNodeTest {
     start(1, 6);
     var victim = leaders().getFirst();
     var lane = fleet.node(victim).loops().getFirst();
-    setSick(victim, Sickness.SLOW_DISK, true);
+    setSlow(victim, Degradation.SLOW_DISK, true);
     Runnable missTheCache =
         () -> {
           lane.pause();
@@ -167,7 +167,7 @@ class SlowNodeTest {
   @Test
   void nobodyIsBlamedIfAllAreSlow() {
     start(1, 6);
-    fleet.machines.keySet().forEach(node -> setSick(node, Sickness.DELAY, true));
+    fleet.machines.keySet().forEach(node -> setSlow(node, Degradation.DELAY, true));
     assertThat(changesOfLeaderIn(60_000)).isZero();
     assertThat(unready()).isEmpty();
   }
@@ -175,9 +175,9 @@ class SlowNodeTest {
   @Test
   void onlyAMinorityIsSetAside() {
     start(1, 3);
-    setSick("n1", Sickness.SLOW_DISK, true);
+    setSlow("n1", Degradation.SLOW_DISK, true);
     fleet.scheduler.runFor(10_000);
-    setSick("n2", Sickness.THROTTLED, true);
+    setSlow("n2", Degradation.THROTTLED, true);
     fleet.scheduler.runFor(30_000);
     assertThat(fleet.view().getNodesList()).filteredOn(NodeInfo::hasSlow).hasSize(1);
   }
@@ -189,7 +189,7 @@ class SlowNodeTest {
     long leads = leaders().stream().filter("n1"::equals).count();
     long changes = 0;
     for (long at = 0; at < 480_000; at += turnMillis) {
-      setSick("n1", Sickness.DELAY, at / turnMillis % 2 == 0);
+      setSlow("n1", Degradation.DELAY, at / turnMillis % 2 == 0);
       changes += changesOfLeaderIn(turnMillis);
     }
     assertThat(changes).isBetween(leads, 7 * leads);
@@ -241,13 +241,13 @@ class SlowNodeTest {
     assertThat(leaders()).doesNotContain(victim);
   }
 
-  private void setSick(String node, Sickness sickness, boolean sick) {
+  private void setSlow(String node, Degradation degradation, boolean slow) {
     var loops = fleet.node(node).loops();
-    switch (sickness) {
-      case DELAY -> fleet.extraDelayMillis.put(node, sick ? 50L : 0);
+    switch (degradation) {
+      case DELAY -> fleet.extraDelayMillis.put(node, slow ? 50L : 0);
       case SLOW_DISK -> {
-        fleet.machines.get(node).disk.setSyncMillis(sick ? 400 : 1);
-        loops.forEach(loop -> loop.setOffloadMillis(sick ? 800 : 1));
+        fleet.machines.get(node).disk.setSyncMillis(slow ? 400 : 1);
+        loops.forEach(loop -> loop.setOffloadMillis(slow ? 800 : 1));
       }
       case THROTTLED -> {
         throttle.cancel();
@@ -256,7 +256,7 @@ class SlowNodeTest {
               loops.forEach(MemoryLoop::pause);
               fleet.scheduler.after(80, () -> loops.forEach(MemoryLoop::resume));
             };
-        throttle = sick ? fleet.scheduler.newLoop().every(100, stopAWhile) : () -> {};
+        throttle = slow ? fleet.scheduler.newLoop().every(100, stopAWhile) : () -> {};
       }
     }
   }

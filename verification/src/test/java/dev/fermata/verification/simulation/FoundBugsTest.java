@@ -12,6 +12,7 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
@@ -24,7 +25,6 @@ import dev.fermata.core.schema.Ping;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
-import dev.fermata.core.schema.Sequel;
 import dev.fermata.core.schema.Start;
 import dev.fermata.memory.MemoryNetwork;
 import dev.fermata.memory.MemoryStore;
@@ -47,7 +47,8 @@ class FoundBugsTest {
   @Test
   void aLateReportOfABrokenConnectionLeavesTheCallWithItsNewOwner() {
     append(Append.newBuilder().setProgress(Progress.newBuilder().addIntents(keyedCall())));
-    assertThat(reclaim(Reclaim.newBuilder().setLost(FIRST).setHeir(SECOND).setNonce(2))).hasSize(1);
+    assertThat(reclaim(Reclaim.newBuilder().setLost(FIRST).setNewOwner(SECOND).setNonce(2)))
+        .hasSize(1);
 
     var late = Input.newBuilder().setWorkflow("w");
     late.addAnswersBuilder()
@@ -57,7 +58,8 @@ class FoundBugsTest {
         .setNonce(1);
     apply(HomeCommand.newBuilder().setInput(late));
 
-    assertThat(reclaim(Reclaim.newBuilder().setLost(FIRST).setHeir(SECOND).setNonce(2))).hasSize(1);
+    assertThat(reclaim(Reclaim.newBuilder().setLost(FIRST).setNewOwner(SECOND).setNonce(2)))
+        .hasSize(1);
   }
 
   @Test
@@ -74,8 +76,10 @@ class FoundBugsTest {
 
   @Test
   void anAnswerThatComesAfterItsWorkflowHasFinishedIsSaved() {
-    var sequel = Sequel.newBuilder().addCalls(keyedCall());
-    append(Append.newBuilder().setEnding(Ending.newBuilder().setCommitted(true).setSequel(sequel)));
+    var commitActions = CommitActions.newBuilder().addCalls(keyedCall());
+    append(
+        Append.newBuilder()
+            .setEnding(Ending.newBuilder().setCommitted(true).setCommitActions(commitActions)));
     answer(Answer.Kind.ACCEPTED);
     home.save();
     assertThat(answer(Answer.Kind.VALUE)).isEqualTo(Receipt.RECORDED);

@@ -72,7 +72,7 @@ public final class HomeLeader implements Home.Listener {
     scheduler = new WorkflowScheduler(home.workflows, workerPool, router.pinger(), loop);
     slices = new Slices(loop, lane, shard);
     timers = new TimerQueue(home.workflows, homeLog, loop, slices, this::changed);
-    watches = new Watches(shard, term, home.workflows, router, loop, slices, scheduler::lookAgain);
+    watches = new Watches(shard, term, home.workflows, router, loop, slices, scheduler::readAgain);
     longPolls = new LongPolls(home.workflows, homeLog, loop);
     homeMetrics = new HomeMetrics(loop, monitor);
 
@@ -228,7 +228,7 @@ public final class HomeLeader implements Home.Listener {
 
   @Override
   public void paused(WorkflowState workflow) {
-    scheduler.dismiss(workflow);
+    scheduler.unassign(workflow);
     homeMetrics.paused(workflow);
   }
 

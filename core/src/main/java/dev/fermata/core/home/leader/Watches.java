@@ -45,7 +45,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   private final Router router;
   private final Loop loop;
   private final Slices slices;
-  private final Consumer<WorkflowState> lookAgain;
+  private final Consumer<WorkflowState> readAgain;
   private final Map<Integer, WatchStream> streams = new TreeMap<>();
 
   /** The waits whose other claims are not watched yet, by workflow and oldest first. */
@@ -73,13 +73,13 @@ final class Watches implements LeaderTask, WatchStream.Listener {
       Router router,
       Loop loop,
       Slices slices,
-      Consumer<WorkflowState> lookAgain) {
+      Consumer<WorkflowState> readAgain) {
     this.identity = Subscribe.newBuilder().setHome(home).setTerm(term);
     this.workflows = workflows;
     this.router = router;
     this.loop = loop;
     this.slices = slices;
-    this.lookAgain = lookAgain;
+    this.readAgain = readAgain;
   }
 
   /** Begins to send the waits that earlier leaders have left. */
@@ -145,7 +145,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
       if (workflow != null
           && workflow.blocked() != null
           && workflow.revision() == watch.getRevision()) {
-        lookAgain.accept(workflow);
+        readAgain.accept(workflow);
       }
     }
     if (watches.size() < WatchStream.BATCH) {

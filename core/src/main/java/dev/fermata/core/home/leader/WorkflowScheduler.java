@@ -33,7 +33,7 @@ final class WorkflowScheduler implements LeaderTask {
     int earlyAnswers;
 
     boolean woken;
-    boolean lookAgain;
+    boolean readAgain;
     long revision;
     long activeAt;
     long timeoutMillis;
@@ -72,16 +72,16 @@ final class WorkflowScheduler implements LeaderTask {
       assignment.revision = workflow.revision();
       assignment.activeAt = loop.millis();
       assignment.timeoutMillis = loop.timings().workflow().remindAfterMillis;
-      assignment.lookAgain = false;
+      assignment.readAgain = false;
       assignment.woken &= workflow.conflict() == null;
       // A timer can be answered again after it was cancelled.
       assignment.sentAnswers.retainAll(callsOf(workflow.calls().unseen()));
     }
     if (workflow.hasEnded()) {
-      dismiss(workflow);
+      unassign(workflow);
     } else if (workflow.isRunnable()) {
       sendWake(workflow, assign(workflow), workflow.calls().unseen());
-    } else if (assignment != null && assignment.earlyAnswers == 0 && !assignment.lookAgain) {
+    } else if (assignment != null && assignment.earlyAnswers == 0 && !assignment.readAgain) {
       assignments.remove(workflow.id());
     }
   }
@@ -98,9 +98,9 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   /** Wakes a workflow because a watch of its blocked branches has fired. */
-  void lookAgain(WorkflowState workflow) {
+  void readAgain(WorkflowState workflow) {
     var assignment = assign(workflow);
-    assignment.lookAgain = true;
+    assignment.readAgain = true;
     assignment.woken = false;
     sendWake(workflow, assignment, workflow.calls().unseen());
   }
@@ -169,8 +169,8 @@ final class WorkflowScheduler implements LeaderTask {
   private void remind(String id, Assignment old, boolean suspected) {
     assignments.remove(id);
     var workflow = workflows.find(id);
-    if (workflow != null && old.lookAgain && workflow.isOpen()) {
-      lookAgain(workflow);
+    if (workflow != null && old.readAgain && workflow.isOpen()) {
+      readAgain(workflow);
     } else if (workflow != null) {
       onChange(workflow);
     }
@@ -208,7 +208,7 @@ final class WorkflowScheduler implements LeaderTask {
     assignment.woken = true;
     assignment.timeoutMillis = loop.timings().workflow().remindAfterMillis;
     wake.setWorkflow(workflow.id()).setRevision(workflow.revision());
-    wake.setLookAgain(assignment.lookAgain).setFlow(workflow.flow());
+    wake.setReadAgain(assignment.readAgain).setFlow(workflow.flow());
     if (workflow.isNew()) {
       wake.setStart(workflow.start());
     }
@@ -217,7 +217,7 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   /** Tells the workflow's worker to drop it. */
-  void dismiss(WorkflowState workflow) {
+  void unassign(WorkflowState workflow) {
     var assignment = assignments.remove(workflow.id());
     var worker = assignment == null ? workerPool.workerFor(workflow.id()) : assignment.worker;
     workerPool.send(worker, Wake.newBuilder().setWorkflow(workflow.id()).setEnded(true));

@@ -454,13 +454,13 @@ public final class CallTable {
     var entry = entries.get(reclaim.getCall());
     if (entry != null
         && entry.delivery != null
-        && reclaim.getHeir().equals(entry.delivery.owner())) {
+        && reclaim.getNewOwner().equals(entry.delivery.owner())) {
       handOver(entry, reclaim, time);
     }
   }
 
   private void handOver(Entry entry, Reclaim reclaim, long time) {
-    var lost = entry.delivery().handOver(reclaim.getHeir(), reclaim.getNonce());
+    var lost = entry.delivery().handOver(reclaim.getNewOwner(), reclaim.getNonce());
     changed(entry);
     if (lost != null) {
       close(entry, lost, time);
@@ -476,7 +476,7 @@ public final class CallTable {
     for (var due : reclaim.getDueList()) {
       var entry = entries.get(due.getCall());
       if (entry != null && entry.delivery != null && entry.delivery.isWaitingAs(due)) {
-        entry.delivery.send(reclaim.getHeir(), reclaim.getNonce());
+        entry.delivery.send(reclaim.getNewOwner(), reclaim.getNonce());
         changed(entry);
         claimed = true;
       }

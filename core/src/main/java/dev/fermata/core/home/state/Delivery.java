@@ -231,13 +231,13 @@ final class Delivery {
    * Handles the loss of the call's sender. A once call gets the answer LOST, which is returned. A
    * keyed call is assigned to the new sender.
    */
-  @Nullable Answer handOver(Owner heir, long request) {
+  @Nullable Answer handOver(Owner newOwner, long request) {
     if (intent.getKind() == Intent.Kind.ONCE) {
       // Nobody can tell whether the request arrived, so only a keyed call may be sent again.
       lastError = "its sender was lost";
       return Answers.of(call, Answer.Kind.LOST);
     }
-    owner = heir;
+    owner = newOwner;
     nonce = request;
     return null;
   }

@@ -410,7 +410,8 @@ public final class WorkflowState {
 
   public void end(Ending ending, long time) {
     invariant(!hasEnded(), "%s ends twice", id);
-    status.setEnding(ending.hasSequel() ? ending.toBuilder().clearSequel().build() : ending);
+    status.setEnding(
+        ending.hasCommitActions() ? ending.toBuilder().clearCommitActions().build() : ending);
     firstAttemptWallMillis = record.getContender().getSince();
     record.clearAttempt().clearProposed().clearBlocked().clearConflict().clearContender();
     status.clearPaused();
@@ -418,10 +419,10 @@ public final class WorkflowState {
     journal.dropCheckpoints();
     calls.cancelAll(time);
     if (ending.getCommitted()) {
-      for (var child : ending.getSequel().getWorkflowsList()) {
+      for (var child : ending.getCommitActions().getWorkflowsList()) {
         record.addChildren(child.toBuilder().setPromisedAt(ending.getPosition()));
       }
-      ending.getSequel().getCallsList().forEach(intent -> calls.detach(intent, time));
+      ending.getCommitActions().getCallsList().forEach(intent -> calls.detach(intent, time));
     }
   }
 

@@ -55,7 +55,7 @@ final class HomeRules {
     require(append.getHeldCallsCount() == 0, "only a home's leader holds calls back");
     require(!(append.hasPaused() && append.hasEnding()), "it both pauses and ends");
     check(append.getProgress());
-    for (var intent : append.getEnding().getSequel().getCallsList()) {
+    for (var intent : append.getEnding().getCommitActions().getCallsList()) {
       require(intent.getKind() == Intent.Kind.KEYED, "an after-commit call is not keyed");
     }
     SpaceRules.checkClaims(append.getBlocked().getUntilList());

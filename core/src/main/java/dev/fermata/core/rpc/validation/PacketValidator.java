@@ -15,10 +15,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class PacketValidator {
   private static final Logger LOG = LoggerFactory.getLogger(PacketValidator.class);
-  private static final long MILLIS_BETWEEN_COMPLAINTS = 10_000;
+  private static final long MILLIS_BETWEEN_WARNINGS = 10_000;
 
   private final Loop loop;
-  private long nextComplaintAt = Long.MIN_VALUE;
+  private long nextWarningAt = Long.MIN_VALUE;
 
   public PacketValidator(Loop loop) {
     this.loop = loop;
@@ -63,8 +63,8 @@ public final class PacketValidator {
   }
 
   private void complain(String node, @Nullable String why) {
-    if (loop.millis() >= nextComplaintAt) {
-      nextComplaintAt = loop.millis() + MILLIS_BETWEEN_COMPLAINTS;
+    if (loop.millis() >= nextWarningAt) {
+      nextWarningAt = loop.millis() + MILLIS_BETWEEN_WARNINGS;
       LOG.warn("Dropped a malformed packet from {}: {}", node, why);
     }
   }

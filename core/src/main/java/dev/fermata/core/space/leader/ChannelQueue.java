@@ -63,7 +63,7 @@ final class ChannelQueue {
    * Whether the part would take copies that are set aside for shared reservations, of which the
    * oldest is older than this contender.
    */
-  boolean intrudes(Contender contender, ChannelPart channelPart, Holds holds) {
+  boolean takesReservedCopies(Contender contender, ChannelPart channelPart, Holds holds) {
     if (!isBehindShared(contender, channelPart)) {
       return false;
     }

@@ -233,7 +233,7 @@ final class ConflictQueue {
     return channelQueue.isBehindExclusive(contender, channelPart)
         || (!isReserved
             && (channelQueue.isBehindWaiter(contender, channelPart)
-                || channelQueue.intrudes(contender, channelPart, space.holds)));
+                || channelQueue.takesReservedCopies(contender, channelPart, space.holds)));
   }
 
   private boolean isContested(Contender contender, ChannelPart channelPart) {

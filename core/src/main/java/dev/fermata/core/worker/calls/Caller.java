@@ -108,7 +108,7 @@ public final class Caller {
     long nonce = loop.random().nextLong() | 1;
     router.askHome(
         workflow,
-        HomeRequest.newBuilder().setReclaim(reclaim.setHeir(router.self()).setNonce(nonce)),
+        HomeRequest.newBuilder().setReclaim(reclaim.setNewOwner(router.self()).setNonce(nonce)),
         counted(
             response -> {
               var sends = response.getSends();

@@ -58,10 +58,10 @@ final class CopyAssignment {
     }
   }
 
-  private @Nullable Link chainFrom(int needy, Map<Integer, @Nullable Link> reached) {
+  private @Nullable Link chainFrom(int unserved, Map<Integer, @Nullable Link> reached) {
     var pending = new ArrayDeque<Integer>();
-    reached.put(needy, null);
-    for (Integer want = needy; want != null; want = pending.poll()) {
+    reached.put(unserved, null);
+    for (Integer want = unserved; want != null; want = pending.poll()) {
       for (var tuple : candidates.getOrDefault(want, new Candidates()).counts().keySet()) {
         var link = new Link(want, tuple, reached.get(want));
         if (free.getOrDefault(tuple, 0L) > 0) {

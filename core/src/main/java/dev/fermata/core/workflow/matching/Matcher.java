@@ -3,7 +3,7 @@ package dev.fermata.core.workflow.matching;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.journal.Finding;
-import dev.fermata.core.schema.journal.Sighting;
+import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,7 +47,7 @@ final class Matcher {
     var sample =
         want.shared() ? pageCache.sample(want, tuple -> fit.test(0, tuple)) : new Candidates();
     long count = want.shared() ? pageCache.count(want.pattern()) : privateTuples.of(want.pattern());
-    var exactly = sighting(0, ByteString.EMPTY, count, count);
+    var exactly = seenCopies(0, ByteString.EMPTY, count, count);
     pinMalformed(0, sample);
     finding.setAlternative(1).setCount(Math.max(0, count - sample.malformedTotal()));
     finding.addFloors(exactly).addCeilings(exactly);
@@ -55,7 +55,7 @@ final class Matcher {
 
   private void pickAll() throws PageWanted {
     var all = gather(0, Long.MAX_VALUE);
-    all.counts().forEach((tuple, count) -> finding.addPicks(sighting(0, tuple, count, count)));
+    all.counts().forEach((tuple, count) -> finding.addPicks(seenCopies(0, tuple, count, count)));
     finding.setAlternative(1);
     atMost(0, all.total(), all);
   }
@@ -82,8 +82,8 @@ final class Matcher {
         byChannel.computeIfAbsent(wants.get(i).channel(), _ -> new ArrayList<>()).add(i);
       }
     }
-    for (var rivals : byChannel.values()) {
-      if (!(rivals.size() == 1 ? pick(rivals.getFirst()) : assignAmong(rivals))) {
+    for (var competitors : byChannel.values()) {
+      if (!(competitors.size() == 1 ? pick(competitors.getFirst()) : assignAmong(competitors))) {
         return false;
       }
     }
@@ -99,18 +99,18 @@ final class Matcher {
     for (var candidate : candidates.counts().entrySet()) {
       long copies = Math.min(missing, candidate.getValue());
       if (copies > 0) {
-        finding.addPicks(sighting(index, candidate.getKey(), copies, candidate.getValue()));
+        finding.addPicks(seenCopies(index, candidate.getKey(), copies, candidate.getValue()));
         missing -= copies;
       }
     }
     return true;
   }
 
-  private boolean assignAmong(List<Integer> rivals) throws PageWanted {
+  private boolean assignAmong(List<Integer> competitors) throws PageWanted {
     // A want with enough candidates for all rivals can never be short, so that many suffice.
-    long together = copiesFor(rivals);
+    long together = copiesFor(competitors);
     var candidates = new LinkedHashMap<Integer, Candidates>();
-    for (int index : rivals) {
+    for (int index : competitors) {
       var among = gather(index, together);
       if (among.total() < wants.get(index).copies()) {
         return tooFew(index, wants.get(index).copies(), among);
@@ -119,10 +119,10 @@ final class Matcher {
     }
     var assignment = new CopyAssignment();
     for (var rival : candidates.entrySet()) {
-      var crowd =
+      var competing =
           assignment.serve(rival.getKey(), wants.get(rival.getKey()).copies(), rival.getValue());
-      if (!crowd.isEmpty()) {
-        return tooFewForAll(crowd, candidates);
+      if (!competing.isEmpty()) {
+        return tooFewForAll(competing, candidates);
       }
     }
     candidates.forEach((index, among) -> pickAssigned(index, among, assignment));
@@ -133,7 +133,7 @@ final class Matcher {
     for (var candidate : among.counts().entrySet()) {
       long copies = assignment.held(index, candidate.getKey());
       if (copies > 0) {
-        finding.addPicks(sighting(index, candidate.getKey(), copies, candidate.getValue()));
+        finding.addPicks(seenCopies(index, candidate.getKey(), copies, candidate.getValue()));
       }
     }
   }
@@ -147,28 +147,29 @@ final class Matcher {
     long malformed = all.malformedTotal();
     pinMalformed(index, all);
     finding.addCeilings(
-        sighting(index, ByteString.EMPTY, most + malformed, all.total() + malformed));
+        seenCopies(index, ByteString.EMPTY, most + malformed, all.total() + malformed));
   }
 
   private void pinMalformed(int index, Candidates all) {
-    all.malformed().forEach((tuple, n) -> finding.addFloors(sighting(index, tuple, n, n)));
+    all.malformed().forEach((tuple, n) -> finding.addFloors(seenCopies(index, tuple, n, n)));
   }
 
   /**
    * Records a shortage among several wants. A claim cannot cover a union of patterns, so for
    * different patterns it claims each one's tuples exactly as they are.
    */
-  private boolean tooFewForAll(Set<Integer> crowd, Map<Integer, Candidates> candidates) {
-    boolean alike = crowd.stream().map(index -> wants.get(index).pattern()).distinct().count() == 1;
+  private boolean tooFewForAll(Set<Integer> competing, Map<Integer, Candidates> candidates) {
+    boolean alike =
+        competing.stream().map(index -> wants.get(index).pattern()).distinct().count() == 1;
     for (var rival : candidates.entrySet()) {
       int index = rival.getKey();
       var all = rival.getValue();
-      if (crowd.contains(index)) {
+      if (competing.contains(index)) {
         if (alike) {
-          return tooFew(index, copiesFor(crowd), all);
+          return tooFew(index, copiesFor(competing), all);
         }
         tooFew(index, all.total() + 1, all);
-        all.counts().forEach((tuple, n) -> finding.addFloors(sighting(index, tuple, n, n)));
+        all.counts().forEach((tuple, n) -> finding.addFloors(seenCopies(index, tuple, n, n)));
       }
     }
     return false;
@@ -189,8 +190,8 @@ final class Matcher {
         : privateTuples.gatherAdded(want.pattern(), enough);
   }
 
-  private static Sighting sighting(int want, ByteString tuple, long copies, long seen) {
-    return Sighting.newBuilder()
+  private static SeenCopies seenCopies(int want, ByteString tuple, long copies, long seen) {
+    return SeenCopies.newBuilder()
         .setWant(want)
         .setTuple(tuple)
         .setCopies(copies)

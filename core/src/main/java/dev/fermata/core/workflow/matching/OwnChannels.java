@@ -7,7 +7,7 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SavedChannels;
-import dev.fermata.core.schema.journal.Sighting;
+import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.ArrayList;
@@ -197,10 +197,10 @@ public final class OwnChannels {
     return Claim.newBuilder().setPattern(pattern).setMax(max).build();
   }
 
-  private static Pattern patternOf(Sighting sighting, List<Want> wants) {
-    var pattern = wants.get(sighting.getWant()).pattern();
-    return sighting.getTuple().isEmpty() || Patterns.isExact(pattern)
+  private static Pattern patternOf(SeenCopies seenCopies, List<Want> wants) {
+    var pattern = wants.get(seenCopies.getWant()).pattern();
+    return seenCopies.getTuple().isEmpty() || Patterns.isExact(pattern)
         ? pattern
-        : Patterns.exactly(pattern.getChannel(), sighting.getTuple());
+        : Patterns.exactly(pattern.getChannel(), seenCopies.getTuple());
   }
 }

@@ -65,7 +65,7 @@ class ReclaimTest {
   }
 
   @Test
-  void aLateCopyOfAFailedAttemptHidesNoCallFromAnHeirWhoAsksAgain() {
+  void aLateCopyOfAFailedAttemptHidesNoCallFromANewOwnerThatAsksAgain() {
     long first = nonce;
     breakAttempt(QUOTE, first, false);
     sends(claim(ANN));
@@ -114,8 +114,8 @@ class ReclaimTest {
     assertThat(claim(ANN).getDueList()).isEmpty();
   }
 
-  private Reclaim.Builder lost(Owner lost, Owner heir) {
-    return reclaim(heir).setLost(lost).setHandovers(workflow().handovers());
+  private Reclaim.Builder lost(Owner lost, Owner newOwner) {
+    return reclaim(newOwner).setLost(lost).setHandovers(workflow().handovers());
   }
 
   private void breakAttempt(Intent intent, long givenBy, boolean unsent) {
@@ -126,16 +126,16 @@ class ReclaimTest {
   }
 
   /** Asks for all that waits for a retry. */
-  private Reclaim.Builder claim(Owner heir) {
-    var claim = reclaim(heir);
+  private Reclaim.Builder claim(Owner newOwner) {
+    var claim = reclaim(newOwner);
     home.workflows
         .callQueue()
         .scan(Section.RETRY, "shop", 0, item -> claim.addDue(item.call()) != null);
     return claim;
   }
 
-  private Reclaim.Builder reclaim(Owner heir) {
-    return Reclaim.newBuilder().setWorkflow(ID).setHeir(heir).setNonce(++nonce);
+  private Reclaim.Builder reclaim(Owner newOwner) {
+    return Reclaim.newBuilder().setWorkflow(ID).setNewOwner(newOwner).setNonce(++nonce);
   }
 
   private List<Intent> sends(Reclaim.Builder reclaim) {

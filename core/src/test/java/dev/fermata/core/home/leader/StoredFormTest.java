@@ -103,7 +103,7 @@ class StoredFormTest {
                   Reclaim.newBuilder()
                       .setWorkflow(ID)
                       .setLost(OWNERS.get(call % 2))
-                      .setHeir(OWNERS.get(1 - call % 2))
+                      .setNewOwner(OWNERS.get(1 - call % 2))
                       .setHandovers(workflow.handovers())
                       .setNonce(++nonce));
       case 8, 9 -> failAttempts(random, workflow);
@@ -150,7 +150,7 @@ class StoredFormTest {
 
   /** Claims the waiting calls. It does not know their generations, and so guesses them. */
   private HomeCommand.Builder claimAll(WorkflowState workflow) {
-    var claim = Reclaim.newBuilder().setWorkflow(workflow.id()).setHeir(OWNERS.getLast());
+    var claim = Reclaim.newBuilder().setWorkflow(workflow.id()).setNewOwner(OWNERS.getLast());
     IntStream.range(0, 50)
         .forEach(call -> claim.addDueBuilder().setCall(key(call)).setGeneration(2));
     return HomeCommand.newBuilder().setReclaim(claim.setNonce(++nonce));

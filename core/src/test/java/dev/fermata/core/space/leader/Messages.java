@@ -86,7 +86,7 @@ public final class Messages {
     var usual = Budgets.DEFAULT;
     return new Budgets(
         usual.minLimit(),
-        usual.restingLimit(),
+        usual.idleLimit(),
         usual.maxLimit(),
         usual.queueBytes(),
         tuples,

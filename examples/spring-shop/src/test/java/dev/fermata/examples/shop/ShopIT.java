@@ -107,7 +107,7 @@ class ShopIT {
     environment.put("PATH", java + environment.get("PATH"));
     environment.put("JAVA_HOME", home);
     environment.put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
-    environment.put("FERMATA_PRELUDE", "false");
+    environment.put("FERMATA_JIT_WARMUP", "false");
     environment.put("SERVER_PORT", "" + (port + 6));
     environment.put(
         "FERMATA_URLS",

@@ -135,10 +135,10 @@ public final class AnyNode implements AutoCloseable {
     vertx.undeploy(deployment).await();
   }
 
-  private CompletableFuture<Response> start(Request request, boolean insist) {
+  private CompletableFuture<Response> start(Request request, boolean retrying) {
     var answer = new CompletableFuture<Response>();
     var lane = lane();
-    lane.context.runOnContext(_ -> lane.attempt(request, insist, FIRST_PAUSE_MILLIS, answer));
+    lane.context.runOnContext(_ -> lane.attempt(request, retrying, FIRST_PAUSE_MILLIS, answer));
     return answer;
   }
 
@@ -219,7 +219,8 @@ public final class AnyNode implements AutoCloseable {
           });
     }
 
-    void attempt(Request request, boolean insist, long pause, CompletableFuture<Response> answer) {
+    void attempt(
+        Request request, boolean retrying, long pause, CompletableFuture<Response> answer) {
       (pause == FIRST_PAUSE_MILLIS ? bestLink(request) : nextLink())
           .send(
               request,
@@ -229,7 +230,7 @@ public final class AnyNode implements AutoCloseable {
                     && interrupted.size() < MAX_INTERRUPTED) {
                   interrupted.add(request.workflow());
                 }
-                if (!response.isUnknown() && !(insist && response.isOverloaded())) {
+                if (!response.isUnknown() && !(retrying && response.isOverloaded())) {
                   answer.complete(response);
                 } else if (!closed) {
                   // A slowly growing backoff keeps a failover brief, and still limits the rate of

@@ -62,7 +62,7 @@ public record DataFolder(String data) {
   /** The node must be frozen. The room that RocksDB has set aside in its files goes too. */
   void fill() {
     Commands.run("find", data, "-type", "f", "-exec", "truncate", "--size=+0", "{}", "+");
-    var _ = Commands.whyNot("cp", "/dev/zero", ballast()); // It ends by failing.
+    var _ = Commands.whyNot("cp", "/dev/zero", fillerFile()); // It ends by failing.
   }
 
   /** Whether the small disk has less room than one segment of the log needs. */
@@ -72,7 +72,7 @@ public record DataFolder(String data) {
 
   /** Moves the data back as it is, with whatever was half written. */
   void moveToLargeDisk() {
-    Commands.run("rm", "-f", ballast());
+    Commands.run("rm", "-f", fillerFile());
     takeImage();
     Commands.run("umount", data);
     rollBack();
@@ -82,7 +82,7 @@ public record DataFolder(String data) {
     return data + ".image";
   }
 
-  private String ballast() {
+  private String fillerFile() {
     return data + "/ballast";
   }
 }

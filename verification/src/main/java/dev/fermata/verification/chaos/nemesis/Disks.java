@@ -106,7 +106,8 @@ final class Disks {
    * forgetter loses its disk. Together they are a majority without those commits, so they must wait
    * for the other replicas and not elect a leader.
    */
-  private record Trap(Group shard, List<String> laggards, String forgetter, List<String> keepers) {
+  private record Trap(
+      Group shard, List<String> laggards, String forgetter, List<String> withDisks) {
     static Trap around(Testbed testbed) {
       var shard = testbed.any(testbed.layout().shards());
       var leader = shard.leader().orElseThrow();
@@ -122,7 +123,7 @@ final class Disks {
       testbed.firewall.isolate(laggards);
       testbed.waitForReaction();
       testbed.cluster.kill(forgetter);
-      testbed.firewall.isolate(keepers);
+      testbed.firewall.isolate(withDisks);
       loss.accept(testbed.folder(forgetter));
       testbed.cluster.restart(forgetter);
       testbed.require(forgetter + " to start", () -> testbed.isLive(forgetter));
@@ -130,7 +131,7 @@ final class Disks {
 
     String describe(String loss) {
       return "trap %s: %s lag, %s %s, %s are cut off"
-          .formatted(Testbed.name(shard), laggards, forgetter, loss, keepers);
+          .formatted(Testbed.name(shard), laggards, forgetter, loss, withDisks);
     }
   }
 }

@@ -27,7 +27,7 @@ public enum FaultType {
   OLD_TRAP(FREEZE, Need.FIREWALL, Disks::trapWithOldDisk),
   ADD(CRASH, Need.NOTHING, Moves::add),
   DRAIN(CRASH, Need.NOTHING, Moves::drain),
-  OUTSTAY(CRASH, Need.NOTHING, Moves::stayDownUntilRebuilt),
+  STAY_DOWN(CRASH, Need.NOTHING, Moves::stayDownUntilRebuilt),
   RESHARD(CRASH, Need.NOTHING, Moves::reshard);
 
   enum Need {
@@ -37,7 +37,7 @@ public enum FaultType {
   }
 
   interface Action {
-    String deal(Testbed testbed) throws IOException;
+    String applyTo(Testbed testbed) throws IOException;
   }
 
   final Fault.Kind kind;

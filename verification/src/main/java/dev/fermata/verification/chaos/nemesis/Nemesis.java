@@ -60,7 +60,7 @@ public record Nemesis(List<FaultType> faultTypes, int rounds, long seed) impleme
       for (var faultType : testbed.shuffled(faultTypes)) {
         System.out.printf("%-12s", faultType);
         long beganAt = rig.now();
-        var description = faultType.action.deal(testbed);
+        var description = faultType.action.applyTo(testbed);
         long endedAt = rig.now();
         rig.driver().record(new Fault(faultType.kind, description, beganAt, endedAt));
         System.out.print(description);

@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 final class Testbed {
   private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
   private static final Duration STEADY_FOR = Duration.ofMillis(700);
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   final Context context;
   final LocalCluster cluster;
@@ -129,12 +129,12 @@ final class Testbed {
   }
 
   <T> T await(String what, Supplier<Optional<T>> look) {
-    Supplier<Optional<T>> unhurried =
+    Supplier<Optional<T>> withPause =
         () -> {
-          Await.sleep(BETWEEN_LOOKS);
+          Await.sleep(POLL_INTERVAL);
           return look.get();
         };
-    return Await.poll(what, unhurried, Optional::isPresent).orElseThrow();
+    return Await.poll(what, withPause, Optional::isPresent).orElseThrow();
   }
 
   boolean isLive(String node) {

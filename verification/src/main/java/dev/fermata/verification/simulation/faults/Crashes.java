@@ -11,7 +11,7 @@ final class Crashes {
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
   private static final long OVERLOADED_LAG_MILLIS = 5_000;
 
-  private static final long ZOMBIE_MILLIS = 600;
+  private static final long RESUMED_MILLIS = 600;
 
   private Crashes() {}
 
@@ -73,9 +73,9 @@ final class Crashes {
     }
     var loops = leaders.getFirst().loops();
     Partitions.cut(active, Partitions.replication(leaders.getFirst(), group));
-    long asleepMillis = Math.max(active.millis / 2, active.millis - ZOMBIE_MILLIS);
+    long pausedMillis = Math.max(active.millis / 2, active.millis - RESUMED_MILLIS);
     active.atEnd(
-        active.fleet.world.scheduler.after(asleepMillis, () -> loops.forEach(MemoryLoop::resume))
+        active.fleet.world.scheduler.after(pausedMillis, () -> loops.forEach(MemoryLoop::resume))
             ::cancel);
     return pause(active, loops);
   }

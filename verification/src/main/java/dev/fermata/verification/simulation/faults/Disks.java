@@ -49,7 +49,7 @@ final class Disks {
   }
 
   /** Takes disk images now and then, and notes which nodes have recovered. */
-  void attend() {
+  void startBackups() {
     if (backups.isEmpty()) {
       backUp();
       fleet.world.scheduler.newLoop().every(ROUND_MILLIS, this::round);
@@ -82,13 +82,13 @@ final class Disks {
     return () -> keptLost.remove(node);
   }
 
-  boolean isHonest(Computer computer) {
+  boolean hasItsData(Computer computer) {
     return !withoutData.contains(computer);
   }
 
   boolean slow(ActiveFault active) {
     active.victim.slowDisk(active.random.scale(Math.min(20, active.millis), active.millis));
-    active.atEnd(active.victim::mendDisk);
+    active.atEnd(active.victim::repairDisk);
     return true;
   }
 
@@ -155,15 +155,15 @@ final class Disks {
     followers
         .subList(0, laggards)
         .forEach(slow -> Partitions.cut(lag, Partitions.replication(slow, group)));
-    var forgetful = followers.subList(laggards, followers.size());
-    var folders = forgetful.stream().map(Computer::backUp).toList();
+    var losingDisks = followers.subList(laggards, followers.size());
+    var folders = losingDisks.stream().map(Computer::backUp).toList();
     active.atEnd(lag::end);
     active.midway(
         () -> {
           lag.end();
           Partitions.isolate(active, leaders);
-          for (int i = 0; i < forgetful.size(); i++) {
-            var victim = forgetful.get(i);
+          for (int i = 0; i < losingDisks.size(); i++) {
+            var victim = losingDisks.get(i);
             var folder = random.chance(0.7) ? folders.get(i) : Computer.Backup.EMPTY;
             damage(active, victim, () -> victim.restore(folder));
             victim.start();

@@ -52,7 +52,7 @@ public final class FaultInjector {
   private final Disks disks;
   private final Machines machines;
   private final Operator operator;
-  private final List<Fault> repertoire;
+  private final List<Fault> enabledFaults;
   private final long meanGapMillis;
   private final Set<Runnable> endings = new LinkedHashSet<>();
   private final Map<Fault, Long> hits = new EnumMap<>(Fault.class);
@@ -68,7 +68,7 @@ public final class FaultInjector {
     this.disks = new Disks(fleet);
     this.machines = new Machines(fleet, disks);
     this.operator = new Operator(fleet, clients, disks);
-    this.repertoire =
+    this.enabledFaults =
         random.shuffled(List.of(Fault.values())).subList(0, (int) random.scale(2, 16));
     this.meanGapMillis = random.scale(200, 1_200);
   }
@@ -76,8 +76,8 @@ public final class FaultInjector {
   /** It may begin again after it has ended. */
   public void begin() {
     over = false;
-    world.trace(() -> "a storm of " + repertoire);
-    disks.attend();
+    world.trace(() -> "a storm of " + enabledFaults);
+    disks.startBackups();
     next();
   }
 
@@ -99,7 +99,7 @@ public final class FaultInjector {
   }
 
   private void next() {
-    var fault = random.pick(repertoire);
+    var fault = random.pick(enabledFaults);
     if (random.chance(0.4) && !hits.isEmpty()) {
       world.onNext(
           random.pick(MOMENTS),
@@ -132,7 +132,7 @@ public final class FaultInjector {
     var active = new ActiveFault(fleet, random, victim, millis);
     var description = "%s at %s".formatted(fault, victim);
     world.trace(() -> "%s, for %d ms".formatted(description, millis));
-    boolean struck = deal(fault, active);
+    boolean struck = inject(fault, active);
     if (struck && !clients.allAnswered()) {
       hits.merge(fault, 1L, Long::sum);
     }
@@ -140,7 +140,7 @@ public final class FaultInjector {
     return struck;
   }
 
-  private boolean deal(Fault fault, ActiveFault active) {
+  private boolean inject(Fault fault, ActiveFault active) {
     var victim = active.victim;
     return switch (fault) {
       case CRASH -> Crashes.stop(active, List.of(victim), Computer::crash);

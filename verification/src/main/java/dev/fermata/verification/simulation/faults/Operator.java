@@ -18,7 +18,7 @@ final class Operator {
   private static final long POLL_MILLIS = 300;
 
   /** How long the operator waits after the faults before trusting disks, if a machine was lost. */
-  private static final long VOUCH_AFTER_MILLIS = 30_000;
+  private static final long TRUST_AFTER_MILLIS = 30_000;
 
   private final SimulatedCluster fleet;
   private final Clients clients;
@@ -67,10 +67,10 @@ final class Operator {
    * it.
    */
   void afterFaults() {
-    fleet.world.scheduler.after(VOUCH_AFTER_MILLIS, this::vouchIfStuck);
+    fleet.world.scheduler.after(TRUST_AFTER_MILLIS, this::trustDisksIfStuck);
   }
 
-  private void vouchIfStuck() {
+  private void trustDisksIfStuck() {
     if (lost.stream().allMatch(gone -> Views.groupsOn(fleet.view(), gone.id).isEmpty())) {
       return;
     }
@@ -83,9 +83,9 @@ final class Operator {
       return;
     }
     fleet.world.trace(() -> "the operator vouches");
-    fleet.world.reach(CoveragePoint.VOUCH);
+    fleet.world.reach(CoveragePoint.DISK_TRUSTED);
     fleet.all().stream()
-        .filter(disks::isHonest)
+        .filter(disks::hasItsData)
         .forEach(computer -> computer.runOnLane(lane -> lane.admin().trustDisk(_ -> {})));
   }
 

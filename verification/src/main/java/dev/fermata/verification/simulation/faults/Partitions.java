@@ -33,12 +33,12 @@ final class Partitions {
    * Cuts some links, and drops relayed packets too, so that the protocols meet a partial partition.
    */
   static boolean partial(ActiveFault active) {
-    var foes =
+    var cutOffFrom =
         active.random.some(active.fleet.all()).stream().map(computer -> computer.id).toList();
     Packets direct =
         (from, to, _) ->
-            (from.equals(active.victim.id) && foes.contains(to))
-                || (to.equals(active.victim.id) && foes.contains(from));
+            (from.equals(active.victim.id) && cutOffFrom.contains(to))
+                || (to.equals(active.victim.id) && cutOffFrom.contains(from));
     return cut(
         active,
         (from, to, packet) ->

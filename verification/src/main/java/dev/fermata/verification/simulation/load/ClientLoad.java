@@ -214,7 +214,7 @@ public final class ClientLoad {
   private void arrive() {
     var items = inputs.next();
     var order = place(items.getFirst());
-    repairs.perhapsMeddle(order);
+    repairs.perhapsIntervene(order);
     if (random.chance(cancelRate)) {
       clients.later("a cancel", random.scale(2, 500), order::cancel);
     }
@@ -275,9 +275,10 @@ public final class ClientLoad {
       var key = Json.parse(submission.input(), SideEffects.Promise.class).key();
       var child = Json.parse(outcome.result(), SideEffects.Promised.class).child();
       var note = Json.write(new SideEffects.Note(key, submission.workflow()));
-      var sequel = new Event.Submission(child, "note", note, submission.beganAt());
+      var childSubmission = new Event.Submission(child, "note", note, submission.beganAt());
       children.add(
-          new Submission(fleet, clients, random, sequel, (it, _) -> releaseChild(it, order.id)));
+          new Submission(
+              fleet, clients, random, childSubmission, (it, _) -> releaseChild(it, order.id)));
       children.getLast().expect();
       new Deliveries(clients, submission.workflow()).watch();
     }

@@ -54,17 +54,17 @@ final class InputGenerator {
   final List<String> keys;
 
   private final SeededRandom random;
-  private final boolean longWinded;
+  private final boolean hasLongRuns;
   private final List<Supplier<List<Item>>> kinds;
   private int jobs;
 
   /**
-   * @param longWinded whether some workflows are long enough to take checkpoints without being
+   * @param hasLongRuns whether some workflows are long enough to take checkpoints without being
    *     forced to
    */
-  InputGenerator(SeededRandom random, boolean longWinded) {
+  InputGenerator(SeededRandom random, boolean hasLongRuns) {
     this.random = random;
-    this.longWinded = longWinded;
+    this.hasLongRuns = hasLongRuns;
     this.keys = IntStream.range(0, random.between(2, 5)).mapToObj(n -> "k" + n).toList();
     var kinds = new ArrayList<>(List.of(one(this::purchase)));
     kinds.addAll(
@@ -155,11 +155,11 @@ final class InputGenerator {
             .toList();
     int count = random.between(1, 3);
     var suppliers = new ArrayList<>(Purchase.suppliers(count, random.between(0, count)));
-    boolean hasty = random.chance(0.2);
-    if (hasty && random.chance(0.5)) {
+    boolean shortTimeout = random.chance(0.2);
+    if (shortTimeout && random.chance(0.5)) {
       suppliers.add(new Purchase.Supplier(Services.MUTE, random.chance(0.5)));
     }
-    int rounds = random.chance(0.85) ? 0 : (int) random.scale(2, longWinded ? 1_200 : 20);
+    int rounds = random.chance(0.85) ? 0 : (int) random.scale(2, hasLongRuns ? 1_200 : 20);
     return new Item(
         Purchase.TYPE,
         new Purchase(
@@ -168,7 +168,7 @@ final class InputGenerator {
             suppliers,
             random.between(1, Math.min(2, count)),
             random.chance(0.3) ? 2 : 0,
-            hasty ? random.scale(5, 2_000) : DAY_MILLIS,
+            shortTimeout ? random.scale(5, 2_000) : DAY_MILLIS,
             random.chance(0.1) ? random.scale(5, 3_000) : DAY_MILLIS,
             rounds,
             rounds / random.between(1, 4),
@@ -180,9 +180,9 @@ final class InputGenerator {
   }
 
   private Item increment() {
-    int busywork = longWinded && random.chance(0.15) ? random.between(200, 700) : 0;
+    int extraSteps = hasLongRuns && random.chance(0.15) ? random.between(200, 700) : 0;
     var counters = pair().subList(0, random.between(1, 2));
-    return new Item("bump", new Counters.Increment(counters, busywork, random.chance(0.4)));
+    return new Item("bump", new Counters.Increment(counters, extraSteps, random.chance(0.4)));
   }
 
   private Item swap() {

@@ -42,7 +42,7 @@ final class Repairs {
   private final World world;
   private final Clients clients;
   private final SeededRandom random;
-  private final double meddlingRate;
+  private final double interventionRate;
 
   /** The workflows that it has paused, and does not want to run yet. */
   private final Set<Submission> held = new HashSet<>();
@@ -62,7 +62,7 @@ final class Repairs {
     this.world = world;
     this.clients = clients;
     random = SeededRandom.of(world);
-    meddlingRate = random.pick(List.of(0.0, 0.2, 0.8));
+    interventionRate = random.pick(List.of(0.0, 0.2, 0.8));
   }
 
   void open() {
@@ -78,13 +78,13 @@ final class Repairs {
     }
   }
 
-  void perhapsMeddle(Submission order) {
+  void perhapsIntervene(Submission order) {
     if (order.submission.type().equals(TYPE)) {
       movable.add(order);
       for (int times = random.between(0, 3); times > 0; times--) {
         clients.later("a migration", random.scale(2, 4_000), () -> migrate(order));
       }
-    } else if (random.chance(meddlingRate)) {
+    } else if (random.chance(interventionRate)) {
       // A migration resumes a workflow, so one that is to be paused is never migrated.
       if (random.chance(0.25)) {
         clients.later("a pause", random.scale(2, 2_000), () -> pause(order));

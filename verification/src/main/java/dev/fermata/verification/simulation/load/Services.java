@@ -47,7 +47,7 @@ public final class Services {
 
   private final World world;
   private final SeededRandom random;
-  private final double mishapRate;
+  private final double faultRate;
   private final double deferralRate;
   private final long slowestMillis;
   private final Set<String> keysSeen = new HashSet<>();
@@ -65,7 +65,7 @@ public final class Services {
   public Services(World world) {
     this.world = world;
     this.random = SeededRandom.of(world);
-    this.mishapRate = random.pick(List.of(0.0, 0.02, 0.08));
+    this.faultRate = random.pick(List.of(0.0, 0.02, 0.08));
     this.deferralRate = random.pick(List.of(0.0, 0.3, 0.8));
     this.slowestMillis = random.scale(10, 4_000);
   }
@@ -85,7 +85,7 @@ public final class Services {
 
   private void serve(CallTransport.Post post, BiConsumer<Long, CallTransport.Result> respond) {
     long millis = random.scale(1, random.chance(0.7) ? 10 : slowestMillis);
-    if (random.chance(mishapRate)) {
+    if (random.chance(faultRate)) {
       world.reach(CoveragePoint.UNSENT_CALL);
       var refused = new CallTransport.Broken("connection refused", true);
       respond.accept(millis, random.chance(0.3) ? CallTransport.Broken.STALE : refused);
@@ -120,7 +120,7 @@ public final class Services {
             + asked.path("subject").asText();
     boolean isQuote = post.operation().equals("quote");
     var handling = handling(post, subject);
-    long value = isQuote ? random.between(1, 20) : random.chance(mishapRate) ? 0 : 1;
+    long value = isQuote ? random.between(1, 20) : random.chance(faultRate) ? 0 : 1;
     return new Event.Call(
         post.workflow(),
         post.operation(),
@@ -163,7 +163,7 @@ public final class Services {
     if (isOut(operation)) {
       return random.chance(0.8) ? Event.Handling.FAILED : random.pick(FAILURES);
     }
-    if (random.chance(2 * mishapRate)) {
+    if (random.chance(2 * faultRate)) {
       return random.chance(0.6) ? Event.Handling.DROPPED : random.pick(FAILURES);
     }
     return random.chance(deferralRate) ? Event.Handling.DEFERRED : Event.Handling.ANSWERED;

@@ -11,10 +11,10 @@ public final class Counters {
   public record Counter(long value) {}
 
   /**
-   * @param busywork private matches before each counter, which put checkpoints between the takes
+   * @param extraSteps private matches before each counter, which put checkpoints between the takes
    * @param asks whether it makes a once call after each take, which a rewind must not repeat
    */
-  public record Increment(List<String> keys, int busywork, boolean asks) {}
+  public record Increment(List<String> keys, int extraSteps, boolean asks) {}
 
   public record Incremented(List<Long> from, List<String> refs) {}
 
@@ -28,7 +28,7 @@ public final class Counters {
     var refs = new ArrayList<String>();
     var scratch = flow.privateChannel(Counter.class);
     for (var key : order.keys()) {
-      for (int round = 0; round < order.busywork(); round++) {
+      for (int round = 0; round < order.extraSteps(); round++) {
         flow.put(scratch, new Counter(round));
         flow.take(scratch);
       }

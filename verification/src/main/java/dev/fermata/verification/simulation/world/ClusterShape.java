@@ -89,7 +89,7 @@ public record ClusterShape(
   }
 
   /** The threshold for speculative reads. In most runs it is far lower than in production. */
-  int hunchAfter() {
+  int speculateAfter() {
     return List.of(0, 1, Settings.SPECULATE_AFTER).get((shards + stores) % 3);
   }
 

@@ -73,7 +73,7 @@ public final class Computer {
             .withRebuildAfterMillis(shape.rebuildAfterMillis())
             .withDropAbsentAfterMillis(shape.dropAbsentAfterMillis())
             .withShard(new Shard.Settings(shape.homes()))
-            .withSpeculateAfter(shape.hunchAfter())
+            .withSpeculateAfter(shape.speculateAfter())
             .withBudgets(shape.budgets())
             .withLoader(fleet::load);
     long originMillis = random.random().nextLong(LATEST_ORIGIN_MILLIS);
@@ -223,7 +223,7 @@ public final class Computer {
     loops().forEach(loop -> loop.setOffloadMillis(millis));
   }
 
-  public void mendDisk() {
+  public void repairDisk() {
     slowDisk(usualSyncMillis);
   }
 

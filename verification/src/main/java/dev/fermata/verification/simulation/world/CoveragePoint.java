@@ -50,7 +50,7 @@ public enum CoveragePoint {
   COUNTER_STEP,
   NEXT_PAGE,
   CHANGE_READ,
-  DETOUR,
+  RELAYED,
   STATE_COPY,
   MOVE,
   LOST_MAJORITY,
@@ -65,5 +65,5 @@ public enum CoveragePoint {
   READ_ONLY,
   NODE_DRAINED,
   NODE_REPLACED,
-  VOUCH
+  DISK_TRUSTED
 }

@@ -65,7 +65,7 @@ public final class Links implements MemoryNetwork.Conditions {
     } else if (packet.getResponse().getSpace().getReservation().getGranted()) {
       world.reach(CoveragePoint.TURN, from);
     } else if (packet.hasRequest() && packet.getRelay().hasFrom()) {
-      world.reach(CoveragePoint.DETOUR, from);
+      world.reach(CoveragePoint.RELAYED, from);
     }
   }
 }

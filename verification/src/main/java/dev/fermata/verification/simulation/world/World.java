@@ -23,7 +23,7 @@ public final class World {
 
   private final @Nullable Consumer<String> trace;
   private final Map<CoveragePoint, Long> counts = new EnumMap<>(CoveragePoint.class);
-  private final Map<CoveragePoint, Consumer<String>> ambushes = new EnumMap<>(CoveragePoint.class);
+  private final Map<CoveragePoint, Consumer<String>> callbacks = new EnumMap<>(CoveragePoint.class);
   private final List<String> failures = new ArrayList<>();
   private History history = new History();
   private long digest;
@@ -48,7 +48,7 @@ public final class World {
   /** What is recorded from now on is judged apart from all that came before. */
   public void beginAnotherHistory() {
     history = new History();
-    ambushes.clear();
+    callbacks.clear();
   }
 
   public void record(Event event) {
@@ -63,9 +63,9 @@ public final class World {
    */
   public void reach(CoveragePoint path, String node) {
     reach(path);
-    var ambush = ambushes.remove(path);
-    if (ambush != null) {
-      ambush.accept(node);
+    var onceReached = callbacks.remove(path);
+    if (onceReached != null) {
+      onceReached.accept(node);
     }
   }
 
@@ -74,8 +74,8 @@ public final class World {
   }
 
   /** Calls back from inside the next task that reaches this point, with the node that runs it. */
-  public void onNext(CoveragePoint path, Consumer<String> ambush) {
-    ambushes.put(path, ambush);
+  public void onNext(CoveragePoint path, Consumer<String> onceReached) {
+    callbacks.put(path, onceReached);
   }
 
   public void fail(Check check, String evidence) {
