@@ -126,3 +126,4 @@ version was never committed, the one that stands was judged against the design a
 | The audit's forgery "a refused workflow ends on the new code", which once went uncaught | It picks a workflow that was accepted before the deploy began. It had picked by the first send, and one that is accepted later may rightly run the new code. No rule changed. | Not yet checked. |
 | The audit's four new parts | They get 240 s more for judging, and key placements are asked for at the end of a run. | Not yet checked. |
 | The simulation's operator, in seeds 5096813 and 5049775, where a group of five had dropped a voter and then lost two more disks | Its code is unchanged, but it acts in one more case: it starts a blank node wherever a replica's report asks for one, and a group of four voters now does if its silent and lost voters are half of it. Before, such a seed failed as a wedge. It still acts only 30 s after the storm, and only for a machine that is gone for good. | Not yet checked. |
+| `LaneSchedulerTest.refusesReadsAndNoStartWhileTheStartsAloneFit` | Its load lasts 8 s in place of 5, since a read now waits for 5 s in place of 2 before it is refused. Its checks are the same. | Not yet checked. |

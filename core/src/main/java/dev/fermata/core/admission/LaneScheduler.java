@@ -172,8 +172,10 @@ public final class LaneScheduler {
   /**
    * Serves a batch of the time slice that began at the given time.
    *
-   * @param gapMicros how long the event loop took over other work before this slice. Accepted work
-   *     may take as long, or a flood of requests that are only refused would starve it
+   * @param gapMicros how long the event loop took over other work before this slice. Work that is
+   *     not new may take as long, or a flood of requests that are only refused would starve it.
+   *     That includes scans: a read keeps its permit while its scan waits, so late scans would cut
+   *     the rate at which reads are served just when their backlog is largest
    */
   private void serve(long beganAtMicros, long gapMicros) {
     long now = loop.millis();
@@ -235,7 +237,7 @@ public final class LaneScheduler {
   }
 
   /** Starts or refuses one task. Returns false if none can be. */
-  private boolean serveOne(long now, boolean acceptedWorkOnly) {
+  private boolean serveOne(long now, boolean extended) {
     boolean backlogged = false;
     for (var queue : queues) {
       var priority = queue.priority;
@@ -245,8 +247,7 @@ public final class LaneScheduler {
       if (refuseOldest(queue, now)) {
         return true;
       }
-      boolean mustWait =
-          (backlogged && priority.isNewWork()) || (acceptedWorkOnly && !priority.isAcceptedWork());
+      boolean mustWait = priority.isNewWork() && (backlogged || extended);
       if (!mustWait && start(queue, now)) {
         return true;
       }

@@ -21,8 +21,11 @@ public enum Priority {
   START(1, 1 / 4.0, 2_000),
   /** One slice of long work, such as a page of a read. It is over when its task returns. */
   SCAN(Double.POSITIVE_INFINITY, 1 / 4.0, 1_000),
-  /** A client's read, until it is answered. */
-  READ(0.75, 1 / 4.0, 2_000);
+  /**
+   * A client's read, until it is answered. It may wait for half of its timeout: waiting costs no
+   * processor time, but each refusal does, and brings the read back.
+   */
+  READ(0.75, 1 / 4.0, 5_000);
 
   /** The multiple of the limit at which this class stops. */
   final double laneShare;
@@ -43,6 +46,10 @@ public enum Priority {
     this.laneShare = laneShare;
     this.flowShare = flowShare;
     this.maxWaitMillis = maxWaitMillis;
+  }
+
+  public long maxWaitMillis() {
+    return maxWaitMillis;
   }
 
   /** Whether this is work for a workflow that the cluster has already taken on. */

@@ -1,6 +1,7 @@
 package dev.fermata.core.snapshot;
 
 import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Outcome;
@@ -27,6 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageRead {
 
+  /**
+   * For how long after the read's last progress a refused query is sent again. It is the longest
+   * wait in a shard's queue, so a query that has waited there in vain is not repeated.
+   */
+  private static final long MAX_REFUSED_MILLIS = Priority.SCAN.maxWaitMillis();
+
   private static final long NOT_YET = Long.MIN_VALUE;
   private static final int MAX_PARALLEL_QUERIES = 64;
   private static final int MAX_BYTES = 8 << 20;
@@ -51,6 +58,7 @@ final class PageRead {
   private boolean isContinued;
   private boolean isFinished;
   private long searchingSince;
+  private long advancedAt;
 
   /** The number of shards when the first page of the read began. */
   private int firstMapShards;
@@ -137,6 +145,7 @@ final class PageRead {
     room = limit;
     bytes = 0;
     hasAdvanced = false;
+    advancedAt = loop.millis();
     searchingSince = NOT_YET;
     asked.clear();
     results.clear();
@@ -191,7 +200,7 @@ final class PageRead {
 
   private void onPage(ShardQuery shardQuery, Page page) {
     if (page.getOverloaded() && shardQuery == asked.peek()) {
-      endEarly();
+      onFirstRefused(shardQuery);
     } else if (!page.getExpired()) {
       shardQuery.answer = page;
       receivedBytes += page.getSerializedSize();
@@ -209,6 +218,19 @@ final class PageRead {
     } else {
       shards.cancelAll();
       start(null);
+    }
+  }
+
+  /**
+   * Sends the first query in line again after a pause, or ends the page. A shard refuses at once
+   * while its lane's queue is full, which one read of many shards can cause for an instant. A read
+   * that ended then might never get through all of its shards.
+   */
+  private void onFirstRefused(ShardQuery shardQuery) {
+    if (loop.millis() - advancedAt < MAX_REFUSED_MILLIS) {
+      shards.afterPause(() -> ask(shardQuery, room));
+    } else {
+      endEarly();
     }
   }
 
@@ -239,6 +261,7 @@ final class PageRead {
   private void keep(ShardQuery shardQuery, Page page) {
     results.get(shardQuery.query).addAll(page.getRowsList());
     hasAdvanced = true;
+    advancedAt = loop.millis();
     bytes += page.getSerializedSize();
     room = bytes < MAX_BYTES ? room - page.getRowsCount() : 0;
   }

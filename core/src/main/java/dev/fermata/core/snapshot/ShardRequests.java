@@ -67,8 +67,7 @@ final class ShardRequests {
           cancellations.remove(number);
           var checked = answer.getChecked();
           if ((checked.getHeldUp() && !checked.getTooCostly()) || answer.getPage().getHeldUp()) {
-            cancellations.put(
-                number, loop.after(loop.timings().rpc().retryPauseMillis, again)::cancel);
+            afterPause(again);
           } else {
             answered.accept(answer);
           }
@@ -82,6 +81,17 @@ final class ShardRequests {
     var pending =
         router.ask(Groups.ofShard(shard), whole, response -> onAnswer.accept(response.getSpace()));
     cancellations.put(number, pending::cancel);
+  }
+
+  /** Runs the task after a backoff, unless all requests are cancelled first. */
+  void afterPause(Runnable task) {
+    long number = nextNumber++;
+    Runnable resume =
+        () -> {
+          cancellations.remove(number);
+          task.run();
+        };
+    cancellations.put(number, loop.after(loop.timings().rpc().retryPauseMillis, resume)::cancel);
   }
 
   void cancelAll() {

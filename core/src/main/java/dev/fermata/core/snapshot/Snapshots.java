@@ -1,7 +1,6 @@
 package dev.fermata.core.snapshot;
 
 import dev.fermata.core.admission.Cause;
-import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
@@ -16,7 +15,6 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
-import dev.fermata.core.tuple.ChannelHashes;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -45,6 +43,7 @@ public final class Snapshots {
   private final Loop loop;
   private final LaneScheduler scheduler;
   private final ReadMemory memory;
+  private final ReadQueue reads;
   private final Sequencer sequencer;
   private int readsAwaitingPositions;
 
@@ -54,6 +53,7 @@ public final class Snapshots {
     this.router = router;
     this.loop = loop;
     this.sequencer = sequencer;
+    this.reads = new ReadQueue(loop, scheduler, this::readPage);
   }
 
   /**
@@ -131,25 +131,21 @@ public final class Snapshots {
       scheduler.countRefusal(Priority.READ, Cause.NO_POSITION);
       loop.soon(() -> then.accept(overloaded()));
     } else {
-      long deadline = loop.millis() + loop.timings().request().timeoutMillis;
-      scheduler.submit(
-          Priority.READ,
-          queries.isEmpty() ? Flows.NONE : ChannelHashes.of(queries.getFirst()),
-          loop.timings().request().timeoutMillis,
-          queries.stream().mapToInt(Query::getSerializedSize).sum(),
-          permit ->
-              new PageRead(
-                      new ShardRequests(router, loop),
-                      loop,
-                      this::nextForRead,
-                      memory,
-                      queries,
-                      limit,
-                      deadline,
-                      permit.releasing(then))
-                  .start(cursor),
-          _ -> then.accept(overloaded()));
+      reads.add(new ReadQueue.Request(queries, limit, cursor), then);
     }
+  }
+
+  private void readPage(ReadQueue.Request request, long deadline, Consumer<Outcome<Reading>> then) {
+    new PageRead(
+            new ShardRequests(router, loop),
+            loop,
+            this::nextForRead,
+            memory,
+            request.queries(),
+            request.limit(),
+            deadline,
+            then)
+        .start(request.cursor());
   }
 
   static Outcome<Reading> overloaded() {

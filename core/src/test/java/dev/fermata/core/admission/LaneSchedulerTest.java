@@ -53,7 +53,7 @@ class LaneSchedulerTest {
   @Test
   void refusesReadsAndNoStartWhileTheStartsAloneFit() {
     loop.setLagMillis(30);
-    trade(5_000, 2, 10);
+    trade(8_000, 2, 10);
     assertThat(refused).isNotEmpty().containsOnly("read/queue-delay");
   }
 
@@ -133,6 +133,24 @@ class LaneSchedulerTest {
       }
     }
     assertThat(longestQueue).as("a quarter of a second's").isBetween(BUDGETS.idleLimit(), 1_250);
+  }
+
+  /**
+   * Each round of the event loop spends 4 ms on its sockets, and brings 1 ms of commits. A scan is
+   * the shard's part of a read that another lane has admitted, and holds a permit there.
+   */
+  @Test
+  void scansAreServedWhileRequestsKeepTheEventLoopBusy() {
+    loop.every(
+        1,
+        () -> {
+          loop.block(4);
+          scheduler.submit(Priority.COMMIT, 1, permit -> permit.releasing(loop::block).accept(1L));
+          offer(Priority.SCAN, 2, "scan", 0);
+        });
+    loop.runFor(2_000);
+    assertThat(refused).isEmpty();
+    assertThat(scheduler.waiting()).isLessThan(10);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.fermata.core.snapshot;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Contender;
@@ -200,6 +201,56 @@ class SnapshotsTest {
     assertThat(readAll(rig, ALL_MONEY, 100).getFirst().results().getFirst()).hasSize(ACCOUNTS);
     rig.loop.runFor(100);
     assertThat(answers).containsExactly(List.of());
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void readsOfManyShardsOnOneLaneDoNotCrowdEachOtherOut(long seed) {
+    var small = new SpaceHarness(seed, 32, new Budgets(1, 4, 16, 1 << 10, 512, 1 << 20, 1 << 20));
+    small.commitNow(openAccounts());
+    var outcomes = new ArrayList<Outcome<Snapshots.Reading>>();
+
+    for (var channel : List.of("money", "nothing", "else")) {
+      small.snapshots.read(List.of(everyKey(channel)), 100, null, outcomes::add);
+      small.loop.runFor(0);
+    }
+    small.loop.runFor(5_000);
+
+    assertThat(outcomes).hasSize(3).hasOnlyElementsOfType(Outcome.Done.class);
+  }
+
+  @Test
+  void equalReadsThatWaitTogetherShareASnapshotAndALaterOneDoesNot() {
+    rig.commitNow(openAccounts());
+    var together = readInBackground(ALL_MONEY, 10);
+    rig.loop.runFor(0);
+    var later = readInBackground(ALL_MONEY, 1);
+    rig.loop.runFor(100);
+
+    assertThat(together).hasSize(10).containsOnly(together.getFirst());
+    assertThat(later).hasSize(1).doesNotContain(together.getFirst());
+  }
+
+  @Test
+  void aLargePageIsNotShared() {
+    rig.commitNow(List.of(Messages.delta("log", "{'pad':'%s'}".formatted("x".repeat(5_000)), 1)));
+    var positions = readInBackground(List.of(everyKey("log")), 10);
+    rig.loop.runFor(100);
+
+    assertThat(positions).hasSize(10).doesNotHaveDuplicates();
+  }
+
+  /** Returns a list that gets the position of each read as it is answered. */
+  private List<Position> readInBackground(List<Query> queries, int times) {
+    var positions = new ArrayList<Position>();
+    for (int i = 0; i < times; i++) {
+      rig.snapshots.read(
+          queries,
+          100,
+          null,
+          it -> positions.add(((Outcome.Done<Snapshots.Reading>) it).value().position()));
+    }
+    return positions;
   }
 
   private static void transfer(SpaceHarness rig, Random random, List<Transfer> transfers) {
