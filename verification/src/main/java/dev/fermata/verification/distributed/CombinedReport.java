@@ -45,6 +45,7 @@ public record CombinedReport(History merged) {
     var lines =
         List.copyOf(merged.stories()).parallelStream()
             .filter(story -> Due.of(story.id()).isPresent() && !story.refused())
+            .filter(story -> story.submission().isPresent()) // The checker reports the others.
             .map(story -> waitOf(story, shards))
             .toList();
     var heading = Stream.of("dueMillis,answerToAckMicros,home,itemShard,buyerShard");

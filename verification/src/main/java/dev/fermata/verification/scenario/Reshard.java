@@ -19,8 +19,10 @@ import java.time.Duration;
 final class Reshard implements Scenario {
   private enum Variant {
     CALM,
-    /** Each node in turn is killed and restarted meanwhile. */
-    DEATHS
+    /** Each node in turn is killed and restarted meanwhile, once the last has recovered. */
+    DEATHS,
+    /** The same by the clock, so that the last one may still be starting or catching up. */
+    HASTY_DEATHS
   }
 
   private static final int PARKED = 50_000;
@@ -77,14 +79,16 @@ final class Reshard implements Scenario {
       client.admin().reshard(shards);
     }
     int deaths = 0;
-    while (variant == Variant.DEATHS && serving(rig) < shards) {
+    while (variant != Variant.CALM && serving(rig) < shards) {
       var node = rig.processes().ids().get(deaths++ % rig.processes().ids().size());
       int before = serving(rig);
       rig.processes().kill(node);
       Await.sleep(BETWEEN_DEATHS);
       rig.processes().restart(node);
-      rig.processes().cluster().awaitLeaders();
-      Await.require("a split", () -> serving(rig) > Math.min(before, shards - 1));
+      if (variant == Variant.DEATHS) {
+        rig.processes().cluster().awaitLeaders();
+        Await.require("a split", () -> serving(rig) > Math.min(before, shards - 1));
+      }
       Await.sleep(BETWEEN_DEATHS);
     }
     Await.follow("the shards to serve", () -> serving(rig), shards);
