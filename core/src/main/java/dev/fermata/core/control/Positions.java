@@ -16,12 +16,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One lane's source of positions: a linearizable counter without a leader. A request goes to every
  * {@link CounterReplica}, and any majority of one membership is enough ({@link CounterQuorum}), so
  * no single node is on a commit's path.
+ *
+ * <p>While the counter is busy, a request goes to one voter instead, which adds it to its own next
+ * request ({@link ProxyChooser}). If that voter is late, the request goes to all after all.
  *
  * <p>Callers in the same turn of the loop share a request. Invariant: no caller joins a request
  * that was already sent, since its answer may be older than the call.
@@ -38,10 +42,20 @@ public final class Positions implements Sequencer {
    */
   private static final long SECOND_ROUND_MILLIS = 1;
 
+  /** A larger request is not sent to a proxy, so that the sum of a proxy's requests is an int. */
+  public static final int MAX_PROXIED_TICKS = 10_000;
+
+  /** A proxy drops requests beyond these, and their senders then ask all voters themselves. */
+  private static final int MAX_GATHERED_FOR_OTHERS = 10_000;
+
+  /** Wants consecutive ticks, and is given the last of them and the voter that took them. */
+  private record Asker(int ticks, ObjIntConsumer<Position> then) {}
+
   private final Router router;
+  private final ProxyChooser proxies;
   private final Loop loop;
   private final Map<Long, Batch> inFlight = new HashMap<>();
-  private List<Consumer<Position>> gathering = new ArrayList<>();
+  private List<Asker> gathering = new ArrayList<>();
   private long nextId;
 
   /**
@@ -56,6 +70,7 @@ public final class Positions implements Sequencer {
   public Positions(Router router, Loop loop) {
     this.router = router;
     this.loop = loop;
+    this.proxies = new ProxyChooser(router.self().getNode(), router.lane(), loop);
     // A random first id keeps answers to an earlier process of this node from matching a request.
     this.nextId = loop.random().nextLong();
   }
@@ -63,20 +78,49 @@ public final class Positions implements Sequencer {
   /** Waits for as long as no majority of the control group answers. */
   @Override
   public void next(Consumer<Position> then) {
-    gathering.add(then);
+    gathering.add(askerForOne(then));
     sendSoon();
   }
 
   /**
    * Waits for a request in flight to end, so the request rate follows the round trip and not the
-   * load.
+   * load. A request to a proxy does not wait, since the proxy does.
    */
   @Override
   public void nextBatched(Consumer<Position> then) {
-    gathering.add(then);
+    gathering.add(askerForOne(then));
+    if (inFlight.isEmpty() || proxies.choose(router.view()) != null) {
+      sendSoon();
+    }
+  }
+
+  /** Serves as another lane's proxy: fetches its ticks with this lane's next request. */
+  public void fetchFor(String node, Packet request) {
+    if (gathering.size() >= MAX_GATHERED_FOR_OTHERS) {
+      return;
+    }
+    var answer = Packet.newBuilder().setLane(request.getReplyLane()).setId(request.getId());
+    gathering.add(
+        new Asker(
+            request.getIncrement().getTicks(),
+            (last, voter) -> {
+              var offer = Offer.newBuilder().setChosen(true).setReached(last).setVoter(voter);
+              router.send(node, answer.setOffer(offer).build());
+            }));
     if (inFlight.isEmpty()) {
       sendSoon();
     }
+  }
+
+  private Asker askerForOne(Consumer<Position> then) {
+    return new Asker(
+        1,
+        (tick, voter) -> {
+          // A restored cluster counts on from its backup's epoch, so that its positions sort later.
+          long term = RestoredPositions.termOffset(router.view()) + tick.getTerm();
+          long counter = tick.getCounter() * CounterQuorum.MAX_VOTERS + voter;
+          then.accept(Position.newBuilder().setTerm(term).setCounter(counter).build());
+        });
   }
 
   public void onOffer(String node, Packet packet) {
@@ -104,7 +148,7 @@ public final class Positions implements Sequencer {
     var batch = new Batch(nextId++, gathering);
     gathering = new ArrayList<>();
     inFlight.put(batch.id, batch);
-    batch.start();
+    batch.start(proxies.choose(router.view()));
   }
 
   /**
@@ -127,24 +171,47 @@ public final class Positions implements Sequencer {
   /** One request, and the callers that share it. */
   private final class Batch {
     final long id;
-    private final List<Consumer<Position>> askers;
+    private final List<Asker> askers;
+    private final int ticks;
+    private final long startedAtMillis = loop.millis();
     private final Map<Long, CounterQuorum> byMembership = new HashMap<>(2);
     private Loop.Timer resend = () -> {};
     private Loop.@Nullable Timer secondRound;
     private long secondRoundMillis = SECOND_ROUND_MILLIS;
 
-    Batch(long id, List<Consumer<Position>> askers) {
+    Batch(long id, List<Asker> askers) {
       this.id = id;
       this.askers = askers;
+      this.ticks = askers.stream().mapToInt(Asker::ticks).sum();
     }
 
-    void start() {
-      increment(replicas(), askers.size());
+    void start(@Nullable String proxy) {
+      if (proxy == null || ticks > MAX_PROXIED_TICKS) {
+        askAll();
+        return;
+      }
+      router.send(proxy, packet(Increment.newBuilder().setTicks(ticks).setProxied(true)));
+      resend =
+          loop.after(
+              proxies.patienceMillis(),
+              () -> {
+                proxies.onLate(proxy);
+                askAll();
+              });
+    }
+
+    private void askAll() {
+      increment(replicas(), ticks);
       resend = loop.after(loop.timings().control().positionResendMillis, this::onTimeout);
     }
 
     void onOffer(String node, Offer offer) {
       if (!offer.hasReached()) {
+        return;
+      }
+      if (offer.getChosen()) {
+        highest = SerialOrder.later(highest, offer.getReached());
+        finish(offer);
         return;
       }
       var offers =
@@ -171,7 +238,7 @@ public final class Positions implements Sequencer {
       if (choice != null && byMembership.size() == 1) {
         increment(offers.behind(choice), 0);
       } else {
-        increment(replicas(), askers.size());
+        increment(replicas(), ticks);
       }
     }
 
@@ -180,18 +247,17 @@ public final class Positions implements Sequencer {
      */
     private void onTimeout() {
       refreshView();
-      start();
+      askAll();
     }
 
-    private void increment(List<String> nodes, int ticks) {
-      var packet =
-          Packet.newBuilder()
-              .setGroup(Groups.CONTROL)
-              .setId(id)
-              .setReplyLane(router.lane())
-              .setIncrement(Increment.newBuilder().setAtLeast(highest).setTicks(ticks))
-              .build();
+    private void increment(List<String> nodes, int by) {
+      var packet = packet(Increment.newBuilder().setAtLeast(highest).setTicks(by));
       nodes.forEach(node -> router.send(node, packet));
+    }
+
+    private Packet packet(Increment.Builder increment) {
+      var packet = Packet.newBuilder().setGroup(Groups.CONTROL).setId(id);
+      return packet.setReplyLane(router.lane()).setIncrement(increment).build();
     }
 
     private void finish(Offer choice) {
@@ -200,14 +266,14 @@ public final class Positions implements Sequencer {
       if (secondRound != null) {
         secondRound.cancel();
       }
+      var reached = choice.getReached();
+      proxies.onFinished(reached, loop.millis() - startedAtMillis);
       send();
-      // A restored cluster counts on from its backup's epoch, so that its positions sort later.
-      long term = RestoredPositions.termOffset(router.view()) + choice.getReached().getTerm();
-      long tick = choice.getReached().getCounter() - askers.size();
+      long tick = reached.getCounter() - ticks;
       for (var asker : askers) {
-        long counter = ++tick * CounterQuorum.MAX_VOTERS + choice.getVoter();
+        tick += asker.ticks();
         try {
-          asker.accept(Position.newBuilder().setTerm(term).setCounter(counter).build());
+          asker.then().accept(reached.toBuilder().setCounter(tick).build(), choice.getVoter());
         } catch (DamagedStoreException damage) {
           damage.stopMachine();
         }

@@ -277,7 +277,7 @@ public final class Lane implements Network.Receiver {
     switch (packet.getBodyCase()) {
       case REPLICATION -> logs.receive(node, packet.getGroup(), packet.getReplication());
       case WAKE -> onWake(packet.getWake());
-      case INCREMENT -> counter.onIncrement(node, packet);
+      case INCREMENT -> onIncrement(node, packet);
       case OFFER -> positions.onOffer(node, packet);
       case VIEW_SAVED -> followView();
       case PROBE -> localReplicas.onProbe(node, packet);
@@ -285,6 +285,14 @@ public final class Lane implements Network.Receiver {
       case REPORT, IMAGE_RESPONSE -> jobs.onAnswer(node, packet);
       case GOSSIP -> onGossip(node, packet);
       default -> {} // Ignores a newer version's packet.
+    }
+  }
+
+  private void onIncrement(String node, Packet packet) {
+    if (packet.getIncrement().getProxied()) {
+      positions.fetchFor(node, packet);
+    } else {
+      counter.onIncrement(node, packet);
     }
   }
 

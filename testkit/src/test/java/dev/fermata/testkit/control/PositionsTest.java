@@ -122,6 +122,67 @@ class PositionsTest {
     assertThat(got).containsExactly("a 1:5z");
   }
 
+  @Test
+  void whileTheCounterIsBusyOneVoterIsAskedAndItsChoiceIsFinal() {
+    becomeBusy();
+    askBatched("a");
+    assertThat(stage.sent).hasSize(1);
+    var request = stage.sent.getFirst();
+    assertThat(request.packet().getIncrement().getProxied()).isTrue();
+
+    var chosen = offer(1, 200_000).clearIncarnations().setChosen(true).setVoter(2);
+    var answer = Packet.newBuilder().setId(request.packet().getId()).setOffer(chosen);
+    positions.onOffer(request.node(), answer.build());
+    assertThat(got).containsExactly("a 1:200000z");
+  }
+
+  @Test
+  void aSilentProxyCostsMillisecondsAndIsNotAskedNext() {
+    becomeBusy();
+    askBatched("a");
+    var silent = stage.sent.removeFirst().node();
+    stage.scheduler.runFor(10);
+    agree(0, 200_000);
+    assertThat(got).containsExactly("a 1:200000y");
+
+    stage.sent.clear();
+    askBatched("b");
+    assertThat(stage.sent).singleElement().matches(sent -> !sent.node().equals(silent));
+  }
+
+  @Test
+  void aProxyGivesEachAskerItsOwnTicksFromARequestThatLeftAfterItsOwn() {
+    askBatched("earlier");
+    for (int ticks : List.of(3, 2)) {
+      var increment = Increment.newBuilder().setProxied(true).setTicks(ticks);
+      positions.fetchFor("p", Packet.newBuilder().setId(ticks).setIncrement(increment).build());
+    }
+    askBatched("own");
+    agree(0, 10);
+    assertThat(increments("x")).extracting(Increment::getTicks).containsExactly(1, 6);
+
+    agree(1, 16);
+    assertThat(stage.sent)
+        .filteredOn(sent -> sent.node().equals("p"))
+        .extracting(sent -> sent.packet().getOffer().getReached().getCounter())
+        .containsExactly(13L, 15L);
+    assertThat(got).containsExactly("earlier 1:10y", "own 1:16y");
+  }
+
+  /** Shows this lane a counter that rises by 100,000 a second. */
+  private void becomeBusy() {
+    var view = stage.router.view().toBuilder();
+    REPLICAS.forEach(id -> view.addNodesBuilder().setId(id).setUp(true));
+    stage.router.see(view.build());
+    for (int request = 0; request < 2; request++) {
+      stage.scheduler.runFor(1_000);
+      askBatched("earlier");
+      agree(request, 1 + request * 100_000L);
+    }
+    stage.sent.clear();
+    got.clear();
+  }
+
   private void ask(String name) {
     positions.next(position -> note(name, position.getTerm(), position.getCounter()));
   }

@@ -11,6 +11,18 @@ public final class ControlTimings extends TimingGroup {
   /** When a request for a position is sent again, with a fresh view. */
   public final long positionResendMillis = vary(200);
 
+  /**
+   * From how many positions a second, in the whole cluster, lanes get theirs through a proxy. Below
+   * that, the extra round trip costs more than the voters' packets.
+   */
+  public final long busyCounterPerSecond = threshold(2_000);
+
+  /** The period over which a lane measures that rate. */
+  public final long counterRateMillis = vary(500);
+
+  /** The shortest wait for a proxy, after which a lane asks all voters. */
+  public final long minProxyPatienceMillis = vary(10);
+
   /** A heartbeat is a long poll: it is answered when the view changes, or else after this long. */
   public final long heartbeatTicks = vary(5);
 

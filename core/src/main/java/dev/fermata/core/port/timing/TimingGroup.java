@@ -15,6 +15,10 @@ public abstract class TimingGroup {
     return variation.of(production);
   }
 
+  final long threshold(long production) {
+    return variation.ofThreshold(production);
+  }
+
   /** Throws an {@link IllegalArgumentException} unless a relation between timings holds. */
   public static void require(boolean holds, String relation) {
     if (!holds) {

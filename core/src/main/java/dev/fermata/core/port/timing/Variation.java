@@ -7,4 +7,9 @@ public interface Variation {
 
   /** Returns a positive value, in the unit of the production value. */
   long of(long production);
+
+  /** Returns the load above which a mechanism is used. It may be 0, so that light loads use it. */
+  default long ofThreshold(long production) {
+    return production;
+  }
 }

@@ -4,6 +4,7 @@ import static dev.fermata.core.rpc.validation.Rules.require;
 import static java.util.stream.Collectors.toSet;
 
 import dev.fermata.core.control.CounterQuorum;
+import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Lanes;
@@ -40,10 +41,14 @@ final class ControlRules {
   /** A counter that wrapped would hand a position out twice. */
   static void check(Increment increment) {
     require(increment.getTicks() >= 0 && isTick(increment.getAtLeast()), "a tick is out of range");
+    require(
+        !increment.getProxied()
+            || (increment.getTicks() > 0 && increment.getTicks() <= Positions.MAX_PROXIED_TICKS),
+        "a proxy is asked for too many ticks, or none");
   }
 
   static void check(Offer offer) {
-    int voters = offer.getIncarnationsCount();
+    int voters = offer.getChosen() ? CounterQuorum.MAX_VOTERS : offer.getIncarnationsCount();
     require(
         !offer.hasReached()
             || (offer.getVoter() >= 0

@@ -22,6 +22,10 @@ import java.util.function.Function;
 public final class RandomTimings implements Variation {
   private static final double MIN_FACTOR = 0.25;
   private static final double MAX_FACTOR = 2;
+
+  /** About the commits a second of a simulated burst. */
+  private static final long MAX_THRESHOLD = 30;
+
   private static final int MAX_DRAWS = 10_000;
 
   private final SplittableRandom random;
@@ -41,6 +45,11 @@ public final class RandomTimings implements Variation {
   public long of(long production) {
     double factor = MIN_FACTOR * StrictMath.pow(MAX_FACTOR / MIN_FACTOR, random.nextDouble());
     return Math.max(1, Math.round(production * factor));
+  }
+
+  @Override
+  public long ofThreshold(long production) {
+    return random.nextBoolean() ? 0 : random.nextLong(MAX_THRESHOLD);
   }
 
   private Timings all() {
