@@ -127,3 +127,5 @@ version was never committed, the one that stands was judged against the design a
 | The audit's four new parts | They get 240 s more for judging, and key placements are asked for at the end of a run. | Not yet checked. |
 | The simulation's operator, in seeds 5096813 and 5049775, where a group of five had dropped a voter and then lost two more disks | Its code is unchanged, but it acts in one more case: it starts a blank node wherever a replica's report asks for one, and a group of four voters now does if its silent and lost voters are half of it. Before, such a seed failed as a wedge. It still acts only 30 s after the storm, and only for a machine that is gone for good. | Not yet checked. |
 | `LaneSchedulerTest.refusesReadsAndNoStartWhileTheStartsAloneFit` | Its load lasts 8 s in place of 5, since a read now waits for 5 s in place of 2 before it is refused. Its checks are the same. | Not yet checked. |
+| `PlacementTest.assertEven`, with more nodes than shards | Replicas are no longer spread over all nodes, by design. It now requires that no node has more replicas than a shard has, and that only one shard's nodes have fewer. With fewer nodes it is as before. | Not yet checked |
+| The load driver and the stubs, with `--direct` (no test had failed) | If a home's leader does not answer, they ask that home's other replicas before any other node, as the Java client now does. | Not yet checked |

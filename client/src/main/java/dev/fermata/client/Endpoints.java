@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +77,10 @@ final class Endpoints {
     if (map.begin()) {
       Futures.whenDone(fetchMap(), map::end);
     }
-    return homes.leaderUrl(workflow).map(this::endpointAt).filter(Endpoint::isReady);
+    return homes.replicaUrls(workflow).stream()
+        .flatMap(url -> Stream.ofNullable(endpointAt(url)))
+        .filter(Endpoint::isReady)
+        .findFirst();
   }
 
   private @Nullable Endpoint endpointAt(String url) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,29 +23,45 @@ public final class Homes {
   /** A reply token begins with this many bytes of the call's key. The workflow's id follows. */
   private static final int TOKEN_KEY_BYTES = 16;
 
-  private final int initialShards;
-  private final List<Optional<String>> leaderUrls;
+  private record Shard(Optional<String> leaderUrl, List<String> urls) {}
 
-  private Homes(int initialShards, List<Optional<String>> leaderUrls) {
+  private final int initialShards;
+  private final List<Shard> shards;
+
+  private Homes(int initialShards, List<Shard> shards) {
     this.initialShards = initialShards;
-    this.leaderUrls = leaderUrls;
+    this.shards = shards;
   }
 
   /** Reads the answer to {@code GET /v1/cluster}. Any other JSON gives {@link #UNKNOWN}. */
   public static Homes of(JsonNode cluster) {
     var urls = new HashMap<String, String>();
     cluster.path("nodes").forEach(n -> urls.put(n.path("id").asText(), n.path("http").asText()));
-    var leaders = new ArrayList<Optional<String>>();
+    var shards = new ArrayList<Shard>();
     for (var shard : cluster.path("shards")) {
-      leaders.add(Optional.ofNullable(urls.get(shard.path("leader").textValue())));
+      var leader = Optional.ofNullable(urls.get(shard.path("leader").textValue()));
+      var replicas = new LinkedHashSet<String>();
+      leader.ifPresent(replicas::add);
+      shard
+          .path("replicas")
+          .forEach(id -> Optional.ofNullable(urls.get(id.asText())).ifPresent(replicas::add));
+      shards.add(new Shard(leader, List.copyOf(replicas)));
     }
-    int initial = cluster.path("initialShards").asInt(leaders.size());
-    return initial < 1 || initial > leaders.size() ? UNKNOWN : new Homes(initial, leaders);
+    int initial = cluster.path("initialShards").asInt(shards.size());
+    return initial < 1 || initial > shards.size() ? UNKNOWN : new Homes(initial, shards);
   }
 
   /** The URL that the leader of this workflow's home advertises, unless no leader is known. */
   public Optional<String> leaderUrl(String workflow) {
-    return leaderUrls.isEmpty() ? Optional.empty() : leaderUrls.get(shardOf(workflow));
+    return shards.isEmpty() ? Optional.empty() : shards.get(shardOf(workflow)).leaderUrl();
+  }
+
+  /**
+   * The URLs of the replicas of this workflow's home, its leader's first. When the leader fails,
+   * one of the others is elected, so they are better to ask than any other node.
+   */
+  public List<String> replicaUrls(String workflow) {
+    return shards.isEmpty() ? List.of() : shards.get(shardOf(workflow)).urls();
   }
 
   /** Linear hashing, as on the nodes: each shard beyond the initial ones has half of a parent. */
@@ -54,9 +71,9 @@ public final class Homes {
       hash = (hash ^ (b & 0xff)) * 0x100000001b3L;
     }
     hash = (hash ^ (hash >>> 32)) * 0x9e3779b97f4a7c15L;
-    int modulus = initialShards * Integer.highestOneBit(leaderUrls.size() / initialShards);
+    int modulus = initialShards * Integer.highestOneBit(shards.size() / initialShards);
     int shard = (int) Long.remainderUnsigned(hash ^ (hash >>> 29), 2L * modulus);
-    return shard < leaderUrls.size() ? shard : shard - modulus;
+    return shard < shards.size() ? shard : shard - modulus;
   }
 
   /**

@@ -54,7 +54,8 @@ final class ProxyChooser {
   }
 
   long patienceMillis() {
-    long patience = Math.max(timings.minProxyPatienceMillis, (long) (PATIENCE_FACTOR * usualWaitMillis));
+    long patience =
+        Math.max(timings.minProxyPatienceMillis, (long) (PATIENCE_FACTOR * usualWaitMillis));
     return Math.min(patience, timings.positionResendMillis);
   }
 

@@ -157,9 +157,8 @@ final class RebalancePlanner {
       return true;
     }
     int lessCrowded = layout.crowding(voter, others) - layout.crowding(spare, others);
-    boolean evens =
-        group != Groups.CONTROL && layout.load(voter) > layout.load(spare) + draft.weight(group);
-    return draft.node(voter).getUp() && (lessCrowded > 0 || (lessCrowded == 0 && evens));
+    boolean improves = group != Groups.CONTROL && layout.improves(group, voter, spare);
+    return draft.node(voter).getUp() && (lessCrowded > 0 || (lessCrowded == 0 && improves));
   }
 
   private Optional<String> spareFor(int group, String voter) {

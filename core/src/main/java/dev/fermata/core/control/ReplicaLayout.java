@@ -13,20 +13,33 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** How a draft view's replicas are spread over nodes and zones, and where to place another. */
+/**
+ * How a draft view's replicas are spread over nodes and zones, and where to place another.
+ *
+ * <p>Where there are more nodes than shards, a node is <i>filled</i> with as many replicas as a
+ * shard has before an empty one gets any. Every follower then leads another shard. So when it is
+ * elected, its JVM has compiled a leader's code, and it has connections to the other leaders.
+ */
 final class ReplicaLayout {
   /** How many equally light nodes of a zone are compared by their lanes. */
   private static final int MAX_TIES = 16;
 
   private final ViewBuilder draft;
+
+  /** How many replicas of shards fill a node. */
+  private final int full;
+
   private final Map<String, int[]> laneLoads = new HashMap<>();
   private final Map<String, Integer> loads = new HashMap<>();
+  private final Map<String, Integer> shardCounts = new HashMap<>();
 
-  /** The nodes that could be given a replica now, the lightest first. */
+  /** The nodes that could be given a replica now, the best place for a shard first. */
   private final Map<String, List<String>> candidatesByZone = new LinkedHashMap<>();
 
   ReplicaLayout(ViewBuilder draft) {
     this.draft = draft;
+    // With fewer shards than replicas, some followers lead nothing wherever they are.
+    this.full = draft.groups().size() > draft.replicasPerShard() ? draft.replicasPerShard() : 1;
     for (int group = 0; group < draft.groups().size(); group++) {
       count(group, 1);
     }
@@ -58,6 +71,27 @@ final class ReplicaLayout {
     return loads.getOrDefault(node, 0);
   }
 
+  /**
+   * Whether to move a replica of this shard from one node to the other: to even the load, or to
+   * fill one node with what another that is partly filled has.
+   */
+  boolean improves(int group, String from, String to) {
+    if (shards(from) > full) {
+      return shards(to) < full || load(from) > load(to) + draft.weight(group);
+    }
+    return shards(from) <= shards(to) && shards(to) < full;
+  }
+
+  private int shards(String node) {
+    return shardCounts.getOrDefault(node, 0);
+  }
+
+  /** Lower for a better place. A shard goes first to the fullest node that is not yet filled. */
+  private int cost(int group, String node) {
+    boolean partlyFilled = shards(node) > 0 && shards(node) < full;
+    return group != Groups.CONTROL && partlyFilled ? -shards(node) : load(node);
+  }
+
   /** How many of the other nodes are in this node's zone. */
   int crowding(String node, List<String> others) {
     var zone = draft.node(node).getZone();
@@ -74,16 +108,22 @@ final class ReplicaLayout {
    */
   Optional<String> bestBeside(int group, List<String> others, Predicate<String> eligible) {
     return candidatesByZone.values().stream()
-        .flatMap(zone -> lightest(zone, eligible.and(not(others::contains))))
+        .flatMap(zone -> cheapest(group, zone, eligible.and(not(others::contains))))
         .min(
             comparingInt((String node) -> crowding(node, others))
-                .thenComparingInt(this::load)
+                .thenComparingInt(node -> cost(group, node))
                 .thenComparingInt(node -> laneLoads(node)[draft.laneOf(group, node)]));
   }
 
-  private Stream<String> lightest(List<String> sorted, Predicate<String> eligible) {
-    int least = sorted.stream().filter(eligible).findFirst().map(this::load).orElse(-1);
-    return sorted.stream().takeWhile(node -> load(node) <= least).filter(eligible).limit(MAX_TIES);
+  private Stream<String> cheapest(int group, List<String> zone, Predicate<String> eligible) {
+    var sorted =
+        group == Groups.CONTROL ? zone.stream().sorted(comparingInt(this::load)).toList() : zone;
+    int least =
+        sorted.stream().filter(eligible).findFirst().map(node -> cost(group, node)).orElse(0);
+    return sorted.stream()
+        .takeWhile(node -> cost(group, node) <= least)
+        .filter(eligible)
+        .limit(MAX_TIES);
   }
 
   void want(int group, List<String> voters) {
@@ -94,12 +134,15 @@ final class ReplicaLayout {
   }
 
   private void sortCandidates() {
-    candidatesByZone.values().forEach(zone -> zone.sort(comparingInt(this::load)));
+    candidatesByZone
+        .values()
+        .forEach(zone -> zone.sort(comparingInt(node -> cost(Groups.ofShard(0), node))));
   }
 
   private void count(int group, int sign) {
     for (var node : draft.group(group).getWantedList()) {
       loads.merge(node, sign * draft.weight(group), Integer::sum);
+      shardCounts.merge(node, group == Groups.CONTROL ? 0 : sign, Integer::sum);
       laneLoads(node)[draft.laneOf(group, node)] += sign * draft.weight(group);
     }
   }

@@ -108,10 +108,15 @@ public final class FailureDetector {
   }
 
   void heardFrom(String node) {
-    var peer = peers.get(node);
-    if (peer != null && !peer.heard) {
+    var peer = peer(node);
+    if (!peer.heard) {
       peer.heard = true;
     }
+  }
+
+  /** Whether the node has sent something lately, so that a connection to it is probably open. */
+  synchronized boolean isInTouch(String node) {
+    return peers.containsKey(node) && quietMillis(node) <= timings.detector().inTouchMillis;
   }
 
   synchronized void pinged(String node) {

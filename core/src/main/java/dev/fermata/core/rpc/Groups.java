@@ -3,6 +3,8 @@ package dev.fermata.core.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fermata.core.schema.View;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Which shard holds what, and how groups are numbered. Stored data depends on all of it. */
 public final class Groups {
@@ -31,6 +33,12 @@ public final class Groups {
   /** The number of shards, including those that resharding has not given keys yet. */
   public static int shardGroupCount(View view) {
     return view.getGroupsCount() - 1;
+  }
+
+  /** The nodes that have a replica of some shard, or are getting one. */
+  public static Set<String> nodesWithShards(View view) {
+    var shards = view.getGroupsList().stream().skip(ofShard(0));
+    return shards.flatMap(shard -> shard.getReplicasList().stream()).collect(Collectors.toSet());
   }
 
   /** The shard of a key or an id in a cluster that was never resharded. See {@link ShardMap}. */

@@ -10,27 +10,40 @@ import java.util.function.Consumer;
 
 /** A server on this lane, and the requests that it has yet to answer. */
 final class HostedServer {
+  /** Far below the silence after which a node is pinged. */
+  static final int MAX_DELAY_MILLIS = 32;
+
+  /**
+   * The advised delay begins at this rate, and is longest at twice that. With a packet for each
+   * request and response, a small machine's network is then saturated, long before its lane is.
+   */
+  private static final int BUSY_REQUESTS_PER_SECOND = 3_000;
+
   private final Server server;
   private final BiConsumer<String, Packet> send;
   private final Map<Asker, Open> open = new LinkedHashMap<>();
 
   private int served;
+  private int advisedDelayMillis;
 
   private record Asker(String node, int lane, long id) {}
 
   private final class Open implements Consumer<Response> {
     private final Asker asker;
     private final boolean batched;
+    private final int delayMillis;
 
-    Open(Asker asker, boolean batched) {
+    Open(Asker asker, Packet request) {
       this.asker = asker;
-      this.batched = batched;
+      this.batched = request.getBatched();
+      this.delayMillis = Math.clamp(request.getDelayMillis(), 0, MAX_DELAY_MILLIS);
     }
 
     @Override
     public void accept(Response response) {
       if (open.remove(asker, this)) {
-        answer(Packet.newBuilder().setResponse(response).setBatched(batched));
+        var body = Packet.newBuilder().setResponse(response).setBatched(batched);
+        answer(body.setDelayMillis(delayMillis).setAdvisedDelayMillis(advisedDelayMillis));
       }
     }
 
@@ -49,18 +62,20 @@ final class HostedServer {
    */
   void serve(String node, Packet packet) {
     var asker = new Asker(node, packet.getReplyLane(), packet.getId());
-    var reply = new Open(asker, packet.getBatched());
+    var reply = new Open(asker, packet);
     if (open.putIfAbsent(asker, reply) == null) {
       served++;
       server.serve(packet.getRequest(), reply);
     }
   }
 
-  /** How many requests the server has received since this was last called. */
-  int takeServedCount() {
-    int count = served;
+  /** Returns the requests a second since the last call, and bases its advice on them. */
+  int takeRate(long sinceMillis) {
+    int rate = (int) (1_000L * served / sinceMillis);
     served = 0;
-    return count;
+    long excess = Math.clamp(rate - BUSY_REQUESTS_PER_SECOND, 0, BUSY_REQUESTS_PER_SECOND);
+    advisedDelayMillis = (int) (MAX_DELAY_MILLIS * excess / BUSY_REQUESTS_PER_SECOND);
+    return rate;
   }
 
   int unanswered() {

@@ -23,6 +23,7 @@ final class LeaderCache {
   private final FailureDetector detector;
   private final Monitor monitor;
   private final Map<Integer, String> guesses = new HashMap<>();
+  private final Map<Integer, Integer> advisedDelays = new HashMap<>();
   private final Map<Integer, Log<?, ?>> replicasHere = new HashMap<>();
   private final Map<Integer, String> lastFollowed = new HashMap<>();
   private final Set<Integer> ledBefore = new HashSet<>();
@@ -127,6 +128,19 @@ final class LeaderCache {
       guess = view.getGroups(group).getPreferredLeader();
     }
     return guess == null || guess.isEmpty() || detector.isSuspect(guess) ? null : guess;
+  }
+
+  /** How long the group's leader last asked that requests which are not urgent be held. */
+  int advisedDelayMillis(int group) {
+    return advisedDelays.isEmpty() ? 0 : advisedDelays.getOrDefault(group, 0);
+  }
+
+  void noteAdvice(int group, int delayMillis) {
+    if (delayMillis > 0) {
+      advisedDelays.put(group, Math.min(delayMillis, HostedServer.MAX_DELAY_MILLIS));
+    } else if (!advisedDelays.isEmpty()) {
+      advisedDelays.remove(group);
+    }
   }
 
   void learn(int group, String leader) {

@@ -181,11 +181,20 @@ public final class Router {
     }
   }
 
-  /** Announces an election to every router, so that none has to wait for its own timeout. */
+  /**
+   * Announces an election to the other routers, so that none has to wait for its own timeout. It
+   * leaves out spare nodes that have not been in touch. They probably ask nothing, and a new leader
+   * has no time to connect to hundreds of them.
+   */
   private void announce(Elected elected) {
     var packet = Packet.newBuilder().setLane(lane).setElected(elected).build();
+    var withShards = Groups.nodesWithShards(view());
     for (var node : view().getNodesList()) {
-      if (node.getUp() && !node.getId().equals(self.getNode())) {
+      boolean mayAsk =
+          !node.getStorage()
+              || withShards.contains(node.getId())
+              || detector.isInTouch(node.getId());
+      if (mayAsk && node.getUp() && !node.getId().equals(self.getNode())) {
         send(node.getId(), packet);
       }
     }
@@ -370,7 +379,11 @@ public final class Router {
     }
     var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
     // A settle may wait for a batch, since its commit has been acknowledged already.
-    packet.setBatched(ask.request.getSpace().hasSettle());
+    var space = ask.request.getSpace();
+    packet.setBatched(space.hasSettle());
+    if (space.hasSettle() || (space.hasCheck() && !space.getCheck().hasPosition())) {
+      packet.setDelayMillis(leaders.advisedDelayMillis(ask.group));
+    }
     send(node, packet.setRequest(ask.requestAt(loop.millis())).build());
   }
 
@@ -449,6 +462,7 @@ public final class Router {
     }
     cancel(ask);
     leaders.learn(ask.group, node);
+    leaders.noteAdvice(ask.group, packet.getAdvisedDelayMillis());
     if (packet.getResponse().getShards() > 0 && followsSplit(ask, packet.getResponse())) {
       return;
     }
@@ -499,9 +513,7 @@ public final class Router {
   private void reportRequestRates() {
     long millis = Math.max(1, loop.millis() - ratesSince);
     ratesSince = loop.millis();
-    hosted.forEach(
-        (group, server) ->
-            measurements.onRequestRate(group, (int) (1_000L * server.takeServedCount() / millis)));
+    hosted.forEach((group, server) -> measurements.onRequestRate(group, server.takeRate(millis)));
   }
 
   private void tick() {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Drain;
 import dev.fermata.core.schema.GroupInfo;
@@ -147,6 +148,30 @@ class PlacementTest implements RebalancePlanner.SavedViews {
             .filter(node -> leaders.contains(node.getId()))
             .collect(groupingBy(NodeInfo::getZone, counting()));
     assertThat(leadsByZone.values()).containsExactlyInAnyOrder(21L, 22L, 22L);
+  }
+
+  @Test
+  void withNodesToSpareEveryFollowerLeadsAnotherShardHoweverHotItsOwnIs() {
+    lanes = 2;
+    bootstrap(300, 3, 63, 3);
+    edit(draft -> draft.setWeight(7, 8));
+    rebalance();
+
+    var shards = view.getGroupsList().stream().skip(1).toList();
+    var leaders = shards.stream().map(GroupInfo::getPreferredLeader).toList();
+    assertThat(shards)
+        .allSatisfy(shard -> assertThat(leaders).containsAll(shard.getReplicasList()));
+    assertThat(leaders).doesNotContainAnyElementsOf(view.getGroups(0).getReplicasList());
+  }
+
+  @Test
+  void manyNewNodesAreFilledOneAfterAnother() {
+    bootstrap(3, 3, 9, 3);
+    edit(draft -> IntStream.range(3, 27).forEach(i -> draft.enter("n" + i, node(i, 3), true)));
+    rebalance();
+
+    assertEven();
+    assertThat(Groups.nodesWithShards(view)).hasSize(9);
   }
 
   @Test
@@ -326,8 +351,28 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   private void assertEven() {
     var replicas = perNode((group, node) -> group.getReplicasList().contains(node));
     var leads = perNode((group, node) -> group.getPreferredLeader().equals(node));
-    assertThat(replicas.getMax() - replicas.getMin()).as("replicas").isLessThanOrEqualTo(1);
+    if (view.getNodesCount() < view.getGroupsCount()) {
+      assertThat(replicas.getMax() - replicas.getMin()).as("replicas").isLessThanOrEqualTo(1);
+    } else {
+      assertFilled();
+    }
     assertThat(leads.getMax()).as("leads").isEqualTo((int) Math.ceil(leads.getAverage()));
+  }
+
+  /**
+   * With more nodes than shards: no node has more than its fill, and at most one shard's have less.
+   */
+  private void assertFilled() {
+    int fill = view.getReplicasPerShard();
+    var shardsByNode =
+        view.getGroupsList().stream()
+            .skip(1)
+            .flatMap(shard -> shard.getReplicasList().stream())
+            .collect(groupingBy(node -> node, counting()));
+    assertThat(shardsByNode.values()).allMatch(count -> count <= fill);
+    assertThat(shardsByNode.values())
+        .filteredOn(count -> count < fill)
+        .hasSizeLessThanOrEqualTo(fill);
   }
 
   private IntSummaryStatistics perNode(BiPredicate<GroupInfo, String> has) {

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HostedServerTest {
@@ -33,6 +34,22 @@ class HostedServerTest {
     hosted.serve("n1", REQUEST);
     answerAll();
     assertThat(answered).containsExactly("n1", "n1");
+  }
+
+  @Test
+  void onlyABusyServerAdvisesADelayAndAResponseInheritsThatOfItsRequest() {
+    var sent = new ArrayList<Packet>();
+    var server =
+        new HostedServer(
+            (_, reply) -> reply.accept(Response.getDefaultInstance()), (_, it) -> sent.add(it));
+    for (int perSecond : List.of(1_000, 20_000, 1_000)) {
+      IntStream.range(0, perSecond).forEach(_ -> server.serve("n1", REQUEST));
+      assertThat(server.takeRate(1_000)).isBetween(perSecond, perSecond + 1);
+      server.serve("n1", REQUEST.toBuilder().setDelayMillis(7).build());
+      assertThat(sent.getLast().getAdvisedDelayMillis())
+          .isEqualTo(perSecond > 1_000 ? HostedServer.MAX_DELAY_MILLIS : 0);
+      assertThat(sent.getLast().getDelayMillis()).isEqualTo(7);
+    }
   }
 
   private void answerAll() {

@@ -119,7 +119,8 @@ final class Link extends ByteToMessageDecoder {
   void send(Packet packet) {
     idleTicks = 0;
     awaitsReply = true;
-    var buffer = outgoing(packet.getBatched() ? loop.writeDelayMillis() : 0);
+    long ownDelayMillis = packet.getBatched() ? loop.writeDelayMillis() : 0;
+    var buffer = outgoing(Math.max(ownDelayMillis, packet.getDelayMillis()));
     if (!ours.getCluster().equals(directory.cluster())) {
       ours = ours.toBuilder().setCluster(directory.cluster()).build();
       Frame.write(buffer, Kind.HELLO, ours);

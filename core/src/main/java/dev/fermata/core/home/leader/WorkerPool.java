@@ -11,24 +11,47 @@ import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.Wake;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses the nodes that run one home's workflows. The leader's own node runs them, which saves
- * network hops, except for a fair share that goes to a few of the nodes that lead no group. The
- * control group's leader gets no such share, since every commit waits for it.
+ * network hops, except for two shares:
+ *
+ * <ul>
+ *   <li>Nodes that take no replicas, and followers that lead nothing, always get a fair share. The
+ *       former are there for it, and the latter must be warm when they are elected.
+ *   <li>Spare nodes, which have no replica yet, get a share that grows while this lane lags.
+ * </ul>
  */
 final class WorkerPool {
+  private static final int HASH_BITS = 24;
+
+  /** Some workers, and the fraction of the workflows that is their fair share. */
+  private record Workers(List<String> nodes, double share) {
+    static final Workers NONE = new Workers(List.of(), 0);
+
+    String pick(int hash) {
+      return nodes.get(hash % nodes.size());
+    }
+  }
+
   private final int shard;
   private final Router router;
   private final boolean alwaysElsewhere;
   private final Loop loop;
   private final SlowStart slowStart;
+
   private View view = View.getDefaultInstance();
-  private List<String> remoteWorkers = List.of();
-  private int leaders;
-  private int others;
+  private Workers steady = Workers.NONE;
+  private Workers spare = Workers.NONE;
+
+  /** How much of their fair share the spare nodes get, from 0 to 1. */
+  private double pressure;
+
+  private long tickedAtMillis;
 
   WorkerPool(int shard, Router router, Loop loop, boolean alwaysElsewhere) {
     this.shard = shard;
@@ -37,6 +60,7 @@ final class WorkerPool {
     this.loop = loop;
     this.slowStart =
         new SlowStart(Groups.ofShard(shard), router.self().getNode(), router.timings().control());
+    this.tickedAtMillis = loop.millis();
   }
 
   /**
@@ -45,16 +69,32 @@ final class WorkerPool {
    */
   String workerFor(String workflow) {
     refresh();
-    int hash = (workflow.hashCode() * 0x9e3779b9) >>> 8;
-    var chosen =
-        !remoteWorkers.isEmpty() && hash % (leaders + others) >= leaders
-            ? remoteWorkers.get(hash / (leaders + others) % remoteWorkers.size())
-            : slowStart.workerFor(hash, loop.millis());
+    int hash = (workflow.hashCode() * 0x9e3779b9) >>> (Integer.SIZE - HASH_BITS);
+    double point = (double) hash / (1 << HASH_BITS);
+    String chosen;
+    if (point < steady.share()) {
+      chosen = steady.pick(hash);
+    } else if (point < steady.share() + (1 - steady.share()) * spare.share() * pressure) {
+      chosen = spare.pick(hash);
+    } else {
+      chosen = slowStart.workerFor(hash, loop.millis());
+    }
     return chosen == null || router.pinger().isSuspect(chosen) ? router.self().getNode() : chosen;
   }
 
   void send(String worker, Wake.Builder wake) {
     router.send(worker, Packet.newBuilder().setWorker(Groups.ofShard(shard)).setWake(wake).build());
+  }
+
+  void tick() {
+    long millis = loop.millis() - tickedAtMillis;
+    tickedAtMillis += millis;
+    var timings = loop.timings().workflow();
+    double step =
+        loop.lagMillis() >= timings.offloadLagMillis
+            ? (double) millis / timings.offloadRiseMillis
+            : (double) -millis / timings.offloadFallMillis;
+    pressure = Math.clamp(pressure + step, 0, 1);
   }
 
   private void refresh() {
@@ -63,7 +103,7 @@ final class WorkerPool {
     }
     view = router.view();
     slowStart.see(view, loop.millis());
-    var busy =
+    var leaders =
         view.getGroupsList().stream()
             .map(GroupInfo::getPreferredLeader)
             .filter(leader -> !alwaysElsewhere)
@@ -71,16 +111,29 @@ final class WorkerPool {
     var free =
         view.getNodesList().stream()
             .filter(node -> Views.isInService(node) && node.getWorker())
-            .map(NodeInfo::getId)
-            .filter(id -> !busy.contains(id) && !id.equals(router.self().getNode()))
+            .filter(node -> !leaders.contains(node.getId()))
+            .filter(node -> !node.getId().equals(router.self().getNode()))
             .toList();
-    leaders = busy.size();
-    others = free.size();
-    int groups = Math.max(1, Math.min(others, Groups.shardCount(view)));
-    remoteWorkers =
-        IntStream.range(0, others)
-            .filter(i -> i % groups == shard % groups)
-            .mapToObj(free::get)
-            .toList();
+    var withShards = Groups.nodesWithShards(view);
+    var voters = view.getGroups(Groups.CONTROL).getReplicasList();
+    Predicate<NodeInfo> isSteady =
+        node -> alwaysElsewhere || !node.getStorage() || withShards.contains(node.getId());
+    steady = shareOf(free.stream().filter(isSteady), leaders.size());
+    spare =
+        shareOf(
+            free.stream().filter(isSteady.negate()).filter(node -> !voters.contains(node.getId())),
+            leaders.size());
+  }
+
+  /** This shard's few of the nodes, so that no leader talks to all of them. */
+  private Workers shareOf(Stream<NodeInfo> nodes, int leaders) {
+    var all = nodes.map(NodeInfo::getId).toList();
+    if (all.isEmpty()) {
+      return Workers.NONE;
+    }
+    int groups = Math.min(all.size(), Groups.shardCount(view));
+    var own = IntStream.range(0, all.size()).filter(i -> i % groups == shard % groups);
+    return new Workers(
+        own.mapToObj(all::get).toList(), (double) all.size() / (all.size() + leaders));
   }
 }

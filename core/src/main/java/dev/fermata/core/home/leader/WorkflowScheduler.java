@@ -136,6 +136,7 @@ final class WorkflowScheduler implements LeaderTask {
 
   @Override
   public void tick() {
+    workerPool.tick();
     var suspected = new HashSet<String>();
     workers.forEach(
         (worker, lostLinks) -> {

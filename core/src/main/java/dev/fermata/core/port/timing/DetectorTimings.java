@@ -52,6 +52,9 @@ public final class DetectorTimings extends TimingGroup {
   /** One relapse is forgotten for each period of this length in which the node is healthy. */
   public final long forgetRelapseMillis = vary(120_000);
 
+  /** A node that has sent a packet within this time probably still has a connection open. */
+  public final long inTouchMillis = vary(30_000);
+
   public DetectorTimings(Variation variation) {
     super(variation);
     require(suspectMillis < confirmedGoneMillis, "a process is suspected before it is given up");

@@ -76,6 +76,15 @@ public final class WorkflowTimings extends TimingGroup {
   /** The timeout of a trigger's long poll for the end of a workflow that it started. */
   public final long triggerRunPollMillis = vary(30_000);
 
+  /** The lag at which a lane moves workflows to spare nodes. One that only batches lags less. */
+  public final long offloadLagMillis = vary(5);
+
+  /** How long a lane must lag for spare nodes to get their whole share. Their JVMs may be cold. */
+  public final long offloadRiseMillis = vary(20_000);
+
+  /** How long that share takes to end. It is steady when the lane lags for a tenth of the time. */
+  public final long offloadFallMillis = 9 * offloadRiseMillis;
+
   public WorkflowTimings(Variation variation) {
     super(variation);
     require(

@@ -37,6 +37,7 @@ import java.util.stream.Stream;
  */
 public final class AnyNode implements AutoCloseable {
   private static final long FIRST_PAUSE_MILLIS = 5;
+  private static final long SECOND_PAUSE_MILLIS = FIRST_PAUSE_MILLIS + FIRST_PAUSE_MILLIS / 4;
   private static final long MAX_PAUSE_MILLIS = 1000;
   private static final int SENDERS_AT_A_TIME = 32;
 
@@ -70,7 +71,9 @@ public final class AnyNode implements AutoCloseable {
             .await();
   }
 
-  /** From now on, the first try of a request about a workflow goes to its {@link Homes home}. */
+  /**
+   * From now on, the first two tries of a request about a workflow go to its {@link Homes home}.
+   */
   public void preferHomes() {
     var _ =
         send(Request.get("/v1/cluster"))
@@ -221,7 +224,7 @@ public final class AnyNode implements AutoCloseable {
 
     void attempt(
         Request request, boolean retrying, long pause, CompletableFuture<Response> answer) {
-      (pause == FIRST_PAUSE_MILLIS ? bestLink(request) : nextLink())
+      (pause <= SECOND_PAUSE_MILLIS ? bestLink(request) : nextLink())
           .send(
               request,
               response -> {
@@ -243,11 +246,14 @@ public final class AnyNode implements AutoCloseable {
     }
 
     private Link bestLink(Request request) {
-      return Optional.ofNullable(request.workflow())
-          .flatMap(homes::leaderUrl)
-          .map(linksByUrl::get)
-          .filter(Link::isReady)
-          .orElseGet(this::nextLink);
+      var workflow = request.workflow();
+      for (var url : workflow == null ? List.<String>of() : homes.replicaUrls(workflow)) {
+        var link = linksByUrl.get(url);
+        if (link != null && link.isReady()) {
+          return link;
+        }
+      }
+      return nextLink();
     }
 
     /** A node that is ready; failing that, one that answers; failing that, any. */
