@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.node.local.LocalCluster;
-import dev.fermata.verification.driver.Await;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -123,13 +122,8 @@ class RunawayIT {
     assertThat(http.transact("fill", "{'put': " + puts + "}").path("state").asText())
         .isEqualTo("committed");
 
-    // Using up its CPU time may take longer than one request waits, which is then sent again.
-    var drain =
-        Await.poll(
-            "the transaction to end",
-            () -> http.put("/v1/transactions/drain", "{'take': " + takes + "}"),
-            response -> response.raw().statusCode() != 503);
-    assertThat(drain.is(200).path("reason").asText()).isEqualTo("too-costly");
+    assertThat(http.transact("drain", "{'take': " + takes + "}").path("reason").asText())
+        .isEqualTo("too-costly");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.fermata.node.sandbox;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
 import java.io.IOException;
@@ -20,6 +21,9 @@ final class SandboxProcess {
 
   /** The child's CPU time at which it is killed. Null between requests. */
   private volatile @Nullable Duration killAt;
+
+  /** The last child that was killed for its CPU time. */
+  private volatile @Nullable Process overdue;
 
   private ByteString loadedJar = ByteString.EMPTY;
 
@@ -52,6 +56,7 @@ final class SandboxProcess {
     var child = process;
     var limit = killAt;
     if (child != null && limit != null && cpuOf(child).compareTo(limit) > 0) {
+      overdue = child;
       child.destroyForcibly();
     }
   }
@@ -75,9 +80,18 @@ final class SandboxProcess {
     return request;
   }
 
+  /** A crash is tried again. A kill for CPU time is not, since it would only happen again. */
   private SandboxResponse crashed(String why) {
+    var killed = overdue;
+    boolean wasOverdue = killed != null && killed.equals(process);
     stop();
-    return SandboxResponse.newBuilder().setCrashed(why).build();
+    var response = SandboxResponse.newBuilder();
+    if (!wasOverdue) {
+      return response.setCrashed(why).build();
+    }
+    var limit = limits.cpu().toMillis() + " ms of CPU time";
+    response.getOverrunBuilder().setLocation(Overrun.NOWHERE).setLimit(limit);
+    return response.build();
   }
 
   private Process start() throws IOException {

@@ -40,6 +40,7 @@ final class ThreadGuard implements Guard {
     long firstSeenAtNanos;
     long firstCpuNanos;
     long lastCpuNanos;
+    long fullCollectionsBefore;
 
     Call(String workflow, Limits limits, long bytesBefore) {
       this.workflow = workflow;
@@ -112,15 +113,18 @@ final class ThreadGuard implements Guard {
       return call.overrun;
     }
     if (thrown instanceof OutOfMemoryError) {
-      long mebibytes = Runtime.getRuntime().maxMemory() >> 20;
-      var location = Overrun.locationIn(thrown.getStackTrace(), call.location);
-      return new Overrun(true, location, "a heap of " + mebibytes + " MiB");
+      return heapFull(Overrun.locationIn(thrown.getStackTrace(), call.location));
     }
     if (thrown instanceof StackOverflowError) {
       var location = Overrun.locationIn(thrown.getStackTrace(), call.location);
       return new Overrun(true, location, "a thread's stack");
     }
     return bytes > call.limits.bytes() ? tooManyBytes(call) : null;
+  }
+
+  static Overrun heapFull(String location) {
+    long mebibytes = Runtime.getRuntime().maxMemory() >> 20;
+    return new Overrun(true, location, "a heap of " + mebibytes + " MiB");
   }
 
   static Overrun tooManyBytes(Call call) {

@@ -159,6 +159,7 @@ public final class Watchdog implements AutoCloseable {
       var call = guard.current;
       if (call != null && call != guard.seen) {
         call.firstSeenAtNanos = now;
+        call.fullCollectionsBefore = Shared.HEAP.fullCollections();
         call.firstCpuNanos = call.lastCpuNanos = guard.cpuNanos();
       } else if (call != null && now - call.firstSeenAtNanos > SLOW_NANOS) {
         slowNow.add(call.workflow);
@@ -202,6 +203,8 @@ public final class Watchdog implements AutoCloseable {
       listener.stuck(call.workflow, call.location);
     } else if (bytes > limits.bytes()) {
       stop(guard, call, ThreadGuard.tooManyBytes(call));
+    } else if (Shared.HEAP.hasFilledSince(call.fullCollectionsBefore)) {
+      stop(guard, call, ThreadGuard.heapFull(call.location));
     } else if (NANOSECONDS.toMillis(call.chargedNanos) >= maxMillis) {
       var limit = Math.max(0, maxMillis) + " ms of CPU time without waiting";
       stop(guard, call, new Overrun(false, call.location, limit));
