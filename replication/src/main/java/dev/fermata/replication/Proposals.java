@@ -15,13 +15,16 @@ final class Proposals<C extends MessageLite, R> {
   /** The commands of one entry, which was appended at the given time. */
   record Batch<C, R>(long index, List<Proposal<C, R>> proposals, long bytes, long sentAtMillis) {}
 
+  /** The most that one command counts in the backlog, so that one large commit is not taken for overload. */
+  private static final int MAX_COUNTED_BYTES = 1 << 20;
+
   private final ArrayDeque<Proposal<C, R>> waiting = new ArrayDeque<>();
   private final ArrayDeque<Batch<C, R>> inFlight = new ArrayDeque<>();
   private long bytes;
 
   void add(C command, Consumer<R> applied) {
     waiting.add(new Proposal<>(command, applied));
-    bytes += command.getSerializedSize();
+    bytes += countedBytes(command);
   }
 
   boolean hasWaiting() {
@@ -41,14 +44,20 @@ final class Proposals<C extends MessageLite, R> {
     var entry = Entry.newBuilder();
     var batch = new ArrayList<Proposal<C, R>>();
     long batchBytes = 0;
+    long counted = 0;
     while (!waiting.isEmpty() && batchBytes < maxBytes) {
       Proposal<C, R> proposal = waiting.remove();
       batch.add(proposal);
       batchBytes += proposal.command().getSerializedSize();
+      counted += countedBytes(proposal.command());
       entry.addCommands(proposal.command().toByteString());
     }
-    inFlight.add(new Batch<>(index, batch, batchBytes, nowMillis));
+    inFlight.add(new Batch<>(index, batch, counted, nowMillis));
     return entry;
+  }
+
+  private static int countedBytes(MessageLite command) {
+    return Math.min(command.getSerializedSize(), MAX_COUNTED_BYTES);
   }
 
   /** Null if the entry at this index holds no commands of this leader. */

@@ -48,6 +48,10 @@ public final class ClientService {
   private static final String NOT_JOINED =
       "This node has not joined a cluster yet. Ask another node, or initialize the cluster.";
 
+  private interface InputCheck {
+    Optional<String> problemWith(Start.Builder start);
+  }
+
   private final Router router;
   private final Loop loop;
   private final RequestTimings timings;
@@ -137,7 +141,7 @@ public final class ClientService {
                 program ->
                     submit(
                         clientRequest,
-                        program,
+                        it -> supervisor.problemWith(program, it),
                         start.setProgram(program.hash()),
                         clientRequest::done));
           }
@@ -172,6 +176,22 @@ public final class ClientService {
 
   /** Runs a transaction, and answers once it has ended. */
   public void transact(String id, ByteString body, Consumer<Outcome<Status>> then) {
+    transact(id, body, start -> supervisor.problemWith(Program.TRANSACTIONS, start), then);
+  }
+
+  /** Checks a transaction's body. Any thread may call this, so that a large one need not be checked on a lane. */
+  public static CheckedTransaction checkTransaction(ByteString body) {
+    return new CheckedTransaction(body, Program.TRANSACTIONS.problemWith(Program.TRANSACTION, body));
+  }
+
+  /** A transaction's body, and why it is invalid if it is. */
+  public record CheckedTransaction(ByteString body, Optional<String> problem) {}
+
+  public void transact(String id, CheckedTransaction checked, Consumer<Outcome<Status>> then) {
+    transact(id, checked.body(), _ -> checked.problem(), then);
+  }
+
+  private void transact(String id, ByteString body, InputCheck check, Consumer<Outcome<Status>> then) {
     begin(
         id,
         timings.longTimeoutMillis,
@@ -180,7 +200,7 @@ public final class ClientService {
           if (pending.hold(Priority.START, router.shardOf(id), body.size(), clientRequest)) {
             submit(
                 clientRequest,
-                Program.TRANSACTIONS,
+                check,
                 startOf(id, Program.TRANSACTION, body),
                 status -> awaitEnding(clientRequest, status));
           }
@@ -341,7 +361,7 @@ public final class ClientService {
 
   private void submit(
       ClientRequest<Status> clientRequest,
-      Program program,
+      InputCheck check,
       Start.Builder start,
       Consumer<Status> started) {
     // Release the permit at once, since the home's lane applies its own admission control.
@@ -352,17 +372,17 @@ public final class ClientService {
         start.getInput().size(),
         permit -> {
           permit.release();
-          checkAndSend(clientRequest, program, start, started);
+          checkAndSend(clientRequest, check, start, started);
         },
         _ -> clientRequest.refuseForOverload());
   }
 
   private void checkAndSend(
       ClientRequest<Status> clientRequest,
-      Program program,
+      InputCheck check,
       Start.Builder start,
       Consumer<Status> started) {
-    var problem = supervisor.problemWith(program, start);
+    var problem = check.problemWith(start);
     if (problem.isPresent()) {
       clientRequest.refuse(Why.INVALID, problem.get());
       return;

@@ -62,7 +62,7 @@ public interface Log<C, R> {
   void confirm(Runnable confirmed);
 
   /**
-   * The bytes that are proposed and not yet applied. They grow with a slow disk or a lost majority.
+   * The bytes that are proposed and not yet applied. They grow with a slow disk or a lost majority. One large command counts only in part.
    */
   long backlogBytes();
 

@@ -62,6 +62,12 @@ public final class ChannelPart {
     return changes.values();
   }
 
+  /** The change to one tuple's count, or 0. */
+  long amountOf(ByteString tuple) {
+    var change = changes.get(tuple);
+    return change == null ? 0 : change.amount();
+  }
+
   /** The number of copies that this part puts, capped at {@link Bounds#MAX} + 1. */
   public long gains() {
     return gains;

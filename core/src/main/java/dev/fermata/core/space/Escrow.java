@@ -8,6 +8,8 @@ import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,15 +23,21 @@ import java.util.function.Consumer;
  *
  * <p>There is a {@link PatternSums} for each pattern that is claimed and each tuple that is
  * changed, so a grant costs the same however many holds there are. Only the first claim of a
- * pattern with conditions examines every hold.
+ * pattern with conditions examines every hold. The puts of a bulk part get no sums until another hold claims their tuples.
  */
 public final class Escrow {
+  /** A part with more changes than this is a bulk part. */
+  static final int BULK_CHANGES = 256;
+
   private final ChannelId channel;
   private final Channels channels;
   private final PatternMap<PatternSums> sumsByPattern = new PatternMap<>();
 
   /** The held parts by the number of their hold, which is the order in which they were granted. */
   private final NavigableMap<Long, ChannelPart> channelParts = new TreeMap<>();
+
+  /** The held bulk parts. */
+  private final List<ChannelPart> bulkParts = new ArrayList<>(0);
 
   private long gains;
   private long netLoss;
@@ -51,7 +59,7 @@ public final class Escrow {
 
   /** Whether some hold may change a tuple that matches the pattern. */
   boolean mayChange(Pattern pattern) {
-    return isChanging() && (!Patterns.isExact(pattern) || sumsByPattern.get(pattern) != null);
+    return isChanging() && (!Patterns.isExact(pattern) || !bulkParts.isEmpty() || sumsByPattern.get(pattern) != null);
   }
 
   public PatternSums sums(Pattern pattern) {
@@ -88,12 +96,16 @@ public final class Escrow {
   void add(long number, ChannelPart channelPart) {
     forEachPattern(channelPart, this::retain);
     channelParts.put(number, channelPart);
+    if (isBulk(channelPart)) {
+      bulkParts.add(channelPart);
+    }
     count(channelPart, sumsByPattern.nets(channelPart), 1);
   }
 
   void remove(long number, ChannelPart channelPart, boolean committed) {
     var held = channelParts.remove(number);
     invariant(held != null, "a hold is released from %s, where it has no part", channel);
+    bulkParts.remove(channelPart);
     var nets = sumsByPattern.nets(channelPart);
     count(channelPart, nets, -1);
     if (committed) {
@@ -167,12 +179,13 @@ public final class Escrow {
 
   private PatternSums newSums(Pattern pattern) {
     var sums = new PatternSums(pattern);
-    // An exact tuple that some hold changes has its sums already, so new sums for one start at
-    // zero.
     if (Patterns.isWildcard(pattern)) {
       sums.move(netLoss, 1);
       sums.move(netGain, 1);
-    } else if (!Patterns.isExact(pattern) && isChanging()) {
+    } else if (Patterns.isExact(pattern)) {
+      // A tuple that any other part changes has its sums already.
+      bulkParts.forEach(channelPart -> sums.move(channelPart.amountOf(pattern.getExact()), 1));
+    } else if (isChanging()) {
       var selector = ChannelPart.selector(pattern);
       channelParts.values().forEach(channelPart -> sums.move(channelPart.net(selector), 1));
     }
@@ -181,11 +194,18 @@ public final class Escrow {
 
   private void forEachPattern(ChannelPart channelPart, Consumer<Pattern> action) {
     channelPart.claims().keySet().forEach(action);
+    if (isBulk(channelPart)) {
+      return;
+    }
     for (var change : channelPart.changes()) {
       if (change.amount() > 0) { // Takes were visited above, as claims.
         action.accept(Patterns.exactly(channel, change.tuple()));
       }
     }
+  }
+
+  private static boolean isBulk(ChannelPart channelPart) {
+    return channelPart.changes().size() > BULK_CHANGES;
   }
 
   private void retain(Pattern pattern) {

@@ -87,6 +87,16 @@ public final class PatternMap<V> {
    */
   public @Nullable Map<V, Long> nets(ChannelPart channelPart, long maxSteps) {
     var nets = new LinkedHashMap<V, Long>(4);
+    if (others.isEmpty() && exact.size() < channelPart.changes().size()) {
+      exact.forEach(
+          (tuple, value) -> {
+            long amount = channelPart.amountOf(tuple);
+            if (amount != 0) {
+              nets.merge(value, amount, Long::sum);
+            }
+          });
+      return nets;
+    }
     long steps = 0;
     for (var change : channelPart.changes()) {
       var own = exact.get(change.tuple());

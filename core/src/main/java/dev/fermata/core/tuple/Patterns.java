@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -77,12 +78,22 @@ public final class Patterns {
     return tuple -> conditions.test(Json.parse(tuple));
   }
 
-  /** Whether a tuple that is parsed already meets all of a pattern's conditions. */
+  /** Throws an {@link IllegalArgumentException} if a condition is malformed. */
+  public static void checkConditions(Pattern pattern) {
+    for (var condition : pattern.getConditionsList()) {
+      var _ = test(condition);
+    }
+  }
+
+  /** Whether a tuple that is parsed already meets all of a pattern's conditions. A condition is parsed only once a tuple has met those before it. */
   public static Predicate<Json> conditions(Pattern pattern) {
-    var tests = pattern.getConditionsList().stream().map(Patterns::test).toList();
+    var tests = new ArrayList<Predicate<Json>>();
     return tuple -> {
-      for (var test : tests) {
-        if (!test.test(tuple)) {
+      for (int i = 0; i < pattern.getConditionsCount(); i++) {
+        if (i == tests.size()) {
+          tests.add(test(pattern.getConditions(i)));
+        }
+        if (!tests.get(i).test(tuple)) {
           return false;
         }
       }

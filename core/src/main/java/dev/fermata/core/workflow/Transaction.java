@@ -39,6 +39,16 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
     forEach(body, "take", op -> transaction.takes.add(want(Want.Verb.TAKE, op)));
     forEach(body, "read", op -> transaction.takes.add(want(Want.Verb.READ, op)));
     forEach(body, "absent", op -> transaction.absent.add(want(Want.Verb.COUNT, op)));
+    forEach(body, "put", op -> transaction.puts.add(put(op)));
+    long mostCopies = transaction.puts.stream().mapToLong(Delta::getChange).max().orElse(1);
+    if (transaction.puts.size() > Limits.MAX_COPIES / mostCopies) {
+      checkSumsOfEqualPuts(body);
+    }
+    return transaction;
+  }
+
+  /** Sorts all puts, so it is skipped when their counts are too small to exceed the limit. */
+  private static void checkSumsOfEqualPuts(Map<String, Json> body) {
     var sums = new TreeMap<Delta, Long>(BY_TUPLE);
     forEach(
         body,
@@ -46,9 +56,7 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
         op -> {
           var put = put(op);
           Limits.copies(sums.merge(put, put.getChange(), Long::sum));
-          transaction.puts.add(put);
         });
-    return transaction;
   }
 
   Routine runOn(Interpreter interpreter) {

@@ -9,7 +9,6 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.admission.Flows;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;
@@ -24,6 +23,7 @@ import dev.fermata.core.tuple.Patterns;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The routes for clients and services: workflows, transactions, reads and replies. */
 final class ClientRoutes {
@@ -33,10 +33,30 @@ final class ClientRoutes {
   private static final ByteString REPEAT = ByteString.copyFromUtf8("{\"repeat\":true}");
   private static final ByteString NO_REPEAT = ByteString.copyFromUtf8("{\"repeat\":false}");
 
-  private final ClientService clientService;
+  private record StartForm(String type, ByteString input) {
+    static StartForm of(ByteString body) {
+      var form = JsonBody.ofBody(body, List.of("type", "input"));
+      var input = form.value("input").withScale();
+      return new StartForm(form.text("type"), input);
+    }
+  }
 
-  ClientRoutes(ClientService clientService) {
+  private record ReadForm(List<Query> queries, int limit, @Nullable String after) {
+    static ReadForm of(ByteString body) {
+      var form = JsonBody.ofBody(body, List.of("queries", "limit", "after"));
+      return new ReadForm(
+          form.items("queries").stream().map(ClientRoutes::query).toList(),
+          form.count("limit", DEFAULT_ROWS, MAX_ROWS),
+          form.optionalText("after"));
+    }
+  }
+
+  private final ClientService clientService;
+  private final BodyParser bodies;
+
+  ClientRoutes(ClientService clientService, BodyParser bodies) {
     this.clientService = clientService;
+    this.bodies = bodies;
   }
 
   List<Route> routes() {
@@ -45,42 +65,18 @@ final class ClientRoutes {
         new Route(SUBMIT, PUT, "/v1/workflows/{id}", this::start),
         new Route(READ, GET, "/v1/workflows/{id}", this::status),
         new Route(SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
-        new Route(SUBMIT, PUT, "/v1/transactions/{id}", scheduled(this::transact)),
-        new Route(READ, POST, "/v1/reads", scheduled(this::read)),
+        new Route(SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
+        new Route(READ, POST, "/v1/reads", this::read),
         new Route(READ, GET, "/v1/changes", this::changes),
         new Route(READ, GET, "/v1/placement", this::placement));
   }
 
-  /**
-   * Queues the handler in the lane's scheduler. It may run after the headers have been released.
-   */
-  private Consumer<Exchange> scheduled(Consumer<Exchange> handler) {
-    return exchange -> {
-      var body = exchange.body();
-      if (!Flows.isLarge(body.size())) {
-        handler.accept(exchange);
-        return;
-      }
-      clientService.admitLarge(
-          body.size(),
-          permit -> {
-            exchange.onResponse(_ -> permit.release());
-            exchange.handle(body, handler);
-          },
-          exchange.whenDone(_ -> {}));
-    };
-  }
-
   private void start(Exchange exchange) {
     var trace = Parameters.trace(exchange.header(TRACE));
-    scheduled(_ -> start(exchange, trace)).accept(exchange);
-  }
-
-  private void start(Exchange exchange, String trace) {
-    var form = JsonBody.ofBody(exchange.body(), List.of("type", "input"));
-    var input = form.value("input").withScale();
-    clientService.start(
-        exchange.subject(), form.text("type"), input, trace, withStatus(exchange, 202));
+    bodies.parse(
+        exchange,
+        StartForm::of,
+        form -> clientService.start(exchange.subject(), form.type(), form.input(), trace, withStatus(exchange, 202)));
   }
 
   private void status(Exchange exchange) {
@@ -93,9 +89,21 @@ final class ClientRoutes {
   }
 
   private void transact(Exchange exchange) {
-    var body = Json.parse(exchange.body());
-    Triggers.checkLeftAlone(body);
-    clientService.transact(exchange.subject(), body.withScale(), withStatus(exchange, 200));
+    var answer = withStatus(exchange, 200);
+    if (BodyParser.isLarge(exchange)) {
+      bodies.parse(
+          exchange,
+          body -> ClientService.checkTransaction(transaction(body)),
+          checked -> clientService.transact(exchange.subject(), checked, answer));
+    } else {
+      clientService.transact(exchange.subject(), transaction(exchange.body()), answer);
+    }
+  }
+
+  private static ByteString transaction(ByteString body) {
+    var json = Json.parse(body);
+    Triggers.checkLeftAlone(json);
+    return json.withScale();
   }
 
   static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {
@@ -125,12 +133,11 @@ final class ClientRoutes {
   }
 
   private void read(Exchange exchange) {
-    var form = JsonBody.ofBody(exchange.body(), List.of("queries", "limit", "after"));
-    clientService.read(
-        form.items("queries").stream().map(ClientRoutes::query).toList(),
-        form.count("limit", DEFAULT_ROWS, MAX_ROWS),
-        form.optionalText("after"),
-        exchange.whenDone(reading -> exchange.answer(200, Documents.reading(reading))));
+    bodies.parse(
+        exchange,
+        ReadForm::of,
+        form -> clientService.read(form.queries(), form.limit(), form.after(),
+        exchange.whenDone(reading -> exchange.answer(200, Documents.reading(reading)))));
   }
 
   private static Query query(Json value) {

@@ -49,7 +49,7 @@ public final class Gateway implements Request.Handler {
     this.accessMode = accessMode;
     audit = new RequestAudit(auditLogs, accessMode);
     this.meters = meters;
-    routes.addAll(new ClientRoutes(clientService).routes());
+    routes.addAll(new ClientRoutes(clientService, new BodyParser(loop, clientService)).routes());
     routes.addAll(new AdminRoutes(admin).routes());
     var inspectionExecutor = new InspectionExecutor(loop);
     routes.addAll(new InspectRoutes(inspector, inspectionExecutor, guards).routes());

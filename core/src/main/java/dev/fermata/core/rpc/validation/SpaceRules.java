@@ -87,9 +87,7 @@ final class SpaceRules {
     if (Patterns.isExact(pattern)) {
       checkTuple(pattern.getExact());
     }
-    if (pattern.getConditionsCount() > 0) {
-      var _ = Patterns.conditions(pattern);
-    }
+    Patterns.checkConditions(pattern);
   }
 
   /**

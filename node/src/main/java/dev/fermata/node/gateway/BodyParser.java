@@ -1,0 +1,83 @@
+package dev.fermata.node.gateway;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.frontend.ClientService;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Parses the bodies of clients' requests. A small one is parsed at once. A large one waits for its
+ * turn in the lane's scheduler, and is then parsed on one thread for the whole node. So however
+ * many large bodies arrive, they block no lane and use at most one core.
+ */
+final class BodyParser {
+  private static final int MAX_WAITING = 64;
+  private static final Executor THREAD =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          1,
+          MINUTES,
+          new ArrayBlockingQueue<>(MAX_WAITING),
+          Thread.ofPlatform().daemon().name("large-bodies").factory());
+
+  private final Executor lane;
+  private final ClientService clientService;
+
+  BodyParser(Executor lane, ClientService clientService) {
+    this.lane = lane;
+    this.clientService = clientService;
+  }
+
+  static boolean isLarge(Exchange exchange) {
+    return Flows.isLarge(exchange.body().size());
+  }
+
+  /**
+   * @param parser may run on any thread. It throws an {@link IllegalArgumentException} for a bad body
+   * @param then runs on the lane, perhaps after the headers have been released
+   */
+  <T> void parse(Exchange exchange, Function<ByteString, T> parser, Consumer<T> then) {
+    var body = exchange.body();
+    if (!isLarge(exchange)) {
+      then.accept(parser.apply(body));
+      return;
+    }
+    clientService.admitLarge(
+        body.size(),
+        permit -> {
+          exchange.onResponse(_ -> permit.release());
+          parseOffLane(exchange, body, parser, then);
+        },
+        exchange.whenDone(_ -> {}));
+  }
+
+  private <T> void parseOffLane(
+      Exchange exchange, ByteString body, Function<ByteString, T> parser, Consumer<T> then) {
+    try {
+      var _ =
+          CompletableFuture.supplyAsync(() -> parser.apply(body), THREAD)
+              .whenCompleteAsync(
+                  (parsed, failure) -> {
+                    if (failure == null) {
+                      exchange.handle(body, _ -> then.accept(parsed));
+                    } else if (failure.getCause() instanceof IllegalArgumentException badInput) {
+                      exchange.refuse(new Problem(400, String.valueOf(badInput.getMessage())));
+                    } else {
+                      exchange.answerInternalError(failure);
+                    }
+                  },
+                  lane);
+    } catch (RejectedExecutionException _) {
+      exchange.refuse(new Problem(429, "Too many large requests are waiting. Try again shortly."));
+    }
+  }
+}
