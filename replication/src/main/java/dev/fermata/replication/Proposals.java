@@ -15,7 +15,10 @@ final class Proposals<C extends MessageLite, R> {
   /** The commands of one entry, which was appended at the given time. */
   record Batch<C, R>(long index, List<Proposal<C, R>> proposals, long bytes, long sentAtMillis) {}
 
-  /** The most that one command counts in the backlog, so that one large commit is not taken for overload. */
+  /**
+   * The most that one command counts in the backlog, so that one large commit is not taken for
+   * overload.
+   */
   private static final int MAX_COUNTED_BYTES = 1 << 20;
 
   private final ArrayDeque<Proposal<C, R>> waiting = new ArrayDeque<>();

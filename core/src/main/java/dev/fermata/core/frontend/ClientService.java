@@ -179,9 +179,13 @@ public final class ClientService {
     transact(id, body, start -> supervisor.problemWith(Program.TRANSACTIONS, start), then);
   }
 
-  /** Checks a transaction's body. Any thread may call this, so that a large one need not be checked on a lane. */
+  /**
+   * Checks a transaction's body. Any thread may call this, so that a large one need not be checked
+   * on a lane.
+   */
   public static CheckedTransaction checkTransaction(ByteString body) {
-    return new CheckedTransaction(body, Program.TRANSACTIONS.problemWith(Program.TRANSACTION, body));
+    return new CheckedTransaction(
+        body, Program.TRANSACTIONS.problemWith(Program.TRANSACTION, body));
   }
 
   /** A transaction's body, and why it is invalid if it is. */
@@ -191,7 +195,8 @@ public final class ClientService {
     transact(id, checked.body(), _ -> checked.problem(), then);
   }
 
-  private void transact(String id, ByteString body, InputCheck check, Consumer<Outcome<Status>> then) {
+  private void transact(
+      String id, ByteString body, InputCheck check, Consumer<Outcome<Status>> then) {
     begin(
         id,
         timings.longTimeoutMillis,

@@ -62,7 +62,8 @@ public interface Log<C, R> {
   void confirm(Runnable confirmed);
 
   /**
-   * The bytes that are proposed and not yet applied. They grow with a slow disk or a lost majority. One large command counts only in part.
+   * The bytes that are proposed and not yet applied. They grow with a slow disk or a lost majority.
+   * One large command counts only in part.
    */
   long backlogBytes();
 

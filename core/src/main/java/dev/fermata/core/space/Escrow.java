@@ -23,7 +23,8 @@ import java.util.function.Consumer;
  *
  * <p>There is a {@link PatternSums} for each pattern that is claimed and each tuple that is
  * changed, so a grant costs the same however many holds there are. Only the first claim of a
- * pattern with conditions examines every hold. The puts of a bulk part get no sums until another hold claims their tuples.
+ * pattern with conditions examines every hold. The puts of a bulk part get no sums until another
+ * hold claims their tuples.
  */
 public final class Escrow {
   /** A part with more changes than this is a bulk part. */
@@ -59,7 +60,10 @@ public final class Escrow {
 
   /** Whether some hold may change a tuple that matches the pattern. */
   boolean mayChange(Pattern pattern) {
-    return isChanging() && (!Patterns.isExact(pattern) || !bulkParts.isEmpty() || sumsByPattern.get(pattern) != null);
+    return isChanging()
+        && (!Patterns.isExact(pattern)
+            || !bulkParts.isEmpty()
+            || sumsByPattern.get(pattern) != null);
   }
 
   public PatternSums sums(Pattern pattern) {

@@ -85,7 +85,10 @@ public final class Patterns {
     }
   }
 
-  /** Whether a tuple that is parsed already meets all of a pattern's conditions. A condition is parsed only once a tuple has met those before it. */
+  /**
+   * Whether a tuple that is parsed already meets all of a pattern's conditions. A condition is
+   * parsed only once a tuple has met those before it.
+   */
   public static Predicate<Json> conditions(Pattern pattern) {
     var tests = new ArrayList<Predicate<Json>>();
     return tuple -> {

@@ -42,7 +42,8 @@ final class BodyParser {
   }
 
   /**
-   * @param parser may run on any thread. It throws an {@link IllegalArgumentException} for a bad body
+   * @param parser may run on any thread. It throws an {@link IllegalArgumentException} for a bad
+   *     body
    * @param then runs on the lane, perhaps after the headers have been released
    */
   <T> void parse(Exchange exchange, Function<ByteString, T> parser, Consumer<T> then) {

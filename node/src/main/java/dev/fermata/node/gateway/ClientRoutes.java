@@ -76,7 +76,9 @@ final class ClientRoutes {
     bodies.parse(
         exchange,
         StartForm::of,
-        form -> clientService.start(exchange.subject(), form.type(), form.input(), trace, withStatus(exchange, 202)));
+        form ->
+            clientService.start(
+                exchange.subject(), form.type(), form.input(), trace, withStatus(exchange, 202)));
   }
 
   private void status(Exchange exchange) {
@@ -136,8 +138,12 @@ final class ClientRoutes {
     bodies.parse(
         exchange,
         ReadForm::of,
-        form -> clientService.read(form.queries(), form.limit(), form.after(),
-        exchange.whenDone(reading -> exchange.answer(200, Documents.reading(reading)))));
+        form ->
+            clientService.read(
+                form.queries(),
+                form.limit(),
+                form.after(),
+                exchange.whenDone(reading -> exchange.answer(200, Documents.reading(reading)))));
   }
 
   private static Query query(Json value) {

@@ -51,13 +51,14 @@ final class HeapGauge {
 
   /**
    * Whether there has been a full collection since {@link #fullCollections} returned this count,
-   * and the last one freed almost nothing. The JVM would go on collecting for many seconds before it
-   * threw an {@link OutOfMemoryError}, and that time is no thread's CPU time.
+   * and the last one freed almost nothing. The JVM would go on collecting for many seconds before
+   * it threw an {@link OutOfMemoryError}, and that time is no thread's CPU time.
    */
   boolean hasFilledSince(long fullCollections) {
     return FULL_COLLECTOR != null
         && fullCollections() > fullCollections
-        && usedAfter(FULL_COLLECTOR.getLastGcInfo()) > FULL_SHARE * Runtime.getRuntime().maxMemory();
+        && usedAfter(FULL_COLLECTOR.getLastGcInfo())
+            > FULL_SHARE * Runtime.getRuntime().maxMemory();
   }
 
   private void collected(Notification news) {
