@@ -232,12 +232,31 @@ public final class Admin {
     if (jobs.nodeState.isStopping()) {
       reasons.add("this node is stopping");
     }
+    whyReplicasWait(
+        waits -> {
+          reasons.addAll(waits);
+          then.accept(reasons);
+        });
+  }
+
+  /**
+   * Asks this node's replicas what they wait for. That wakes every lane, and every client probes,
+   * so a survey that found nothing is reused for a moment, unless there is a sign of trouble.
+   */
+  private void whyReplicasWait(Consumer<List<String>> then) {
+    long version = jobs.router.view().getVersion();
+    long now = jobs.loop.millis();
+    if (jobs.nodeState.hasCleanSurvey(version, now) && !jobs.router.pinger().suspectsAnyNode()) {
+      then.accept(List.of());
+      return;
+    }
     ReplicaSurvey.ofThisNode(
         jobs,
         Probe.getDefaultInstance(),
         reports -> {
-          reports.stream().filter(this::blocksReadiness).map(Admin::describe).forEach(reasons::add);
-          then.accept(reasons);
+          var waits = reports.stream().filter(this::blocksReadiness).map(Admin::describe).toList();
+          jobs.nodeState.onSurvey(waits.isEmpty(), version, now);
+          then.accept(waits);
         });
   }
 

@@ -57,6 +57,10 @@ public final class NodeState {
   private volatile boolean viewCurrent;
   private volatile boolean stopping;
   private volatile boolean warming;
+  private volatile Survey survey = new Survey(false, 0, 0);
+
+  /** The latest survey of this node's replicas. It is clean if all of them could serve. */
+  private record Survey(boolean clean, long viewVersion, long beganAtMillis) {}
 
   /**
    * Reads what the node knew when it last ran.
@@ -194,6 +198,18 @@ public final class NodeState {
   /** The control leader has answered a heartbeat that was sent at this time. */
   void renewViewLease(long sentAtMillis) {
     viewLeaseEndMillis = sentAtMillis + timings.control().viewLeaseMillis;
+  }
+
+  void onSurvey(boolean clean, long viewVersion, long beganAtMillis) {
+    survey = new Survey(clean, viewVersion, beganAtMillis);
+  }
+
+  /** Whether all replicas that this view gives the node could serve a moment ago. */
+  boolean hasCleanSurvey(long viewVersion, long nowMillis) {
+    var latest = survey;
+    return latest.clean
+        && latest.viewVersion == viewVersion
+        && nowMillis - latest.beganAtMillis < timings.request().surveyReuseMillis;
   }
 
   void setInTouch(boolean inTouch) {

@@ -75,6 +75,10 @@ public final class Pinger {
     return watch(node) && detector.isSuspect(node);
   }
 
+  public boolean suspectsAnyNode() {
+    return !detector.suspects().isEmpty();
+  }
+
   /**
    * Whether to give up on a process that is known to have existed at the given time: it has been
    * silent for long, or its node has since answered as another start.

@@ -38,6 +38,9 @@ public final class RequestTimings extends TimingGroup {
   /** How often a status survey asks silent replicas again. */
   public final long surveyResendMillis = vary(250);
 
+  /** How long readiness probes reuse a survey in which all of the node's replicas could serve. */
+  public final long surveyReuseMillis = vary(500);
+
   /** How long an operator's command may take before its outcome is unknown. */
   public final long adminTimeoutMillis = vary(10_000);
 
