@@ -18,11 +18,13 @@ import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the calls that a home has assigned to this process, and reports their results.
@@ -45,8 +47,67 @@ public final class Caller {
    */
   private static final int MAX_EXCERPT_BYTES = 16 << 10;
 
+  /**
+   * The longest that the report of a 202 waits for another answer of its workflow. If this process
+   * dies meanwhile the call is sent again, so the wait is short.
+   */
+  private static final long ACCEPTANCE_DELAY_MILLIS = 100;
+
   /** One call that the request with this nonce has given to this process. */
-  private record Grant(String workflow, String trace, Intent intent, long nonce, boolean repeat) {}
+  private record Grant(Group group, String trace, Intent intent, long nonce, boolean repeat) {}
+
+  /**
+   * The calls that one request has given to this process. A 202 does not let the program go on, so
+   * its report waits for the group's next answer, and shares that answer's command.
+   */
+  private final class Group {
+    final String workflow;
+    final long grantedAt = loop.millis();
+    final List<Answer> delayed = new ArrayList<>(0);
+    Loop.@Nullable Timer timer;
+    int unanswered;
+
+    Group(String workflow) {
+      this.workflow = workflow;
+    }
+
+    void report(Intent intent, Answer answer) {
+      unanswered--;
+      if (answer.getKind() != Answer.Kind.ACCEPTED || unanswered == 0 || !mayDelay(intent)) {
+        deliverDelayed();
+        deliver(workflow, answer);
+        return;
+      }
+      delayed.add(answer);
+      if (timer == null) {
+        openRequests++;
+        timer = loop.after(ACCEPTANCE_DELAY_MILLIS, this::deliverDelayed);
+      }
+    }
+
+    /**
+     * Whether nothing depends on an early record of this call's 202. A once call would be lost with
+     * this process, and so would the duty to announce a cancellation. Until the record, a call also
+     * counts towards its service's limit, and its timeout counts as the service's failure.
+     */
+    private boolean mayDelay(Intent intent) {
+      long recordedWithin = loop.millis() - grantedAt + 2 * ACCEPTANCE_DELAY_MILLIS;
+      return intent.getKind() == Intent.Kind.KEYED
+          && intent.getOnCancel().isEmpty()
+          && router.view().getServiceLimitsOrDefault(intent.getService(), 0) <= 0
+          && (intent.getTimeoutMillis() == 0 || intent.getTimeoutMillis() > recordedWithin);
+    }
+
+    private void deliverDelayed() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+        delayed.forEach(answer -> deliver(workflow, answer));
+        delayed.clear();
+        openRequests--;
+      }
+    }
+  }
 
   /**
    * This limit and the next keep a request of several answers far below the size of the largest
@@ -82,9 +143,10 @@ public final class Caller {
             response -> {
               // Send the calls even if their run has stopped, since nobody else will.
               var given = new HashSet<>(response.getAppended().getCallsList());
+              var group = new Group(append.getWorkflow());
               for (var intent : append.getProgress().getIntentsList()) {
                 if (given.remove(intent.getCall())) {
-                  send(new Grant(append.getWorkflow(), trace, intent, append.getNonce(), false));
+                  send(new Grant(group, trace, intent, append.getNonce(), false));
                 }
               }
               then.accept(response.getAppended());
@@ -114,7 +176,8 @@ public final class Caller {
               var sends = response.getSends();
               for (var intent : sends.getIntentsList()) {
                 boolean repeat = intent.getKind() != Intent.Kind.ONCE;
-                send(new Grant(workflow, sends.getTrace(), intent, nonce, repeat));
+                // Each is a group of its own, since a call that has waited may be near its timeout.
+                send(new Grant(new Group(workflow), sends.getTrace(), intent, nonce, repeat));
               }
             }));
   }
@@ -124,6 +187,7 @@ public final class Caller {
    * have been deployed.
    */
   private void send(Grant grant) {
+    grant.group.unanswered++;
     if (router.view().containsServices(grant.intent.getService())) {
       sendOrFail(grant);
       return;
@@ -144,13 +208,14 @@ public final class Caller {
     if (baseUrl != null) {
       post(grant, baseUrl);
     } else if (grant.intent.getDetached()) {
-      deliver(grant.workflow, answerOf(grant, new CallTransport.Broken("it has no address", true)));
+      var unsent = new CallTransport.Broken("it has no address", true);
+      grant.group.report(grant.intent, answerOf(grant, unsent));
     } else {
       var body =
           ByteString.copyFromUtf8(
               "No address is known for '%s'. Deploy with --service %s=URL, or in a test stub it."
                   .formatted(service, service));
-      deliver(grant.workflow, answer(grant.intent.getCall(), NOT_IMPLEMENTED, body));
+      grant.group.report(grant.intent, answer(grant.intent.getCall(), NOT_IMPLEMENTED, body));
     }
   }
 
@@ -178,13 +243,13 @@ public final class Caller {
 
   private void post(Grant grant, String baseUrl) {
     var intent = grant.intent;
-    var token = new ReplyToken(grant.workflow, IdempotencyKeys.subjectOf(intent));
+    var token = new ReplyToken(grant.group.workflow, IdempotencyKeys.subjectOf(intent));
     var post =
         new CallTransport.Post(
             intent.getService(),
             baseUrl,
             intent.getOperation(),
-            grant.workflow,
+            grant.group.workflow,
             token.idempotencyKey(),
             token.text(),
             grant.trace,
@@ -195,7 +260,7 @@ public final class Caller {
     Consumer<CallTransport.Result> then =
         result -> {
           inFlight--;
-          deliver(grant.workflow, answerOf(grant, result));
+          grant.group.report(intent, answerOf(grant, result));
         };
     if (grant.repeat) {
       callTransport.repeat(post, then);
