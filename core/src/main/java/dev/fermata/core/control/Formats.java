@@ -51,6 +51,9 @@ public final class Formats {
   /** A new shard's replicas are all created on disk before any of them runs. */
   public static final int TWO_PHASE_BOOTSTRAP = 6;
 
+  /** A worker may run a start that is not logged yet, and its first append says which. */
+  public static final int EARLY_START = 6;
+
   public static final int NEWEST = 6;
 
   private Formats() {}

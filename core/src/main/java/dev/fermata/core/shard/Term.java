@@ -68,12 +68,14 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   private void propose(Command.Builder command, Consumer<Object> applied) {
     proposeBatchNow();
-    send(command, applied);
+    send(command.setTime(now()), applied);
   }
 
   @Override
-  public void proposeBatched(HomeCommand command, Consumer<HomeResponse> applied) {
-    batch(Command.newBuilder().setHome(command), result -> applied.accept((HomeResponse) result));
+  public long proposeBatched(HomeCommand command, Consumer<HomeResponse> applied) {
+    var stamped = Command.newBuilder().setHome(command);
+    batch(stamped, result -> applied.accept((HomeResponse) result));
+    return stamped.getTime();
   }
 
   @Override
@@ -82,7 +84,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   }
 
   private void batch(Command.Builder command, Consumer<Object> applied) {
-    batched.add(new Proposal(command, applied));
+    batched.add(new Proposal(command.setTime(now()), applied));
     closeWindowWithin(loop.timings().shard().batchWindowMillis);
   }
 
@@ -128,12 +130,12 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
     if (over) {
       return;
     }
-    lastStamp = now();
+    lastStamp = command.getTime();
     // A shard split calls end() although this node stays the Raft leader. Proposals made before
     // that
     // are still applied, but their callbacks must not run.
     log.propose(
-        command.setTime(lastStamp).build(),
+        command.build(),
         result -> {
           if (!over) {
             applied.accept(result);

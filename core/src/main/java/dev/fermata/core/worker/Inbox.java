@@ -4,6 +4,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Wake;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the wakes that a run has not acted on yet. Wakes may arrive late, twice or out of order.
@@ -11,6 +12,7 @@ import java.util.List;
 final class Inbox {
   private List<Answer> answers = new ArrayList<>();
   private Wake newest = Wake.getDefaultInstance();
+  private @Nullable Wake early;
   private boolean woken;
   private boolean readAgain;
 
@@ -18,14 +20,21 @@ final class Inbox {
     answers.addAll(wake.getAnswersList());
     woken = true;
     readAgain |= wake.getReadAgain();
-    if (wake.getRevision() >= newest.getRevision()) {
+    if (wake.getEarly()) {
+      early = wake;
+    } else if (wake.getRevision() >= newest.getRevision()) {
       newest = wake;
     }
   }
 
-  /** The wake with the highest revision. */
+  /** The wake with the highest revision that the log has had. */
   Wake newest() {
     return newest;
+  }
+
+  /** The wake that a run begins with. That is an early one only if there is no other. */
+  Wake first() {
+    return early != null && newest.getRevision() == 0 ? early : newest;
   }
 
   List<Answer> takeAnswers() {

@@ -2,6 +2,7 @@ package dev.fermata.core.worker;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
@@ -18,6 +19,7 @@ import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.schema.Wake;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import java.util.List;
@@ -84,6 +86,13 @@ final class Run {
   private Runnable cancelSnapshotRead = () -> {};
   private String trace = "";
   private long revision;
+
+  /**
+   * The secret of a start that came ahead of the log, until an append or a load shows what the log
+   * has.
+   */
+  private ByteString unconfirmedSecret = ByteString.EMPTY;
+
   private Phase phase = Phase.RUNNING;
   private Activity activity = Activity.READY;
 
@@ -140,9 +149,8 @@ final class Run {
       revision++;
       conflictRetry.met(wake.getConflict());
     }
-    if (execution == null && revision == 0 && wake.hasStart()) {
-      revision = wake.getRevision();
-      open(History.newBuilder().setStart(wake.getStart()).build(), null);
+    if (execution == null && revision == 0 && inbox.first().hasStart()) {
+      begin(inbox.first());
     } else if (execution == null || wake.getRevision() > revision) {
       load(Load.newBuilder());
     } else if (phase == Phase.COMMITTING) {
@@ -151,6 +159,14 @@ final class Run {
       feed(execution);
       proceed(execution);
     }
+  }
+
+  private void begin(Wake wake) {
+    revision = wake.getRevision();
+    if (wake.getEarly()) {
+      unconfirmedSecret = wake.getStart().getSecret();
+    }
+    open(History.newBuilder().setStart(wake.getStart()).build(), null);
   }
 
   private void feed(ExecutionHandle execution) {
@@ -392,6 +408,7 @@ final class Run {
 
   private void append(Append.Builder builder) {
     builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
+    builder.setStartSecret(unconfirmedSecret);
     var append = pendingAppend.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
     if (append.getSerializedSize() > MAX_APPEND_BYTES) {
       giveUp(Endings.TOO_LARGE);
@@ -405,6 +422,7 @@ final class Run {
 
   private void onAppended(Append append, Appended appended) {
     if (appended.getAccepted()) {
+      unconfirmedSecret = ByteString.EMPTY;
       for (var line : append.getProgress().getLogList()) {
         PROGRAM_LOG.atLevel(Level.valueOf(line.getLevel())).log("{}: {}", id, line.getText());
       }
@@ -477,6 +495,7 @@ final class Run {
       return;
     }
     revision = loaded.getRevision();
+    unconfirmedSecret = ByteString.EMPTY;
     pendingAppend.sawInstead(loaded.getUnseenList());
     conflictRetry.restore(loaded.getContender());
     if (loaded.hasConflict() && !load.hasUntil()) {

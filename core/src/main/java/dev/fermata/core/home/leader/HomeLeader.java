@@ -26,6 +26,7 @@ import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListedCalls;
 import dev.fermata.core.schema.ServiceCensus;
+import dev.fermata.core.schema.Start;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,7 @@ public final class HomeLeader implements Home.Listener {
 
   public void close() {
     home.listener = Home.Listener.NONE;
+    home.workflows.expectNone();
     slices.close();
     coordinator.close();
     tasks.forEach(LeaderTask::close);
@@ -126,7 +128,7 @@ public final class HomeLeader implements Home.Listener {
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
     var command = HomeCommand.newBuilder();
     switch (request.getKindCase()) {
-      case START -> homeLog.propose(command.setStart(request.getStart()).build(), reply);
+      case START -> start(request.getStart(), reply);
       case CHILD -> homeLog.propose(command.setStart(request.getChild()).build(), reply);
       case APPEND -> append(withWaitIndexed(inCurrentFormat(request.getAppend())), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
@@ -273,6 +275,21 @@ public final class HomeLeader implements Home.Listener {
       return append;
     }
     return append.toBuilder().setBlocked(append.getBlocked().toBuilder().setIndexed(true)).build();
+  }
+
+  /**
+   * Proposes a client's start. A new workflow begins to run at once, so that its start and its first
+   * append can share a replicated write. The client is still answered only after that write.
+   */
+  private void start(Start start, Consumer<HomeResponse> reply) {
+    var command = HomeCommand.newBuilder().setStart(start).build();
+    if (Formats.isOn(Formats.EARLY_START, router.view())
+        && home.workflows.expect(start.getWorkflow())) {
+      long time = homeLog.proposeBatched(command, reply);
+      scheduler.startEarly(start, WorkflowState.firstRevision(time));
+    } else {
+      homeLog.propose(command, reply);
+    }
   }
 
   private void append(Append asked, Consumer<HomeResponse> reply) {

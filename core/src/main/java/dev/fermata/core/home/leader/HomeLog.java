@@ -15,8 +15,10 @@ public interface HomeLog {
   /**
    * Proposes a command that is not urgent. The command keeps its place in the order, but waits a
    * few milliseconds to share a replicated write with others.
+   *
+   * @return the shard time at which the command will be applied
    */
-  void proposeBatched(HomeCommand command, Consumer<HomeResponse> applied);
+  long proposeBatched(HomeCommand command, Consumer<HomeResponse> applied);
 
   /**
    * Calls back once a quorum has confirmed that this replica still led after the call, as in Raft's

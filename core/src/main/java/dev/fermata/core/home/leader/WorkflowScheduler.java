@@ -10,6 +10,7 @@ import dev.fermata.core.rpc.Pinger;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -97,6 +98,14 @@ final class WorkflowScheduler implements LeaderTask {
     return () -> assignment.earlyAnswers--;
   }
 
+  /** Sends a start to a worker before the log has it. No further wake follows when it is applied. */
+  void startEarly(Start start, long revision) {
+    var assignment = assign(start.getWorkflow(), revision);
+    assignment.woken = true;
+    var wake = Wake.newBuilder().setWorkflow(start.getWorkflow()).setRevision(revision);
+    workerPool.send(assignment.worker, wake.setStart(start).setEarly(true));
+  }
+
   /** Wakes a workflow because a watch of its blocked branches has fired. */
   void readAgain(WorkflowState workflow) {
     var assignment = assign(workflow);
@@ -112,6 +121,10 @@ final class WorkflowScheduler implements LeaderTask {
   Loaded load(Load load) {
     var workflow = workflows.find(load.getWorkflow());
     var assignment = assignments.get(load.getWorkflow());
+    if (workflow == null && assignment != null) {
+      // The worker will drop a workflow that it got early, so it needs a wake after the start.
+      assignment.woken = false;
+    }
     if (workflow == null
         || !workflow.isOpen()
         || assignment == null
@@ -183,14 +196,16 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private Assignment assign(WorkflowState workflow) {
-    var assignment = assignments.get(workflow.id());
+    return assign(workflow.id(), workflow.revision());
+  }
+
+  private Assignment assign(String id, long revision) {
+    var assignment = assignments.get(id);
     if (assignment == null) {
-      assignment =
-          new Assignment(
-              workerPool.workerFor(workflow.id()), loop.timings().workflow().remindAfterMillis);
-      assignment.revision = workflow.revision();
+      assignment = new Assignment(workerPool.workerFor(id), loop.timings().workflow().remindAfterMillis);
+      assignment.revision = revision;
       assignment.activeAt = loop.millis();
-      assignments.put(workflow.id(), assignment);
+      assignments.put(id, assignment);
       workers.computeIfAbsent(assignment.worker, pinger::lostLinks);
     }
     return assignment;

@@ -111,11 +111,16 @@ public final class WorkflowState {
             .setWorkflow(start.getWorkflow())
             .setType(start.getType())
             .setStartedWallMillis(start.getWallMillis());
-    // Revisions start from shard time, so a late append for a purged workflow with the same id
-    // matches none of them.
     var record = WorkflowRecord.newBuilder().setStart(start).setStatus(status);
-    return new WorkflowState(
-        store, queue, record.setRevision((time << REVISION_COUNT_BITS) + 1).build());
+    return new WorkflowState(store, queue, record.setRevision(firstRevision(time)).build());
+  }
+
+  /**
+   * The revision of a workflow that starts at this shard time. A late append for a purged workflow
+   * with the same id matches none from then on.
+   */
+  public static long firstRevision(long time) {
+    return (time << REVISION_COUNT_BITS) + 1;
   }
 
   /** How many revisions a workflow has had up to this one. The count wraps at 65,536. */
@@ -261,10 +266,14 @@ public final class WorkflowState {
 
   /**
    * Whether an append passes its compare-and-set. This fences a worker that was replaced, and one
-   * that acted on an answer which the log did not record.
+   * that acted on a start or an answer which the log did not record.
    */
   public boolean accepts(Append append) {
     if (!isOpen() || append.getRevision() != revision()) {
+      return false;
+    }
+    var secret = append.getStartSecret();
+    if (!secret.isEmpty() && !secret.equals(start().getSecret())) {
       return false;
     }
     if (append.getProgress().getSegment().getFrom() > journal.length()) {

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.WorkflowRecord;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,6 +53,9 @@ public final class WorkflowTable {
    */
   private final SequencedMap<WorkflowState, Long> recentlyChanged = new LinkedHashMap<>();
 
+  /** The ids that {@link #expect} has found unused, so that their starts need not read again. */
+  private final Set<String> expected = new HashSet<>();
+
   private long saves;
 
   public WorkflowTable(Store store) {
@@ -92,6 +96,19 @@ public final class WorkflowTable {
     return isOwn(id) ? findStored(id) : null;
   }
 
+  /**
+   * Notes that the leader is proposing a start. Returns false if the id is in use, or is expected
+   * already.
+   */
+  public boolean expect(String id) {
+    return isOwn(id) && findStored(id) == null && expected.add(id);
+  }
+
+  /** Forgets the starts of a leader that has stepped down. */
+  public void expectNone() {
+    expected.clear();
+  }
+
   /** Deletes all traces of a workflow that a split has given to another home. */
   public void discard(String id) {
     var workflow = findStored(id);
@@ -118,7 +135,7 @@ public final class WorkflowTable {
   private @Nullable WorkflowState findStored(String id) {
     var workflow = inMemory.get(id);
     if (workflow == null) {
-      var stored = store.get(Table.RECORDS.key(id));
+      var stored = expected.contains(id) ? null : store.get(Table.RECORDS.key(id));
       if (stored == null) {
         return null;
       }
@@ -147,6 +164,7 @@ public final class WorkflowTable {
   public WorkflowState create(Start start, long time) {
     var workflow = WorkflowState.started(store, callQueue, start, time);
     workflow.usedAt = saves;
+    expected.remove(workflow.id());
     inMemory.put(workflow.id(), workflow);
     changed(workflow, time);
     return workflow;

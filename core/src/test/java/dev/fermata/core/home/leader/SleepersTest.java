@@ -247,8 +247,9 @@ class SleepersTest {
     }
 
     @Override
-    public void proposeBatched(HomeCommand command, Consumer<HomeResponse> applied) {
+    public long proposeBatched(HomeCommand command, Consumer<HomeResponse> applied) {
       propose(command, applied);
+      return now();
     }
 
     @Override
