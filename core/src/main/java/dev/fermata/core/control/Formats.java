@@ -54,6 +54,9 @@ public final class Formats {
   /** A worker may run a start that is not logged yet, and its first append says which. */
   public static final int EARLY_START = 6;
 
+  /** A home keeps its new workflows in one list, before it gives them index entries. */
+  public static final int DEFERRED_INDEXING = 6;
+
   public static final int NEWEST = 6;
 
   private Formats() {}

@@ -86,7 +86,7 @@ final class ChildStarter implements LeaderTask {
       workflows.unwritten().forEach(this::onChange);
     }
     if (cursor != null) {
-      var page = workflows.suspendedIndex().due(cursor, SuspendedIndex.NOW + 1, SCAN_PAGE);
+      var page = workflows.due(cursor, SuspendedIndex.NOW + 1, SCAN_PAGE);
       cursor = page.size() == SCAN_PAGE ? page.getLast() : null;
       for (var entry : page) {
         var workflow = workflows.find(entry.workflow());

@@ -85,9 +85,10 @@ public final class Home {
 
   public HomeResponse apply(HomeCommand command, long shardTime) {
     time = shardTime;
+    workflows.indexOverdue(time);
     workflows.writeIdle(time);
     return switch (command.getKindCase()) {
-      case START -> start(command.getStart());
+      case START -> start(command.getStart(), command.getDeferIndexing());
       case APPEND -> change(command.getAppend().getWorkflow(), w -> append(w, command.getAppend()));
       case INPUT -> change(command.getInput().getWorkflow(), w -> record(w, command.getInput()));
       case RECLAIM ->
@@ -176,12 +177,15 @@ public final class Home {
     return workflow.isSameAs(start) ? statusOf(workflow) : refusal(Refusal.ID_TAKEN);
   }
 
-  private HomeResponse start(Start start) {
+  private HomeResponse start(Start start, boolean deferIndexing) {
     var existing = workflows.find(start.getWorkflow());
     if (existing != null) {
       return restart(existing, start);
     }
     var workflow = workflows.create(start, time);
+    if (deferIndexing) {
+      workflows.deferIndexing(workflow, time);
+    }
     workflows.suspendedIndex().countRunning(1);
     listener.started(workflow);
     listener.changed(workflow);

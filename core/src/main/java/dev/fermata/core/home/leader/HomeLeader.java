@@ -129,7 +129,7 @@ public final class HomeLeader implements Home.Listener {
     var command = HomeCommand.newBuilder();
     switch (request.getKindCase()) {
       case START -> start(request.getStart(), reply);
-      case CHILD -> homeLog.propose(command.setStart(request.getChild()).build(), reply);
+      case CHILD -> homeLog.propose(commandOf(request.getChild()), reply);
       case APPEND -> append(withWaitIndexed(inCurrentFormat(request.getAppend())), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
       case RECLAIM -> homeLog.propose(command.setReclaim(request.getReclaim()).build(), reply);
@@ -282,7 +282,7 @@ public final class HomeLeader implements Home.Listener {
    * append can share a replicated write. The client is still answered only after that write.
    */
   private void start(Start start, Consumer<HomeResponse> reply) {
-    var command = HomeCommand.newBuilder().setStart(start).build();
+    var command = commandOf(start);
     if (Formats.isOn(Formats.EARLY_START, router.view())
         && home.workflows.expect(start.getWorkflow())) {
       long time = homeLog.proposeBatched(command, reply);
@@ -290,6 +290,13 @@ public final class HomeLeader implements Home.Listener {
     } else {
       homeLog.propose(command, reply);
     }
+  }
+
+  private HomeCommand commandOf(Start start) {
+    return HomeCommand.newBuilder()
+        .setStart(start)
+        .setDeferIndexing(Formats.isOn(Formats.DEFERRED_INDEXING, router.view()))
+        .build();
   }
 
   private void append(Append asked, Consumer<HomeResponse> reply) {

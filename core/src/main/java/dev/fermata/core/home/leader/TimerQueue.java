@@ -96,7 +96,7 @@ final class TimerQueue implements LeaderTask {
       slices.next(this::readSlice);
       return;
     }
-    var page = workflows.suspendedIndex().due(cursor, horizon, SLICE);
+    var page = workflows.due(cursor, horizon, SLICE);
     page.forEach(this::onIndexEntry);
     reading = page.size() == SLICE;
     cursor = reading ? page.getLast() : new Due(horizon, "");

@@ -392,6 +392,15 @@ public final class WorkflowState {
     return true;
   }
 
+  /** Whether it is one of the {@link UnindexedWorkflows}. */
+  boolean isUnindexed() {
+    return record.getUnindexed();
+  }
+
+  void setUnindexed(boolean unindexed) {
+    record.setUnindexed(unindexed);
+  }
+
   StartIndex.Entry indexEntry() {
     return StartIndex.Entry.of(status, start().getProgram());
   }

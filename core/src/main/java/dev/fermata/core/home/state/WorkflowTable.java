@@ -1,19 +1,23 @@
 package dev.fermata.core.home.state;
 
+import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.WorkflowRecord;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +42,18 @@ public final class WorkflowTable {
    */
   private static final int MAX_RECORD_BYTES = 1 << 20;
 
+  /** The most overdue workflows that one command indexes. A command adds at most one. */
+  private static final int MAX_INDEXED_AT_ONCE = 8;
+
+  private static final Comparator<Due> DUE_ORDER =
+      Comparator.comparingLong(Due::time).thenComparing(Due::workflow, WorkflowListing.ID_ORDER);
+
   private final Store store;
   private final Predicate<String> isOwn;
   private final SuspendedIndex suspendedIndex;
   private final HistorySegments histories;
   private final StartIndex startIndex;
+  private final UnindexedWorkflows unindexed;
   private final CallQueue callQueue;
   private final Map<String, WorkflowState> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<WorkflowState> changed = new LinkedHashSet<>();
@@ -69,6 +80,7 @@ public final class WorkflowTable {
     this.histories = new HistorySegments(store);
     this.suspendedIndex = new SuspendedIndex(store);
     this.startIndex = new StartIndex(store);
+    this.unindexed = new UnindexedWorkflows(store);
     this.callQueue = new CallQueue(store, isOwn);
   }
 
@@ -125,6 +137,7 @@ public final class WorkflowTable {
     if (workflow.blocked() != null) {
       suspendedIndex.setWait(id, 0, workflow.blocked(), null);
     }
+    unindexed.remove(id);
     suspendedIndex.moveDue(id, workflow.storedAgenda, null);
     store.delete(Table.AGENDAS.key(id));
     workflow.calls().leaveQueue();
@@ -140,7 +153,7 @@ public final class WorkflowTable {
         return null;
       }
       workflow = load(Stored.parse(WorkflowRecord.parser(), stored));
-      workflow.storedIndexEntry = workflow.indexEntry();
+      workflow.storedIndexEntry = workflow.isUnindexed() ? null : workflow.indexEntry();
       evictOneIfFull();
       inMemory.put(id, workflow);
     }
@@ -170,9 +183,56 @@ public final class WorkflowTable {
     return workflow;
   }
 
+  /** Makes a workflow that was just created one of the {@link UnindexedWorkflows}. */
+  public void deferIndexing(WorkflowState workflow, long time) {
+    workflow.setUnindexed(true);
+    unindexed.add(workflow.id(), time);
+  }
+
+  /**
+   * Indexes the workflows whose indexing cannot be put off any longer. Each is written at once, so
+   * that a scan by {@link #due} that is under way still finds it.
+   */
+  public void indexOverdue(long time) {
+    for (int i = 0; i < MAX_INDEXED_AT_ONCE; i++) {
+      var id = unindexed.overdue(time);
+      if (id == null) {
+        return;
+      }
+      var workflow = Objects.requireNonNull(findStored(id));
+      indexAtNextWrite(workflow);
+      changed.remove(workflow);
+      recentlyChanged.remove(workflow);
+      write(workflow);
+    }
+  }
+
+  private void indexAtNextWrite(WorkflowState workflow) {
+    workflow.setUnindexed(false);
+    unindexed.remove(workflow.id());
+  }
+
+  /** Like {@link SuspendedIndex#due}, with the unindexed workflows as due now. */
+  public List<Due> due(Due after, long before, int limit) {
+    var indexed = suspendedIndex.due(after, before, limit);
+    if (after.time() != SuspendedIndex.NOW || before <= SuspendedIndex.NOW) {
+      return indexed;
+    }
+    var others =
+        unindexed
+            .ids()
+            .map(id -> new Due(SuspendedIndex.NOW, id))
+            .filter(entry -> DUE_ORDER.compare(entry, after) > 0);
+    return Stream.concat(indexed.stream(), others).sorted(DUE_ORDER).limit(limit).toList();
+  }
+
   public void changed(WorkflowState workflow, long time) {
     if (workflow.archived) {
       return;
+    }
+    if (workflow.isUnindexed()
+        && (workflow.hasEnded() || workflow.isPaused() || !workflow.isActive())) {
+      indexAtNextWrite(workflow);
     }
     changed.add(workflow);
     if (workflow.writtenAt != saves) {
@@ -254,7 +314,9 @@ public final class WorkflowTable {
       store.put(key, new WorkflowState(store, callQueue, record).write().toByteArray());
     }
     var id = record.getStatus().getWorkflow();
-    startIndex.restore(StartIndex.Entry.of(record.getStatus(), record.getStart().getProgram()));
+    if (!record.getUnindexed()) {
+      startIndex.restore(StartIndex.Entry.of(record.getStatus(), record.getStart().getProgram()));
+    }
     if (record.hasAgenda()) {
       suspendedIndex.moveDue(id, null, record.getAgenda());
     }
@@ -267,12 +329,15 @@ public final class WorkflowTable {
   }
 
   public Browsed browse(Browse browse) {
-    return WorkflowListing.page(store, startIndex, changed, browse);
+    var notInIndex = new LinkedHashSet<>(changed);
+    unindexed.ids().map(this::findStored).filter(Objects::nonNull).forEach(notInIndex::add);
+    return WorkflowListing.page(store, startIndex, notInIndex, browse);
   }
 
   public void save() {
     writeChanged();
     suspendedIndex.save();
+    unindexed.save();
     histories.save();
     callQueue.save();
     saves++;
@@ -336,13 +401,21 @@ public final class WorkflowTable {
 
   private void write(WorkflowState workflow) {
     store.put(Table.RECORDS.key(workflow.id()), prepare(workflow).toByteArray());
-    if (workflow.storedAgenda == null) {
+    if (workflow.isDormant()) {
       inMemory.remove(workflow.id());
     }
   }
 
   /** Writes everything of a workflow except its record, and returns the record. */
   private WorkflowRecord prepare(WorkflowState workflow) {
+    if (!workflow.isUnindexed()) {
+      index(workflow);
+    }
+    workflow.writtenAt = saves;
+    return workflow.write();
+  }
+
+  private void index(WorkflowState workflow) {
     var agenda = workflow.agenda();
     if (agenda == null && workflow.storedAgenda != null) {
       store.delete(Table.AGENDAS.key(workflow.id()));
@@ -354,7 +427,5 @@ public final class WorkflowTable {
     var entry = workflow.indexEntry();
     startIndex.update(workflow.storedIndexEntry, entry);
     workflow.storedIndexEntry = entry;
-    workflow.writtenAt = saves;
-    return workflow.write();
   }
 }
