@@ -278,8 +278,8 @@ public final class HomeLeader implements Home.Listener {
   }
 
   /**
-   * Proposes a client's start. A new workflow begins to run at once, so that its start and its first
-   * append can share a replicated write. The client is still answered only after that write.
+   * Proposes a client's start. A new workflow begins to run at once, so that its start and its
+   * first append can share a replicated write. The client is still answered only after that write.
    */
   private void start(Start start, Consumer<HomeResponse> reply) {
     var command = commandOf(start);

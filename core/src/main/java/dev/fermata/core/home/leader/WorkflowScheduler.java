@@ -98,7 +98,9 @@ final class WorkflowScheduler implements LeaderTask {
     return () -> assignment.earlyAnswers--;
   }
 
-  /** Sends a start to a worker before the log has it. No further wake follows when it is applied. */
+  /**
+   * Sends a start to a worker before the log has it. No further wake follows when it is applied.
+   */
   void startEarly(Start start, long revision) {
     var assignment = assign(start.getWorkflow(), revision);
     assignment.woken = true;
@@ -202,7 +204,8 @@ final class WorkflowScheduler implements LeaderTask {
   private Assignment assign(String id, long revision) {
     var assignment = assignments.get(id);
     if (assignment == null) {
-      assignment = new Assignment(workerPool.workerFor(id), loop.timings().workflow().remindAfterMillis);
+      assignment =
+          new Assignment(workerPool.workerFor(id), loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
       assignment.activeAt = loop.millis();
       assignments.put(id, assignment);

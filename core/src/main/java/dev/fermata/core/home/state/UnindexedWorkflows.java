@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
  * value instead. Many workflows end within seconds, and would each put and delete three index
  * entries on every replica.
  *
- * <p>Invariant: each workflow here is {@link WorkflowState#isActive active} and not paused, so a new
- * leader must load it anyway.
+ * <p>Invariant: each workflow here is {@link WorkflowState#isActive active} and not paused, so a
+ * new leader must load it anyway.
  */
 final class UnindexedWorkflows {
-  /** These two limits bound the list, which each save writes whole if it has changed. */
+  /**
+   * These two limits bound the list, which each save writes whole if it has changed. They are part
+   * of the stored format, since all replicas must index a workflow at the same command.
+   */
   private static final int MAX_WORKFLOWS = 1_024;
 
   private static final long MAX_AGE_MILLIS = 3_000;

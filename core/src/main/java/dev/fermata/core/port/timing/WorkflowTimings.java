@@ -42,6 +42,12 @@ public final class WorkflowTimings extends TimingGroup {
   public final long callResendMillis = vary(1_000);
 
   /**
+   * The longest that the report of a keyed call's 202 waits for another answer of its workflow. If
+   * the sender dies meanwhile the call is sent again, so the wait is short.
+   */
+  public final long acceptanceDelayMillis = vary(100);
+
+  /**
    * Added to the transport's timeout, so that the home times the call out first and the program
    * sees "timed out" and not "lost".
    */

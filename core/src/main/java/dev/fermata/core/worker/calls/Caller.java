@@ -47,12 +47,6 @@ public final class Caller {
    */
   private static final int MAX_EXCERPT_BYTES = 16 << 10;
 
-  /**
-   * The longest that the report of a 202 waits for another answer of its workflow. If this process
-   * dies meanwhile the call is sent again, so the wait is short.
-   */
-  private static final long ACCEPTANCE_DELAY_MILLIS = 100;
-
   /** One call that the request with this nonce has given to this process. */
   private record Grant(Group group, String trace, Intent intent, long nonce, boolean repeat) {}
 
@@ -81,7 +75,7 @@ public final class Caller {
       delayed.add(answer);
       if (timer == null) {
         openRequests++;
-        timer = loop.after(ACCEPTANCE_DELAY_MILLIS, this::deliverDelayed);
+        timer = loop.after(delayMillis(), this::deliverDelayed);
       }
     }
 
@@ -91,11 +85,15 @@ public final class Caller {
      * counts towards its service's limit, and its timeout counts as the service's failure.
      */
     private boolean mayDelay(Intent intent) {
-      long recordedWithin = loop.millis() - grantedAt + 2 * ACCEPTANCE_DELAY_MILLIS;
+      long recordedWithin = loop.millis() - grantedAt + 2 * delayMillis();
       return intent.getKind() == Intent.Kind.KEYED
           && intent.getOnCancel().isEmpty()
           && router.view().getServiceLimitsOrDefault(intent.getService(), 0) <= 0
           && (intent.getTimeoutMillis() == 0 || intent.getTimeoutMillis() > recordedWithin);
+    }
+
+    private long delayMillis() {
+      return loop.timings().workflow().acceptanceDelayMillis;
     }
 
     private void deliverDelayed() {

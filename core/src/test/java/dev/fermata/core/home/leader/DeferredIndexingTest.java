@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** A home that puts off the indexing of new workflows behaves like one that indexes them at once. */
+/**
+ * A home that puts off the indexing of new workflows behaves like one that indexes them at once.
+ */
 class DeferredIndexingTest {
   private static final HomeCommand NOTHING =
       HomeCommand.newBuilder().setForget(Forget.getDefaultInstance()).build();
