@@ -25,8 +25,15 @@ were rewritten by hand. [fresh-reading.md](fresh-reading.md) has what a new read
 - **Three tests** that expected a source file's name in an error message.
 - **The planted bugs.** Patches that still applied no longer compiled, since only running them compiles them.
 
+## A second pass
+
+We split every identifier into words and read the list, which showed what reading the types had missed: `Sequel` (now `CommitActions`), `heir`
+(`newOwner`), `TOIL` (`COMPUTATION`), `Sighting`, `lookAgain`, and about 70 more in the server and the tools. Checkpoints hold a message by
+its index and a record's components by their order, so these could change too.
+
 ## What keeps its name
 
+- `Rig` and `Fleet`, the two test harnesses, and the names in sample programs, which are their own domains' words.
 - `core.workflow` was to become `interpreter`. Checkpoints hold the class names of its records, so it stays.
 - HTTP paths and JSON fields (`/v1/admin/founding`, `/v1/admin/vouch`, `sequencer`, `portrait`), and the client's public methods.
 - `warmup` stays a module of its own, so that the architecture test can keep `node` from using the in-memory ports.

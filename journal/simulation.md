@@ -16,7 +16,7 @@ verification/planted/run                      # see planted-bugs.md
 - **The cluster:** 1, 3 or 5 replicas, 1 to 4 shards, spare and worker-only nodes, 1 to 3 lanes (drawn
   anew at each start), where workflows run, logs so small that they are trimmed and copied all the
   time, journals purged after a second, and whether workflows are restored from a checkpoint at every wait.
-- **The timings:** in half of the seeds, [20 timeouts of the protocols](timings-and-invariants.md).
+- **The timings:** in half of the seeds, [over 100 timeouts and periods of the protocols](timings-and-invariants.md).
 - **The load:** about 100 workflows on 2 to 5 keys. Purchases always; of fourteen other kinds about
   half. Clients retry at any node, cancel at awkward times, and read straight after acks.
 - **The storm:** 3 to 10 s of overlapping faults, from 2 to 16 of the 28 kinds. Four in ten lie in wait

@@ -5,32 +5,53 @@ were spread over dozens of classes, so that nobody could say which relations bet
 
 ## One record of timings
 
-`core.port.Timings` has 20 timeouts of Raft, the failure detector, commit and the worker, each with its reason. Its constructor
-checks nine relations. Half of the simulation's seeds draw each timing between a quarter and twice its default; Raft's timeout
-is drawn from 400 to 1,200 ms.
+`core.port.Timings` is a record of nine areas, such as Raft, commit and requests. At 6ab53d56 they hold 128 timings and the lengths of seven ticks, each with its unit
+and reason. 116 are settings of their own, and 12 are derived. The constructors check 31 relations. Half of the simulation's seeds draw each of the 116
+between a quarter and twice its production value, and draw again if a relation breaks. So the relations are written once.
+
+| The form of an area | |
+| --- | --- |
+| A record | The first 20 timings had it. Each was written four times: comment, component, value and range. With 128 positional `long`s, two would be swapped unnoticed. |
+| A map from an enum | Not tried. A derived value would have no natural place. |
+| **A class of final fields**, `public final long permitMillis = vary(250);` | Chosen. One line is the name, the value and the variation, like FoundationDB's knobs. |
 
 | How a class gets them | |
 | --- | --- |
 | A parameter of each constructor | Not tried. It adds a parameter to some twenty classes and to all that build them. |
 | Static fields that a test sets | No. Seeds run on several threads of one process. |
-| **`Loop.timings()`** | Chosen. The loop is already the source of time and chance. Only the failure detector, which all lanes share, is given them directly. |
+| **`Loop.timings()`** | Chosen. The loop is already the source of time and chance. The few classes without a loop are given their area. |
 
-**The count is a miss.** These are the `static final` constants in `core`, `replication` and `node` that are a `Duration`, or have
-`MILLIS`, `MICROS`, `NANOS`, `SECONDS` or `TICKS` in their name:
+These are the `static final` constants outside the record that are a `Duration`, or have `MILLIS`, `MICROS`, `NANOS`, `SECONDS` or `TICKS` in their name:
 
-| Commit | Constants |
-| --- | --- |
-| d5e6845 | 173 |
-| Before 047456c6, with resharding, triggers, the change feed and sandboxes | 251 |
-| 047456c6 | 225, and the record's 20 |
+| Commit | `core` and `replication` | With `node` | In the record |
+| --- | --- | --- | --- |
+| d5e6845 | | 173 | |
+| 047456c6 | | 225 | 20 |
+| 5d74040b | 166 | 226 | 21 |
+| 6ab53d56 | 29 | 89 | 135 |
 
-Most of the rest are periods of polling, deadlines of the API and of admin jobs, and limits of the shell. Some are protocol
-timings that should follow: Raft's heartbeat and election rounds, which MicroRaft's scaled clock ties down, the control group's
-heartbeats, the relay's ticks, and the timeouts of copies, splits, watches and snapshot reads. The simulation varies none of these.
+137 constants moved, and 23 of them were merged with another that meant the same. Six were "a pause before asking again", and four were a request's timeout.
+No production value changed. The 16 seeds with production values that we compared have the same digests before and after.
+**We deleted no timing**: none guarded a mechanism that was measured and showed no gain, though most have never been measured alone.
 
-**We expected the varied timings to find bugs, and they found none.** Of 4,600 seeds before the merge, 8 failed. All 8 were a
-change feed that never answers, which seeds with the default timings had already shown. With that fixed, 3,000 seeds
-from 10,001 passed at 047456c6.
+| What stays outside | Count | Why |
+| --- | --- | --- |
+| Promises to users: a snapshot's life, an outcome's retention, CPU limits, a trigger's backoff and missed times, a detached call's timeout | 9 | They are not tuning |
+| The periods of log lines and metrics | 7 | No protocol reads them |
+| Bounds against overflow, a scale, zero, the shortest timer and MicroRaft's scaled clock | 8 | They are arithmetic |
+| The two settings for absent nodes | 2 | The simulation already varies them with the cluster's shape |
+| When the state machine writes a workflow or closes a segment of deltas; the drift of a distance | 3 | The first two are applied from the log, without a loop. The third is a weight |
+| `node`: sockets, TLS, HTTP clients, sandboxes, the event loop | 60 | The simulation replaces that code, so it could not vary them |
+
+The seven ticks are fixed. They are the units in which the other timings of their area are counted, and MicroRaft's scaled clock ties down the heartbeat.
+All nodes of a seed have the same timings, so nothing tests an upgrade that changes one.
+
+**We expected the varied timings to find bugs, and they found no new kind.** With 20 timings, 8 of 4,600 seeds failed, all with a change feed that never
+answers, which the production values had already shown. With all of them, at 6ab53d56, 2 of 15,000 failed, both with varied timings. No range was narrowed.
+
+- Seed 300453: a new shard lost a replica for good before its first election. It was known from production values, and [is fixed](bugs.md).
+- Seed 317486: a group of five dropped a voter that was cut off, after 2 s instead of 8. It then lost two of the other four for good, before
+  the replacement could vote. A longer cut does the same with the production value, so no relation would prevent it. See [four voters and two lost disks](old-disks.md#four-voters-and-two-lost-disks).
 
 ## Invariants
 

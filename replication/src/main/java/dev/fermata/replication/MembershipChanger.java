@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * Changes a group's members, one at a time as in Ongaro's dissertation on Raft, and transfers
  * leadership. A new member is a learner until it is proven. A leader never removes itself: it hands
  * over the lead, and its successor removes it.
+ *
+ * <p>Invariant: two successive sets of voters differ by at most one, so their majorities overlap.
  */
 final class MembershipChanger {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipChanger.class);

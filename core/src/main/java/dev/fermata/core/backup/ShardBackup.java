@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * One shard's part of one backup: a frozen image of its store, and the tail of its log from there
  * to the backup's position. It is immutable once sealed, so it can be read on another thread and
  * for as long as its size requires.
+ *
+ * <p>This is a base backup with point-in-time recovery, as in PostgreSQL. Invariant: the image and
+ * the sealed tail together hold every commit below the position, and none above it.
  */
 final class ShardBackup {
   private static final int PIECE_BYTES = 1 << 20;

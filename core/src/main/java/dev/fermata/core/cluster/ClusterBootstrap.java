@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  *       gets. That decides a race between two bootstraps.
  *   <li>The view that this node has kept goes to all the others.
  * </ol>
+ *
+ * <p>Invariant: of two bootstraps of the same nodes, at most one takes effect.
  */
 final class ClusterBootstrap {
   private static final int ROUNDS_OF_SPREADING = 30;

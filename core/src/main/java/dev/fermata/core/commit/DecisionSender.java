@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The second phase of two-phase commit: sends one home's decisions to one shard, with one batch in
  * flight at a time.
+ *
+ * <p>Invariant: the low-water mark never passes an attempt whose decision is unsent, so the shard
+ * may treat every earlier attempt as settled. {@link Coordinator} describes the whole protocol.
  */
 final class DecisionSender {
   /** A shard applies a batch in one task, so a batch is closed once it changes this many tuples. */

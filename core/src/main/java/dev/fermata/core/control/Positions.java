@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One lane's source of positions: a linearizable counter without a leader. A request goes to every
  * {@link CounterReplica}, and any majority of one membership is enough ({@link CounterQuorum}), so
- * no single node is on a commit's path.
+ * no single node is on a commit's path. Reading the counter follows the register of Attiya, Bar-Noy
+ * and Dolev (ABD), with its write-back.
  *
  * <p>While the counter is busy, a request goes to one voter instead, which adds it to its own next
  * request ({@link ProxyChooser}). If that voter is late, the request goes to all after all.

@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes one page of the change feed, in rounds. A round asks every shard of one map for its next
  * changes, and keeps those below the lowest position up to which all the answers are complete.
+ *
+ * <p>That position serves as the resolved timestamp does in CockroachDB's changefeeds. Invariant: a
+ * page never holds a commit unless every earlier change of its channel is in that page or before
+ * it.
  */
 final class ChangeMerge {
   private static final int MAX_PAGE_BYTES = 4 << 20;

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * program, and changes the program by a compare-and-set on the revision that it read. Any append in
  * between makes it start again. An answer in between does not, since the new program finds it in
  * the call table.
+ *
+ * <p>Invariant: a workflow changes its program only at the very revision whose history was checked
+ * against that program.
  */
 final class Migration {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);

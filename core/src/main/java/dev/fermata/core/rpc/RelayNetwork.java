@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * lane's packets for that node go through that relay, until a direct probe is echoed. Requests and
  * replication do not notice, so a broken link moves no lead and no workflow. Without faults it
  * sends almost nothing.
+ *
+ * <p>The idea is that of Resilient Overlay Networks (Andersen and others, 2001), and the probes
+ * resemble SWIM's indirect pings. Safety never depends on it.
  */
 public final class RelayNetwork implements Network, Network.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(RelayNetwork.class);

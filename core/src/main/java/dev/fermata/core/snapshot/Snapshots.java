@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the whole space at one position. A snapshot shows all commits below its position, and no
  * others.
+ *
+ * <p>This is multiversion reading at a timestamp, as in Spanner's read-only transactions, with a
+ * counter in place of clocks. Invariant: a new snapshot's position is fetched after the read began,
+ * so it is above every commit that was acknowledged before.
  */
 public final class Snapshots {
   /**

@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
  * Receives a copy of another replica's state (Raft's snapshot transfer) into a new generation,
  * beside the state in use. It asks for each chunk after the previous one is written, so a copy of
  * any size needs one chunk of heap.
+ *
+ * <p>Invariant: the state in use is replaced only by a copy that is complete.
  */
 public final class CopyReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(CopyReceiver.class);

@@ -19,6 +19,10 @@ import java.util.TreeMap;
  * Resolves in-doubt holds, by asking their homes for the decision. This is the termination protocol
  * of two-phase commit. It is needed because a shard never drops a hold on its own, and no settle
  * follows a prepare that arrives after its home has aborted the attempt.
+ *
+ * <p>Invariant: it settles a hold only by a decision that the hold's home has given, and never by a
+ * timeout. See Bernstein, Hadzilacos and Goodman, "Concurrency Control and Recovery in Database
+ * Systems", chapter 7.
  */
 final class InDoubtResolver {
   private static final int SWEEPS_UNTIL_ASKING = 3;

@@ -76,7 +76,7 @@ public final class FaultInjector {
   /** It may begin again after it has ended. */
   public void begin() {
     over = false;
-    world.trace(() -> "a storm of " + enabledFaults);
+    world.trace(() -> "faults begin: " + enabledFaults);
     disks.startBackups();
     next();
   }
@@ -90,7 +90,7 @@ public final class FaultInjector {
     nextFault.cancel();
     List.copyOf(endings).forEach(Runnable::run);
     operator.afterFaults();
-    world.trace(() -> "the storm is over");
+    world.trace(() -> "the faults are over");
   }
 
   /** The faults that struck while clients were waiting for something. */
