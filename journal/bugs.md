@@ -125,3 +125,9 @@ give that outcome to a long poll for a later workflow of the same id.
 | **Still open.** A migration answered `ended` for a workflow that it had moved. | The audit, once | None yet. |
 
 Of these 200,000 seeds 23 failed. The other 11 are the resharding that never ends, above.
+
+## Found by seeds from 7,000,000 on
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A node that was drained while cut off was removed from the view. When its link came back it joined as a new node and was given replicas, though the operator had been told that it could be switched off. With one replica a shard, that could have lost data. | Seed 7049575 at `fdff8bb`, the only failure in 60,000 | A data folder remembers that it was a member, and such a node returns as draining (`DrainTest`). A drain is not reported as done by a view in which the node is not draining. |

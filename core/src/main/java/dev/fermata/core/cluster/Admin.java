@@ -166,7 +166,8 @@ public final class Admin {
     var drain = Drain.newBuilder().setNode(node).setDraining(draining);
     var request = ControlRequest.newBuilder().setDrain(drain);
     job.atEnd(
-        ControlRequests.control(jobs.router, request, response -> job.end(drained(node, response)))
+        ControlRequests.control(
+                jobs.router, request, response -> job.end(drained(node, draining, response)))
             ::cancel);
   }
 
@@ -188,9 +189,14 @@ public final class Admin {
     job.atEnd(ControlRequests.control(jobs.router, request, answered)::cancel);
   }
 
-  private static Outcome<Integer> drained(String node, ControlResponse response) {
-    return response.hasRefusal()
-        ? new Outcome.Refused<>(Why.CONFLICT, response.getRefusal())
+  private static Outcome<Integer> drained(String node, boolean draining, ControlResponse response) {
+    if (response.hasRefusal()) {
+      return new Outcome.Refused<>(Why.CONFLICT, response.getRefusal());
+    }
+    // The answer has a later view than the drain's own, in which the node may take replicas again.
+    return draining
+            && Views.node(response.getView(), node).filter(it -> !it.getDraining()).isPresent()
+        ? new Outcome.Unknown<>("the drain was cancelled meanwhile, or the node has joined anew")
         : new Outcome.Done<>(Views.groupsOn(response.getView(), node).size());
   }
 

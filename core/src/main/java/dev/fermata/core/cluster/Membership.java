@@ -159,6 +159,7 @@ public final class Membership {
             .addAllMeasurements(measurements)
             .putAllRequestRates(nodeState.routing().measurements().requestRates())
             .setSaving(saving)
+            .setWasMember(nodeState.wasMember())
             .setStart(nodeState.self().getStart())
             .setVersion(nodeState.view().getVersion());
     ControlRequests.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), answered);

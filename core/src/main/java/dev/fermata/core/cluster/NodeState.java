@@ -149,6 +149,11 @@ public final class NodeState {
     return saved.getLeftList();
   }
 
+  /** Whether any view that this data folder has held lists this node. */
+  boolean wasMember() {
+    return saved.getWasMember() || Views.node(view(), self.getNode()).isPresent();
+  }
+
   public Settings settings() {
     return settings;
   }
@@ -171,7 +176,13 @@ public final class NodeState {
     var left = new TreeSet<>(groupsLeft());
     left.addAll(Views.groupsOn(view(), node));
     Views.groupsOn(newer, node).forEach(left::remove);
-    var record = NodeRecord.newBuilder().setNode(node).setView(newer).addAllLeft(left).build();
+    var record =
+        NodeRecord.newBuilder()
+            .setNode(node)
+            .setView(newer)
+            .addAllLeft(left)
+            .setWasMember(wasMember())
+            .build();
     records.write(RECORD, record.toByteArray());
     return record;
   }

@@ -29,6 +29,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     long start;
     long version;
     long silentTicks;
+    boolean wasMember;
 
     /** For how many more ticks the node's measurements count. */
     long freshTicks;
@@ -98,6 +99,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     entry.answerNow();
     entry.node = heartbeat.getNode();
     entry.start = heartbeat.getStart();
+    entry.wasMember = heartbeat.getWasMember();
     entry.version = heartbeat.getVersion();
     entry.requestRates = heartbeat.getRequestRatesMap();
     entry.silentTicks = 0;
@@ -184,7 +186,13 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
   }
 
   void enterInto(ViewBuilder draft) {
-    entries.forEach((id, entry) -> draft.enter(id, entry.node, entry.isUp()));
+    entries.forEach(
+        (id, entry) -> {
+          if (entry.wasMember) {
+            draft.drainIfRemoved(id);
+          }
+          draft.enter(id, entry.node, entry.isUp());
+        });
     var lost =
         entries.entrySet().stream()
             .filter(entry -> entry.getValue().silentTicks >= ticksUntilLost)

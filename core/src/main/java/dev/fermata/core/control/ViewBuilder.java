@@ -111,6 +111,14 @@ final class ViewBuilder {
     nodes.put(id, node.build());
   }
 
+  /**
+   * Takes a former member back as draining, if it has been removed. It may only have been cut off
+   * when it was drained, and the operator has been told that it can be switched off.
+   */
+  void drainIfRemoved(String id) {
+    nodes.computeIfAbsent(id, _ -> NodeInfo.newBuilder().setId(id).setDraining(true).build());
+  }
+
   void editNodes(UnaryOperator<NodeInfo> edit) {
     nodes.replaceAll((_, node) -> edit.apply(node));
   }
