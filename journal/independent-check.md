@@ -350,7 +350,7 @@ Every return was without the marks, as after a reboot. The parts of `verificatio
 
 **The misreported migration.** A request to migrate was sent just as a shard got its majority back, took 5 s, and answered `ended` for one workflow. But that workflow committed on the new code,
 and no other request had named it since the deploy. So it was moved, and then ended before the answer was made. Its calls and effects were right. An operator who reads `ended` would
-think that it had finished on the old code. The rule was not eased.
+think that it had finished on the old code. The rule was not eased, and the system has [since been fixed](bugs.md#the-bugs-that-were-left-open).
 
 No node stopped by itself. The logs of the replaced machine were lost with it. A node that had been set aside several times stayed unready for 40 s after it was well, as the documents say.
 

@@ -71,6 +71,8 @@ p99 rose from 7.2 and 8.4 ms to 33 and 41 ms before the kill, and to 38 and 50 m
 
 ## What went wrong
 
+- A failed compare-and-set was taken to mean that nothing had changed. It may be the repeat of a request whose reply was lost, so a workflow
+  that was moved and then ended was reported as `ended`. The result now follows from the program that the workflow has.
 - The first check took its checkpoint after running ahead, so a long journal never got one: 5,501 events were replayed on
   the next load. It now stops at the journal's end first.
 - The simulation paused a *transaction*, whose client then waited for ever. Transactions can no longer be paused.

@@ -15,6 +15,7 @@ import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.workflow.Program;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a workflow changes its program only at the very revision whose history was checked
  * against that program.
+ *
+ * <p>A failed compare-and-set does not show that nothing was changed: the request may be a repeat
+ * of one whose reply was lost. So the result then follows from the program that the next read
+ * finds.
  */
 final class Migration {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
@@ -48,6 +53,10 @@ final class Migration {
   private final Consumer<MigrationResult> then;
   private Runnable stopWaiting = () -> {};
   private int lostRaces;
+
+  /** The program of the last compare-and-set that was sent, if any. */
+  private @Nullable ByteString proposed;
+
   private boolean abandoned;
 
   Migration(
@@ -77,6 +86,8 @@ final class Migration {
     switch (outcome) {
       // A view from before the read could predate the workflow's own program, and move it back.
       case Outcome.Done<Extracted>(var found) -> migrator.refresher.refresh(() -> choose(found));
+      case Outcome.Refused<Extracted>(var _, var detail) when proposed != null ->
+          end(Kind.UNKNOWN, detail);
       case Outcome.Refused<Extracted>(var why, var detail) ->
           end(
               switch (why) {
@@ -93,15 +104,16 @@ final class Migration {
     if (abandoned) {
       return;
     }
-    var start = found.getHistory().getStart();
-    var latest = migrator.router.view().getTypesMap().get(start.getType());
-    if (found.getStatus().hasEnding()) {
-      end(Kind.ENDED, "");
-    } else if (latest == null
-        || start.getProgram().isEmpty()
-        || latest.equals(start.getProgram())) {
-      // After a lost race, the winner may have been a retry of this same migration.
-      release(found, () -> end(lostRaces > 0 ? Kind.MIGRATED : Kind.CURRENT, ""));
+    var status = found.getStatus();
+    var current =
+        status.hasEnding() ? status.getProgram() : found.getHistory().getStart().getProgram();
+    var latest = migrator.router.view().getTypesMap().get(status.getType());
+    if (proposed != null && (current.equals(proposed) || current.equals(latest))) {
+      release(found, () -> end(Kind.MIGRATED, ""));
+    } else if (status.hasEnding()) {
+      reportEnded(current, latest);
+    } else if (latest == null || current.isEmpty() || latest.equals(current)) {
+      release(found, () -> end(Kind.CURRENT, ""));
     } else if (found.getCommitting() && !options.dryRun()) {
       migrator.loop.after(migrator.loop.timings().rpc().retryPauseMillis, this::attempt);
     } else {
@@ -109,6 +121,20 @@ final class Migration {
       migrator.programLoader.load(
           latest,
           program -> migrator.scheduler.slice(latest.hashCode(), () -> check(found, program)));
+    }
+  }
+
+  /**
+   * Says on which program the workflow ended, since this request may repeat one that migrated it.
+   * The program is empty once the journal has been purged.
+   */
+  private void reportEnded(ByteString endedOn, @Nullable ByteString latest) {
+    if (endedOn.isEmpty()) {
+      var detail = "It has ended, and the program that it ended on is not recorded.";
+      end(proposed == null ? Kind.ENDED : Kind.UNKNOWN, detail);
+    } else {
+      var deploy = endedOn.equals(latest) ? "the latest deploy" : "an earlier deploy";
+      end(Kind.ENDED, "It ended on " + deploy + ".");
     }
   }
 
@@ -138,6 +164,7 @@ final class Migration {
     } else if (options.dryRun()) {
       end(Kind.MIGRATED, "");
     } else {
+      proposed = program;
       var migrate =
           Migrate.newBuilder()
               .setWorkflow(id)

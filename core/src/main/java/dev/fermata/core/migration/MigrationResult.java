@@ -3,16 +3,18 @@ package dev.fermata.core.migration;
 /**
  * The result of migrating one workflow.
  *
- * @param detail why it was refused, or why its outcome is unknown; otherwise empty
+ * @param detail why it was refused, on which deploy it ended, or why its outcome is unknown;
+ *     otherwise empty
  */
 public record MigrationResult(String id, Kind kind, String detail) {
   public enum Kind {
-    /** It now runs the latest deploy. In a dry run, it could. */
+    /** It was moved to the latest deploy, and may have ended since. In a dry run, it could. */
     MIGRATED,
     /** It ran the latest deploy already. */
     CURRENT,
     /** The new code does not reproduce its history. The workflow is unchanged. */
     REFUSED,
+    /** It ended before this request could move it. */
     ENDED,
     NOT_FOUND,
     /** It may or may not have been migrated. Ask again. */

@@ -561,7 +561,7 @@ paths:
                       properties:
                         id: { type: string }
                         outcome: { type: string, enum: [migrated, current, refused, ended, not-found, unknown] }
-                        detail: { type: string, description: 'Where the new code differs, for people.' }
+                        detail: { type: string, description: 'Where the new code differs, or on which deploy the workflow ended. For people.' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/answers/{id}:

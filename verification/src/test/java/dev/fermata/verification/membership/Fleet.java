@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -57,6 +58,10 @@ final class Fleet {
   final Map<String, Long> extraDelayMillis = new HashMap<>();
   double loss;
   Consumer<Packet> observer = _ -> {};
+
+  /** Which packets are lost, given their receiver. */
+  BiPredicate<String, Packet> dropped = (_, _) -> false;
+
   private final MemoryNetwork network;
 
   Fleet(long seed, int nodes) {
@@ -66,7 +71,7 @@ final class Fleet {
     network.setConditions(
         (from, to, packet) -> {
           observer.accept(packet);
-          return delaysMicros(from, to);
+          return dropped.test(to, packet) ? new long[0] : delaysMicros(from, to);
         });
     IntStream.rangeClosed(1, nodes).forEach(i -> add("n" + i));
   }

@@ -45,6 +45,9 @@ public final class HistoryPages {
             .addAllIncidents(workflow.incidents())
             .addAllLog(workflow.log());
     if (asked.getForMigration() && workflow.hasEnded()) {
+      if (!workflow.isPurged()) {
+        extracted.getStatusBuilder().setProgram(workflow.start().getProgram());
+      }
       return extracted.build();
     }
     if (asked.getForMigration() && !asked.hasCursor()) {
