@@ -33,7 +33,7 @@ final class ShardLeader implements Server {
 
   ShardLeader(Shard shard, long termNumber) {
     this.shard = shard;
-    term = new Term(shard.log, shard.loop, shard.clock.lead(shard.log.quietMillis()));
+    term = new Term(shard.log, shard.loop, shard.clock);
     space =
         new SpaceLeader(
             shard.space, shard.loop, shard.scheduler, shard.router, shard.positions, term);

@@ -297,8 +297,7 @@ final class Splitter implements Server {
   }
 
   private void propose(SplitCommand command, Runnable applied) {
-    new Term(shard.log, shard.loop, shard.clock.lead(shard.log.quietMillis()))
-        .propose(command, applied);
+    new Term(shard.log, shard.loop, shard.clock).propose(command, applied);
   }
 
   private Ownership.Builder ownership(int of) {

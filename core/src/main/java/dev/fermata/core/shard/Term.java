@@ -30,7 +30,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   private final Log<Command, Object> log;
   private final Loop loop;
-
+  private final ShardClock shardClock;
   private final LongSupplier clock;
   private final List<Proposal> batched = new ArrayList<>();
   private Loop.Timer windowTimer = () -> {};
@@ -39,11 +39,11 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   private long lastStamp;
   private boolean over;
 
-  Term(Log<Command, Object> log, Loop loop, LongSupplier clock) {
+  Term(Log<Command, Object> log, Loop loop, ShardClock shardClock) {
     this.log = log;
     this.loop = loop;
-
-    this.clock = clock;
+    this.shardClock = shardClock;
+    this.clock = shardClock.lead(log.quietMillis());
     this.lastStamp = clock.getAsLong();
   }
 
@@ -158,6 +158,11 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   @Override
   public long now() {
     return clock.getAsLong();
+  }
+
+  @Override
+  public long lastAppliedStamp() {
+    return shardClock.applied();
   }
 
   /** Calls back once all that has been proposed so far is applied. */

@@ -28,4 +28,7 @@ public interface HomeLog {
 
   /** The current shard time, in which all deadlines are expressed. */
   long now();
+
+  /** The shard time at which the last applied command was proposed. */
+  long lastAppliedStamp();
 }

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: status reads are linearizable. A status that is read from the store is returned
  * only after leadership is confirmed. That includes an ending, since a later leader may have purged
- * the workflow and started another under its id.
+ * the workflow and started another under its id. The ending's own commit is such a confirmation for
+ * the polls that arrived before it was proposed. Those that arrived later need another.
  */
 final class LongPolls implements LeaderTask {
   private final class Listener {
     final Consumer<HomeResponse> reply;
     final Loop.Timer timer;
+    final long arrivedAt = homeLog.now();
 
     Listener(Await await, Consumer<HomeResponse> reply) {
       this.reply = reply;
@@ -59,7 +61,12 @@ final class LongPolls implements LeaderTask {
       var status = Home.statusOf(workflow);
       for (var listener : waiting) {
         listener.timer.cancel();
-        listener.reply.accept(status);
+        // This uses only the order of the two times, so it holds even if the clock stood still.
+        if (listener.arrivedAt < homeLog.lastAppliedStamp()) {
+          listener.reply.accept(status);
+        } else {
+          homeLog.confirm(() -> listener.reply.accept(status));
+        }
       }
     }
   }

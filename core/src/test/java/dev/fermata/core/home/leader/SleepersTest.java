@@ -261,5 +261,10 @@ class SleepersTest {
     public long now() {
       return rig.loop.millis();
     }
+
+    @Override
+    public long lastAppliedStamp() {
+      return now();
+    }
   }
 }
