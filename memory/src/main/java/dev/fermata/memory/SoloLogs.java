@@ -26,7 +26,7 @@ public final class SoloLogs implements Logs {
     this.loop = loop;
   }
 
-  void onProposal(Consumer<Object> newObserver) {
+  public void onProposal(Consumer<Object> newObserver) {
     observer = newObserver;
   }
 

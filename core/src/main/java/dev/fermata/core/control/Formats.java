@@ -57,6 +57,9 @@ public final class Formats {
   /** A home keeps its new workflows in one list, before it gives them index entries. */
   public static final int DEFERRED_INDEXING = 6;
 
+  /** A detached call's 202 or refusal names the attempt that got it. */
+  public static final int RESPONSE_NONCE = 6;
+
   public static final int NEWEST = 6;
 
   private Formats() {}

@@ -9,11 +9,17 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AfterCommit;
 import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Status;
+import java.util.ArrayList;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No after-commit call is dropped silently. This cluster purges finished workflows within 20 s. */
 class AfterCommitTest {
@@ -94,6 +100,33 @@ class AfterCommitTest {
     resolve("o", false);
     assertPurgedSoon("o");
     assertThat(cluster.arrivals).hasSize(2);
+  }
+
+  /** A 202 would count as the delivery of the resent call, and a refusal as its failure. */
+  @ParameterizedTest
+  @ValueSource(ints = {202, 400})
+  void aLateCopyOfAResponseDoesNotCountAfterAResend(int firstStatus) {
+    var reports = new ArrayList<Input>();
+    cluster.onProposal(
+        proposal -> {
+          if (proposal instanceof Command command && command.getHome().hasInput()) {
+            reports.add(command.getHome().getInput());
+          }
+        });
+    cluster.deploy(SHIPPER).service = _ -> status(firstStatus);
+    cluster.start("o", "order", 0);
+    cluster.pass(ofSeconds(1));
+    var token = cluster.arrivals.getFirst().post().replyToken();
+    cluster.<Receipt>done(
+        then -> cluster.lane().clientService().reply(token, 400, ByteString.EMPTY, then));
+    cluster.service = _ -> status(503);
+    resolve("o", false);
+    cluster.pass(ofSeconds(1));
+
+    var lateCopy = HomeRequest.newBuilder().setInput(reports.getFirst());
+    cluster.lane().router().askHome("o", lateCopy, _ -> {});
+    cluster.pass(ofSeconds(1));
+    assertThat(cluster.status("o").getAfterCommit()).isEqualTo(afterCommit(1, 0));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.fermata.testkit.calls;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.home.leader.HomePolicy;
@@ -62,12 +63,18 @@ final class ScriptedCluster {
   private int inFlight;
 
   ScriptedCluster(int shards) {
+    this(shards, Budgets.DEFAULT);
+  }
+
+  ScriptedCluster(int shards, Budgets budgets) {
     var self = MemoryNode.info("n1");
     node =
         new MemoryNode(
             scheduler,
             new MemoryNetwork(scheduler),
-            Settings.of(self, List.of(), Lanes.ONE).withShard(new Shard.Settings(BRIEF)),
+            Settings.of(self, List.of(), Lanes.ONE)
+                .withShard(new Shard.Settings(BRIEF))
+                .withBudgets(budgets),
             new MemoryRecords(),
             loop -> counted(new SoloLogs(self.getId(), new LogLoop(loop))),
             _ -> this::receive);
@@ -115,6 +122,11 @@ final class ScriptedCluster {
 
   void pass(Duration time) {
     scheduler.runFor(time.toMillis());
+  }
+
+  /** Shows every command to the observer as it is proposed. */
+  void onProposal(Consumer<Object> observer) {
+    logs.forEach(each -> each.onProposal(observer));
   }
 
   void failOver() {

@@ -358,6 +358,9 @@ public final class CallTable {
     if (delivery.stage() == Stage.CLOSED || (accepted && delivery.stage() == Stage.FAILED)) {
       return Receipt.REPEATED;
     }
+    if (answer.hasSenderNonce() && !delivery.wasGivenBy(answer.getSenderNonce())) {
+      return Receipt.REPEATED;
+    }
     changed(entry);
     var verdict = answer.hasAttempt() ? delivery.failAttempt(answer, time) : answer;
     if (accepted) {

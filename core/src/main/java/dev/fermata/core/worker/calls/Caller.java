@@ -306,7 +306,7 @@ public final class Caller {
   /** Converts a call's result into a report for the home, which alone decides whether to retry. */
   private Answer answerOf(Grant grant, CallTransport.Result result) {
     return switch (result) {
-      case CallTransport.Responded response -> answerOf(grant, response);
+      case CallTransport.Responded response -> withSenderNonce(grant, answerOf(grant, response));
       case CallTransport.Broken broken -> {
         var attempt = attemptOf(grant).setError(broken.why()).setUnsent(broken.unsent());
         yield Answer.newBuilder()
@@ -348,6 +348,18 @@ public final class Caller {
       answer.setBody(body.substring(0, Math.min(body.size(), MAX_EXCERPT_BYTES)));
     }
     return answer.setTruncated(truncated).build();
+  }
+
+  /**
+   * Ties a detached call's 202 or refusal to this attempt. Such a call can be resent after either,
+   * and a late copy of the report must not count for the new attempt.
+   */
+  private Answer withSenderNonce(Grant grant, Answer answer) {
+    boolean needed =
+        grant.intent.getDetached() && answer.getKind() != Answer.Kind.VALUE && !answer.hasAttempt();
+    return needed && Formats.isOn(Formats.RESPONSE_NONCE, router.view())
+        ? answer.toBuilder().setSenderNonce(grant.nonce).build()
+        : answer;
   }
 
   private FailedAttempt.Builder attemptOf(Grant grant) {
