@@ -30,11 +30,25 @@ waits behind all the other second ones, at two a second.
 
 The price is that a service which has just died gets several attempts at each call for five seconds, until it is found to be
 down. It is found so only once a call has failed five times or for good, since a slow `Retry-After` could otherwise
-cause the same stall. A service that fails every call five times or more, for over 5 s, still causes it. Serving the newest retry
-first would mend that too, but lets calls that always fail starve the others.
+cause the same stall.
 
 Two earlier mistakes were of the same kind. Calls that always fail were the only probes, so one dead supplier could keep a
 shared service down for ever; new calls now probe too. And a backlog of retries starved after-commit calls; they now take turns.
+
+## A service that needs many attempts
+
+A service that failed every call five times or more, for over 5 s, was still taken for down. Its two probes a second then went to held calls
+first, whose first attempts always fail, and else to the whole backlog in turn. So no call got far enough to succeed.
+
+| Option | Verdict |
+| --- | --- |
+| A higher threshold for "down" | Moves the stall to the next number, and spares a dead service later. |
+| The newest retry first | Calls that always fail starve the others, and the index cannot be scanned backwards. |
+| The most-retried calls before all sections of the queue | Built. They take half of all tokens, and so slow every other kind of call. |
+| **The most-retried calls take every other turn of their own section, and of the held calls** | Chosen. The leader remembers 16 of them for each service, and none that has failed over 32 times. |
+
+With 50 new calls a second, each failing 6 or 8 times with a `Retry-After` of 2 s, all 1,000 now succeed within two minutes of virtual time (`AwkwardServicesTest`).
+A service that needs more than ten attempts for each call is still served only as fast as the retry budget allows, which is what the budget is for.
 
 ## What else that reading found
 

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Services that work, but in ways that could be mistaken for failures, and one that only hangs. */
 class AwkwardServicesTest {
@@ -38,6 +39,24 @@ class AwkwardServicesTest {
     cluster.pass(ofSeconds(15));
     assertThat(IntStream.range(0, 1_000).filter(n -> cluster.status("w" + n).hasEnding()).count())
         .isEqualTo(1_000);
+  }
+
+  /**
+   * The service is taken for down on the way, and no first or second attempt can show otherwise.
+   */
+  @ParameterizedTest(name = "each call fails {0} times")
+  @ValueSource(ints = {6, 8})
+  void aServiceThatNeedsManyAttemptsForEveryCallGetsThem(int failures) {
+    var attempts = new HashMap<String, Integer>();
+    var refusal = new Responded(503, BODY, List.of(header("retry-after", "2")));
+    cluster.service =
+        post -> attempts.merge(post.workflow(), 1, Integer::sum) > failures ? status(201) : refusal;
+    for (int n = 0; n < 1_000; n++) {
+      cluster.start("w" + n, "ship", 10);
+      cluster.scheduler.runFor(20);
+    }
+    cluster.pass(ofMinutes(2));
+    assertThat(attempts.values().stream().filter(it -> it > failures).count()).isEqualTo(1_000);
   }
 
   @Test

@@ -67,6 +67,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private final class Service {
     final String name;
     final ServiceHealth health = new ServiceHealth(loop.timings().workflow(), loop.millis());
+    final MostRetried mostRetried = new MostRetried();
     final Map<ByteString, Offer> offers = new HashMap<>();
 
     /**
@@ -77,8 +78,11 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     /** New calls that were let through, and that the log has yet to apply. */
     int admitted;
 
-    /** The index in {@link #ROUND_ROBIN} of the section that is served first. */
-    int nextSection;
+    /**
+     * The sections of {@link #ROUND_ROBIN}, least recently served first. So one that waits for a
+     * token keeps its place while early retries, which need none, are served.
+     */
+    final List<Section> turns = new ArrayList<>(ROUND_ROBIN);
 
     long usedAt = loop.millis();
     boolean warnedOfAddress;
@@ -259,8 +263,14 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   @Override
+  public void willRetry(String name, CallQueue.Retry retry) {
+    service(name).mostRetried.add(retry);
+  }
+
+  @Override
   public void removed(String name, ByteString call) {
     var service = service(name);
+    service.mostRetried.remove(call);
     if (!service.offers.isEmpty()) {
       service.offers.remove(call);
     }
@@ -390,28 +400,41 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   private void offer(Service service, Map<String, Wake.Builder> wakes) {
     offer(service, Section.HELD, wakes);
-    int first = service.nextSection;
-    for (int i = first; i < first + ROUND_ROBIN.size(); i++) {
+    for (var section : List.copyOf(service.turns)) {
       int before = service.offers.size();
-      offer(service, ROUND_ROBIN.get(i % ROUND_ROBIN.size()), wakes);
+      offer(service, section, wakes);
       if (service.offers.size() > before) {
-        service.nextSection = (i + 1) % ROUND_ROBIN.size();
+        service.turns.remove(section);
+        service.turns.add(section);
       }
     }
   }
 
   private void offer(Service service, Section section, Map<String, Wake.Builder> wakes) {
-    long now = homeLog.now();
-    int index = section.ordinal();
-    if (service.earliestDue[index] > now || service.count(section) <= service.offered(section)) {
+    if (service.earliestDue[section.ordinal()] > homeLog.now()
+        || service.count(section) <= service.offered(section)) {
       return;
     }
     boolean urgent = section == Section.HELD || section == Section.EARLY_RETRY;
     long wanted =
         Math.min(roomIn(service, section), service.health.allowance(urgent, loop.millis()));
-    if (wanted <= 0) {
-      return;
+    if (wanted > 0 && service.health.needsToken(urgent)) {
+      wanted -= offerMostRetried(service, section, wanted, wakes);
     }
+    if (wanted > 0) {
+      int offered = offerOldest(service, section, wanted, wakes);
+      if (service.health.needsToken(urgent)) {
+        service.health.spend(offered);
+        service.mostRetried.queueSpent(section, offered);
+      }
+    }
+  }
+
+  /** Offers the calls that have been due longest, and returns how many. */
+  private int offerOldest(
+      Service service, Section section, long wanted, Map<String, Wake.Builder> wakes) {
+    long now = homeLog.now();
+    int index = section.ordinal();
     int before = service.offers.size();
     long from = service.earliestDue[index];
     service.earliestDue[index] = Long.MAX_VALUE;
@@ -428,7 +451,25 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
           }
           return item.due() <= now && service.offers.size() - before < wanted;
         });
-    service.health.spend(urgent, service.offers.size() - before);
+    return service.offers.size() - before;
+  }
+
+  /** Offers the calls that have failed most, in this section's turn, and returns how many. */
+  private int offerMostRetried(
+      Service service, Section turn, long wanted, Map<String, Wake.Builder> wakes) {
+    int offered = 0;
+    for (var retry : service.mostRetried.dueIn(turn, homeLog.now())) {
+      if (offered < wanted
+          && roomIn(service, retry.section()) > 0
+          && !service.offers.containsKey(retry.call().getCall())
+          && service.mostRetried.trySpend(turn)) {
+        service.offers.put(retry.call().getCall(), new Offer(retry.section(), loop.millis()));
+        wakes.computeIfAbsent(retry.workflow(), _ -> Wake.newBuilder()).addDue(retry.call());
+        offered++;
+      }
+    }
+    service.health.spend(offered);
+    return offered;
   }
 
   private static long roomIn(Service service, Section section) {

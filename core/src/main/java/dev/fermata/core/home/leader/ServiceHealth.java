@@ -100,12 +100,14 @@ final class ServiceHealth {
     long earned = (now - refilledAt) / timings.serviceProbeMillis;
     refilledAt += earned * timings.serviceProbeMillis;
     tokens = Math.min(MAX_TOKENS, tokens + earned);
-    return !urgent || down ? tokens : Long.MAX_VALUE;
+    return needsToken(urgent) ? tokens : Long.MAX_VALUE;
   }
 
-  void spend(boolean urgent, int calls) {
-    if (!urgent || down) {
-      tokens -= calls;
-    }
+  boolean needsToken(boolean urgent) {
+    return !urgent || down;
+  }
+
+  void spend(int count) {
+    tokens -= count;
   }
 }

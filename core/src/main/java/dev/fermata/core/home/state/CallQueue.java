@@ -49,11 +49,17 @@ public final class CallQueue {
   /** One entry of the index. Its key contains no secret, so it can serve as a client's cursor. */
   public record Item(ByteString key, long due, String workflow, QueuedCall call) {}
 
+  /** A call that waits for another attempt. */
+  public record Retry(Section section, long due, String workflow, QueuedCall call, int failures) {}
+
   /** The home's leader, which is notified of each change while the command is being applied. */
   public interface Listener {
     Listener NONE = new Listener() {};
 
     default void added(String service, Section section, long due) {}
+
+    /** Follows {@link #added} for a call whose attempt has just failed. */
+    default void willRetry(String service, Retry retry) {}
 
     default void removed(String service, ByteString call) {}
 

@@ -214,6 +214,8 @@ final class Delivery {
     enter(
         Stage.WAITING,
         time + Retries.delayMillis(intent.getRetry(), failedAttempts, retryAfter, jitterSeed));
+    var retry = new CallQueue.Retry(waitingSection(), due, workflow, queued(), failedAttempts);
+    queue.listener.willRetry(intent.getService(), retry);
     queue.listener.failed(report(), !responded || Retries.isTransient(report.getStatus()));
     return null;
   }
@@ -380,16 +382,18 @@ final class Delivery {
       return null;
     }
     return switch (stage) {
-      case WAITING ->
-          failedAttempts == 0
-              ? (detached ? Section.DETACHED_NEW : Section.HELD)
-              : detached
-                  ? Section.DETACHED_RETRY
-                  : earlyRetry ? Section.EARLY_RETRY : Section.RETRY;
+      case WAITING -> waitingSection();
       case SENDING -> detached ? Section.DETACHED_SENDING : Section.SENDING;
       case FAILED -> Section.DETACHED_FAILED;
       case CLOSED, ACCEPTED, UNRECOGNIZED -> null;
     };
+  }
+
+  private Section waitingSection() {
+    if (detached) {
+      return failedAttempts == 0 ? Section.DETACHED_NEW : Section.DETACHED_RETRY;
+    }
+    return failedAttempts == 0 ? Section.HELD : earlyRetry ? Section.EARLY_RETRY : Section.RETRY;
   }
 
   /** One line, for logs and lists: the status and the beginning of the body. */
