@@ -39,7 +39,9 @@ These were compared on paper. Only the last was built.
 - **The cron library drops a time that the clocks skip.** On a real cluster, `30 2 28 3 *` in Oslo gave 2028 as its next time, not 2027, so a
   nightly job would have lost a night each spring. `Timetable` now asks the library only at fixed offsets, and applies Vixie cron's rule.
 - **Tuples can be written by anybody.** A plain transaction could put a definition, which needs no administrator, and one malformed state made
-  the list of triggers answer 503. The gateway now refuses such transactions. Workflows are not checked, since an administrator deploys them.
+  the list of triggers answer 503. The gateway now refuses such transactions, and a workflow's put or take there throws.
+- **Not every abort is a conflict.** A move that overflowed its destination was retried for ever, in silence, and all tuples behind it waited.
+  A tuple that fails alone is now skipped for a minute, and shown in `lastError`. The list of such tuples is only in memory: a new controller finds them again.
 
 A quarter of the simulation's plain and resharding runs have one trigger of each kind (`TriggerLoad`). In every snapshot each
 tuple must be in exactly one place, and no time may run twice. The limit is checked by `TriggersTest`, through 60 failovers.

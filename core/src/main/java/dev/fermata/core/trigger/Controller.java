@@ -34,6 +34,7 @@ final class Controller {
   private final WorkflowTimings timings;
   private final Session session;
   private final RunWatcher watcher;
+  private final FailedMoves failedMoves;
   private @Nullable TriggerSpec spec;
 
   /** Null during a round. */
@@ -50,6 +51,7 @@ final class Controller {
     this.timings = loop.timings().workflow();
     this.session = new Session(client, loop, this::onTrouble);
     this.watcher = new RunWatcher(client, loop, this::wake);
+    this.failedMoves = new FailedMoves(loop);
     this.sleep = loop.after(0, this::beginRound);
   }
 
@@ -86,8 +88,10 @@ final class Controller {
     }
     var state = TriggerState.parse(rows.getFirst().getTuple());
     watcher.forgetAllBut(state.runs.stream().map(Run::id).collect(toSet()));
-    var round = new Round(definition, state, conflicts, session, watcher, this::onFinished);
+    var round =
+        new Round(definition, state, failedMoves, conflicts, session, watcher, this::onFinished);
     round.collectEndings();
+    round.reportFailedMove();
     if (definition.paused()) {
       round.finish(timings.maxTriggerSleepMillis);
     } else {

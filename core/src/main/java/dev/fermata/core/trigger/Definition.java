@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param sinceMillis when it was last changed or resumed. No earlier time of a schedule is started
  */
 record Definition(String name, String revision, Json spec, boolean paused, long sinceMillis) {
-  static final String CHANNEL = "fermata.triggers";
+  static final String CHANNEL = Limits.TRIGGER_CHANNELS;
   static final ChannelId ALL = Limits.channel(CHANNEL, "");
 
   static Query queryAll() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Takes the tuples whose time has passed, in ordinary transactions. As with MongoDB's TTL indexes,
  * the time is a field of the tuple: an ISO 8601 instant, or milliseconds since 1970.
  *
+ * @param field its name, or a path such as {@code terms.until}
  * @param after how long a tuple outlives that time
  * @param moveTo the channel on which it is put by the same transaction, if any
  */
@@ -50,7 +51,8 @@ record Expiry(TupleSource source, String field, Duration after, @Nullable String
   @Override
   public void plan(Round round) {
     var cutoff = Instant.ofEpochMilli(round.nowMillis).minus(after);
-    // One tuple that somebody else takes first fails the whole batch, so batches shrink then.
+    // One tuple that somebody else takes first, or that cannot be moved, fails the whole batch. So
+    // batches shrink then.
     long batch = Math.max(1, MAX_ROWS_AT_ONCE >> Math.min(round.conflicts, Integer.SIZE - 1));
     round.scan(
         List.of(
@@ -58,6 +60,9 @@ record Expiry(TupleSource source, String field, Duration after, @Nullable String
             upTo(new Json.Decimal(BigDecimal.valueOf(cutoff.toEpochMilli())), Range.Order.NATURAL)),
         (int) batch,
         row -> {
+          if (round.failedMoves.contains(row)) {
+            return true;
+          }
           round.move(source.channel(), row, row.getCount(), moveTo);
           round.state.removed = Math.min(round.state.removed + row.getCount(), Long.MAX_VALUE / 2);
           return round.moves() < batch && round.hasRoom();
@@ -67,7 +72,10 @@ record Expiry(TupleSource source, String field, Duration after, @Nullable String
   private Query upTo(Json high, Range.Order order) {
     var range = Range.newBuilder().setHigh(high.canonical()).setOrder(order);
     var query = source.query().toBuilder();
-    query.getPatternBuilder().addConditions(Condition.newBuilder().addPath(field).setRange(range));
+    var path = List.of(field.split("\\.", -1));
+    query
+        .getPatternBuilder()
+        .addConditions(Condition.newBuilder().addAllPath(path).setRange(range));
     return query.build();
   }
 }

@@ -33,6 +33,7 @@ final class Round {
 
   final Definition definition;
   final TriggerState state;
+  final FailedMoves failedMoves;
   final long nowMillis;
 
   /** How many rounds in a row have ended in a conflict before this one. */
@@ -44,7 +45,7 @@ final class Round {
   private final Json before;
   private final TransactionBody body = new TransactionBody();
   private final List<Runnable> afterCommit = new ArrayList<>();
-  private int moves;
+  private final List<Row> moved = new ArrayList<>();
   private long bytes;
 
   /**
@@ -53,12 +54,14 @@ final class Round {
   Round(
       Definition definition,
       TriggerState state,
+      FailedMoves failedMoves,
       int conflicts,
       Session session,
       RunWatcher watcher,
       LongConsumer finished) {
     this.definition = definition;
     this.state = state;
+    this.failedMoves = failedMoves;
     this.conflicts = conflicts;
     this.session = session;
     this.watcher = watcher;
@@ -86,6 +89,14 @@ final class Round {
         case RunWatcher.Committed _, RunWatcher.Abandoned _ -> state.end(run, latest, nowMillis);
         case RunWatcher.Pending _, RunWatcher.Running _, RunWatcher.Missing _ -> {}
       }
+    }
+  }
+
+  void reportFailedMove() {
+    if (failedMoves.unreported != null) {
+      state.noteError(failedMoves.unreported);
+      logAfterCommit(failedMoves.unreported);
+      afterCommit.add(() -> failedMoves.unreported = null);
     }
   }
 
@@ -122,12 +133,12 @@ final class Round {
     if (to != null) {
       body.put(Limits.channel(to, row.getKey()), tuple, copies);
     }
-    moves++;
+    moved.add(row);
     bytes += row.getTuple().size();
   }
 
   int moves() {
-    return moves;
+    return moved.size();
   }
 
   boolean hasRoom() {
@@ -153,7 +164,7 @@ final class Round {
    * @param idleMillis how long the next round can wait if there are none
    */
   void finish(long idleMillis) {
-    if (moves == 0 && state.tuple().equals(before)) {
+    if (moved.isEmpty() && state.tuple().equals(before)) {
       afterCommit.forEach(Runnable::run);
       finished.accept(idleMillis);
       return;
@@ -169,7 +180,20 @@ final class Round {
             afterCommit.forEach(Runnable::run);
           }
           finished.accept(committed ? 0 : CONFLICT);
-        });
+        },
+        this::onRejected);
+  }
+
+  /** A batch of moves is retried in smaller batches, until the tuple at fault is alone. */
+  private void onRejected(String why) {
+    if (moved.isEmpty()) {
+      session.failed().accept(why);
+      return;
+    }
+    if (moved.size() == 1) {
+      failedMoves.add(moved.getFirst(), why);
+    }
+    finished.accept(CONFLICT);
   }
 
   /** How long an idle trigger sleeps. */

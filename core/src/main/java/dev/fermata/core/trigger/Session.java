@@ -5,6 +5,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.Status;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,10 +50,35 @@ record Session(ClientService client, Loop loop, Consumer<String> failed) {
 
   /** Says whether the transaction committed. If not, what it expected was no longer so. */
   void transact(TransactionBody body, Consumer<Boolean> then) {
+    transact(body, then, failed);
+  }
+
+  /**
+   * The same, with its own callback for a transaction that fails for another reason than a missing
+   * tuple, and so would probably fail again.
+   */
+  void transact(TransactionBody body, Consumer<Boolean> then, Consumer<String> rejected) {
+    Consumer<Outcome<Status>> ended =
+        whenDone(
+            status -> {
+              var ending = status.getEnding();
+              if (ending.getCommitted() || ending.getReason().equals("no-match")) {
+                then.accept(ending.getCommitted());
+              } else {
+                rejected.accept(ending.getReason() + ". " + ending.getDetail());
+              }
+            });
     client.transact(
         Definition.CHANNEL + "#" + randomId(),
         body.build(),
-        whenDone(status -> then.accept(status.getEnding().getCommitted())));
+        outcome -> {
+          if (outcome instanceof Outcome.Refused<Status>(var why, var detail)
+              && why == Outcome.Why.INVALID) {
+            rejected.accept(detail);
+          } else {
+            ended.accept(outcome);
+          }
+        });
   }
 
   /** Anyone may put tuples, so one that does not parse fails the session and not the node. */

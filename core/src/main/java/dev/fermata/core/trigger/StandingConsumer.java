@@ -2,12 +2,10 @@ package dev.fermata.core.trigger;
 
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.trigger.TriggerState.Run;
-import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +26,6 @@ record StandingConsumer(
     String deadLetters,
     @Nullable String keyField)
     implements TriggerSpec {
-
-  private static final int DIGEST_BYTES = 12;
 
   static StandingConsumer parse(JsonObject spec) {
     spec.allowOnly(
@@ -55,6 +51,7 @@ record StandingConsumer(
         round.state.runs.stream()
             .filter(run -> !run.isOpen())
             .filter(run -> run.failures() >= attempts || run.isDueAt(round.nowMillis))
+            .filter(run -> !round.failedMoves.contains(run.digest()))
             .findFirst();
     if (due.isPresent()) {
       retry(round, due.get());
@@ -72,7 +69,7 @@ record StandingConsumer(
         List.of(source.queryAt(failed.key())),
         limit,
         row -> {
-          if (!digest(row).equals(failed.digest())) {
+          if (!TupleSource.digest(row).equals(failed.digest())) {
             return true;
           }
           if (failed.failures() < attempts) {
@@ -97,7 +94,7 @@ record StandingConsumer(
         List.of(source.query()),
         limit,
         row -> {
-          long free = row.getCount() - assigned.getOrDefault(digest(row), 0L);
+          long free = row.getCount() - assigned.getOrDefault(TupleSource.digest(row), 0L);
           for (; free > 0 && runs.size() < limit && round.hasRoom(); free--) {
             start(round, row, 0);
           }
@@ -107,7 +104,7 @@ record StandingConsumer(
 
   private void start(Round round, Row row, int failures) {
     var id = round.name() + "#" + round.randomId();
-    round.state.runs.add(new Run(id, row.getKey(), digest(row), failures, 0, 0));
+    round.state.runs.add(new Run(id, row.getKey(), TupleSource.digest(row), failures, 0, 0));
     var input =
         keyField == null
             ? row.getTuple()
@@ -118,10 +115,5 @@ record StandingConsumer(
     var channel = Limits.channel(source.channel(), row.getKey());
     var take = Patterns.exactly(channel, row.getTuple());
     round.startAfterCommit(id, type, input, take);
-  }
-
-  private static String digest(Row row) {
-    var hash = Digests.sha256(row.toBuilder().clearCount().build().toByteString());
-    return HexFormat.of().formatHex(hash.substring(0, DIGEST_BYTES).toByteArray());
   }
 }

@@ -102,8 +102,7 @@ final class TriggerState {
       case RunWatcher.Committed _ -> committed++;
       case RunWatcher.Failed(var why) -> {
         failed++;
-        var error = run.id() + ": " + why;
-        lastError = error.substring(0, offsetWithin(error));
+        noteError(run.id() + ": " + why);
         if (!run.digest().isEmpty()) {
           long backoff = backoffMillis(run.failures());
           runs.add(
@@ -116,6 +115,10 @@ final class TriggerState {
         }
       }
     }
+  }
+
+  void noteError(String error) {
+    lastError = error.substring(0, offsetWithin(error));
   }
 
   private static long backoffMillis(int earlierFailures) {

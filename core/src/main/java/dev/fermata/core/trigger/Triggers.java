@@ -11,6 +11,7 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.trigger.TriggerState.Run;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -56,18 +57,14 @@ public final class Triggers {
     }
     var verbs = JsonObject.of(transaction).fields();
     for (var verb : List.of("put", "take")) {
-      if (verbs.get(verb) instanceof Json.Items(var operations)
-          && operations.stream().anyMatch(Triggers::namesTheirChannel)) {
-        throw new IllegalArgumentException(
-            "The channels that hold triggers are changed only through /v1/admin/triggers.");
+      if (verbs.get(verb) instanceof Json.Items(var operations)) {
+        for (var operation : operations) {
+          if (operation.at(List.of("channel")) instanceof Json.Text(var name)) {
+            Limits.checkWritable(name);
+          }
+        }
       }
     }
-  }
-
-  private static boolean namesTheirChannel(Json operation) {
-    return operation instanceof Json.Fields
-        && JsonObject.of(operation).fields().get("channel") instanceof Json.Text(var name)
-        && name.startsWith(Definition.CHANNEL);
   }
 
   static boolean isName(String name) {

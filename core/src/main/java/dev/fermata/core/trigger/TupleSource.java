@@ -2,12 +2,17 @@ package dev.fermata.core.trigger;
 
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** The tuples that a consumer or an expiry looks at: those of one key, or of every key. */
 record TupleSource(Pattern pattern, boolean everyKey) {
+  private static final int DIGEST_BYTES = 12;
+
   static TupleSource parse(JsonObject spec) {
     var channel = Limits.channel(spec.text("channel"), spec.has("key") ? spec.text("key") : "");
     if (channel.getName().startsWith(Definition.CHANNEL)) {
@@ -15,6 +20,12 @@ record TupleSource(Pattern pattern, boolean everyKey) {
     }
     return new TupleSource(
         Patterns.ofMatch(channel, spec.object("match").json()), !spec.has("key"));
+  }
+
+  /** Identifies a tuple under its key, whatever its count. */
+  static String digest(Row row) {
+    var hash = Digests.sha256(row.toBuilder().clearCount().build().toByteString());
+    return HexFormat.of().formatHex(hash.substring(0, DIGEST_BYTES).toByteArray());
   }
 
   String channel() {

@@ -33,7 +33,18 @@ public final class Limits {
    */
   public static final int MAX_MATCH_FIELDS = 1_000;
 
+  /** The channels whose names begin with this hold triggers. Only the cluster changes them. */
+  public static final String TRIGGER_CHANNELS = "fermata.triggers";
+
   private Limits() {}
+
+  /** Checks that a client or a workflow may put on, or take from, the channels of this name. */
+  public static void checkWritable(String name) {
+    if (name.startsWith(TRIGGER_CHANNELS)) {
+      throw new IllegalArgumentException(
+          "The channels that hold triggers are changed only through /v1/admin/triggers.");
+    }
+  }
 
   /** The channel with this name and key. The key may be empty. */
   public static ChannelId channel(String name, String key) {

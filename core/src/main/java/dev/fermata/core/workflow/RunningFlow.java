@@ -14,6 +14,7 @@ import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.workflow.Wait.Form;
 import dev.fermata.core.workflow.matching.Want;
 import dev.fermata.core.workflow.matching.Want.Verb;
@@ -57,7 +58,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   @Override
   public <T extends Record> void put(Channel<T> channel, T tuple, long copies) {
-    refuseIfReadOnly("put a tuple on", channel);
+    checkWritable("put a tuple on", channel);
     var bytes = Requests.tuple(tuple, interpreter.encoding());
     burn(bytes.size());
     if (Requests.copies(copies) > 0) {
@@ -260,14 +261,18 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   private Want want(int alternative, Verb verb, Match.Want<?> asked) {
     var want = Requests.want(alternative, verb, asked, interpreter.encoding());
     if (want.takes()) {
-      refuseIfReadOnly("take a tuple from", asked.pattern().channel());
+      checkWritable("take a tuple from", asked.pattern().channel());
       interpreter.channelTypes().takes(asked.pattern().channel());
     }
     return want;
   }
 
-  private void refuseIfReadOnly(String action, Channel<?> channel) {
-    if (interpreter.channels().isReadOnly() && channel.shared()) {
+  private void checkWritable(String action, Channel<?> channel) {
+    if (!channel.shared()) {
+      return;
+    }
+    Limits.checkWritable(channel.name());
+    if (interpreter.channels().isReadOnly()) {
       throw new IllegalStateException(
           "A read-only workflow cannot %s '%s'. Leave that to a workflow that it starts with"
                   .formatted(action, channel.name())

@@ -30,6 +30,16 @@ final class Jobs {
   }
 
   @Workflow
+  public static void meddle(Flow flow, Job job) {
+    var channel = Channels.named(job.name(), Job.class).at("t");
+    if (job.seconds() == 0) {
+      flow.put(channel, job);
+    } else {
+      flow.takeAll(channel);
+    }
+  }
+
+  @Workflow
   public static void forward(Flow flow, Job job) {
     flow.put(Channels.named("forwarded", Job.class).at(""), job);
   }

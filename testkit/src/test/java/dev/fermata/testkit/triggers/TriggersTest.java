@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.SoloCluster;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Triggers on one node, in virtual time. The simulation adds faults. */
 class TriggersTest {
@@ -178,6 +180,50 @@ class TriggersTest {
     assertThat(shown("removed")).isEqualTo("901");
   }
 
+  @Test
+  void anExpiryFollowsADottedPath() {
+    define("{'kind': 'expiry', 'channel': 'offers', 'field': 'terms.until'}");
+    put("offers", "", "{'terms': {'until': '2020-01-01T00:00:00Z'}}", 1);
+    put("offers", "", "{'terms': {'until': '2999-01-01T00:00:00Z'}}", 1);
+    pass(Duration.ofSeconds(5));
+    assertThat(rows("offers")).singleElement().asString().contains("2999");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kind': 'expiry', 'channel': 'jobs', 'field': 'seconds', 'moveTo': 'jobs.dead'}",
+        "{" + CONSUMER + ", 'attempts': 1, 'limit': 2}"
+      })
+  void aMoveThatOverflowsIsShownAndHoldsUpNoOtherTuple(String spec) {
+    var tuple = "{'name': 'poison', 'seconds': 0}";
+    put("jobs.dead", "a", tuple, Limits.MAX_COPIES);
+    put("jobs", "a", tuple, 1);
+    define(spec);
+    pass(Duration.ofSeconds(10));
+    assertThat(shown("lastError")).contains("key 'a'", "2^53");
+
+    put("jobs", "a", "{'name': 'poison', 'seconds': 1}", 1);
+    put("jobs", "b", tuple, 1);
+    pass(Duration.ofSeconds(15));
+    assertThat(rows("jobs")).hasSize(1);
+
+    transact("{'take': [{'channel': 'jobs.dead', 'key': 'a', 'exactly': " + tuple + "}]}");
+    pass(Duration.ofMinutes(1));
+    assertThat(rows("jobs")).isEmpty();
+    assertThat(shown("removed")).isEqualTo("3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fermata.triggers, 0", "fermata.triggers.state, 0", "fermata.triggers.state, 1"})
+  void aWorkflowCannotChangeTheChannelsThatHoldTriggers(String channel, int seconds) {
+    var input = json("{'name': '%s', 'seconds': %d}".formatted(channel, seconds)).canonical();
+    var client = cluster.lane().clientService();
+    cluster.<Status>done(then -> client.start("w", "meddle", input, "", then));
+    Status ended = cluster.done(then -> client.status("w", 10_000, then));
+    assertThat(ended.getEnding().getDetail()).contains("/v1/admin/triggers");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -241,7 +287,7 @@ class TriggersTest {
     cluster.<Json>done(then -> cluster.lane().triggers().define("t", json(spec), then));
   }
 
-  private void put(String channel, String key, String tuple, int count) {
+  private void put(String channel, String key, String tuple, long count) {
     var op = "{'channel': '%s', 'key': '%s', 'tuple': %s, 'count': %d}";
     assertThat(transact("{'put': [" + op.formatted(channel, key, tuple, count) + "]}")).isTrue();
   }
