@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Omittable;
 import dev.fermata.client.json.JsonValues;
+import java.lang.reflect.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,19 +62,27 @@ public record Status(
 
   /**
    * What the workflow returned, as the type that it declares or one with some of the same fields.
+   * With {@code Void.class} it only checks that the workflow committed, and returns null.
    *
    * @throws WorkflowAbortedException if it aborted
    * @throws IllegalStateException if it is still running
    * @throws IllegalArgumentException if the result is null or does not fit the type
    */
   public <T> T result(Class<T> type) {
-    return JsonValues.fromJson(committedResult(), type);
+    return read(type);
   }
 
   /** The same for a generic type, as in {@code result(new TypeReference<List<Order>>() {})}. */
-  @SuppressWarnings("unchecked")
   public <T> T result(TypeReference<T> type) {
-    return (T) JsonValues.fromJson(committedResult(), type.getType());
+    return read(type.getType());
+  }
+
+  // Null is the only value of Void.
+  @SuppressWarnings({"unchecked", "NullAway", "TypeParameterUnusedInFormals"})
+  private <T> T read(Type type) {
+    var json = committedResult();
+    boolean unwanted = type.equals(Void.class) || type.equals(void.class);
+    return unwanted ? null : (T) JsonValues.fromJson(json, type);
   }
 
   private JsonNode committedResult() {

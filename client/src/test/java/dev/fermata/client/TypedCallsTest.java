@@ -62,6 +62,19 @@ class TypedCallsTest {
   }
 
   @Test
+  void aVoidResultOnlyRequiresTheCommit() {
+    commit("null");
+    assertThat(client.run("a", "bill", INVOICE, Void.class)).isNull();
+    commit(JSON);
+    assertThat(client.result("a", void.class)).isNull();
+    node.status = "{\"id\": \"a\", \"state\": \"committed\"}";
+    assertThat(client.async().run("a", "bill", INVOICE, Void.class).join()).isNull();
+    node.status = "{\"id\": \"a\", \"state\": \"aborted\", \"reason\": \"sold-out\"}";
+    assertThatThrownBy(() -> client.result("a", Void.class))
+        .isInstanceOf(WorkflowAbortedException.class);
+  }
+
+  @Test
   void aResultThatIsMissingOrDoesNotFitSaysWhy() {
     assertThatThrownBy(() -> client.status("a").result(Invoice.class))
         .hasMessageContaining("still running");
