@@ -120,10 +120,8 @@ final class CopySource {
       close();
     } else if (!progress.getClearFrom().isEmpty()) {
       send(CopyStep.newBuilder().setClear(true));
-    } else if (isScanned()) {
-      sendEntries(); // Send at once, since the shard may be paused for these.
     } else {
-      shard.scheduler.slice(Flows.NONE, this::sendEntries);
+      schedule(this::sendEntries);
     }
   }
 
@@ -139,47 +137,83 @@ final class CopySource {
       caughtUp.run();
       return;
     }
-    var entries = CopiedEntries.newBuilder();
-    long limit = bytes + stepBytes;
-    // The scan gets half of each step, so that it ends however fast the shard is written to.
-    if (!isScanned()) {
-      scanInto(entries, limit - stepBytes / 2);
-    }
-    while (!dirty.isEmpty() && add(entries, dirty.first(), shard.store.get(dirty.first()), limit)) {
-      dirty.removeFirst();
-    }
-    lastStepTookAll = isScanned() && dirty.isEmpty();
-    send(CopyStep.newBuilder().setEntries(entries));
+    new Step().fill();
   }
 
-  private void scanInto(CopiedEntries.Builder entries, long limit) {
-    var from = cursor;
-    cursor = CopyTarget.END_OF_KEYS;
-    shard.store.scan(
-        from,
-        CopyTarget.END_OF_KEYS,
-        (key, value) -> {
-          boolean added = add(entries, key, value, limit);
-          if (!added) {
-            cursor = key;
-          }
-          return added;
-        });
+  /**
+   * Collects one step's entries and sends them. A step is limited by its bytes, and may have more
+   * entries than one task may read, so it is filled in slices.
+   */
+  private final class Step {
+    private final CopiedEntries.Builder entries = CopiedEntries.newBuilder();
+    private final long limit = bytes + stepBytes;
+    private boolean scanning = !isScanned();
+    private boolean full;
+    private int readsLeft;
+
+    void fill() {
+      if (closed) {
+        return;
+      }
+      readsLeft = shard.scheduler.budgets().sliceTuples();
+      if (scanning) {
+        scan();
+      }
+      while (!full && !dirty.isEmpty() && readsLeft > 0) {
+        full = !add(dirty.first(), shard.store.get(dirty.first()), limit);
+        if (!full) {
+          dirty.removeFirst();
+        }
+      }
+      if (scanning || (!full && !dirty.isEmpty())) {
+        schedule(this::fill);
+      } else {
+        lastStepTookAll = isScanned() && dirty.isEmpty();
+        send(CopyStep.newBuilder().setEntries(entries));
+      }
+    }
+
+    /** The scan gets half of each step, so that it ends however fast the shard is written to. */
+    private void scan() {
+      var from = cursor;
+      cursor = CopyTarget.END_OF_KEYS;
+      scanning = false;
+      shard.store.scan(
+          from,
+          CopyTarget.END_OF_KEYS,
+          (key, value) -> {
+            scanning = readsLeft == 0;
+            boolean added = !scanning && add(key, value, limit - stepBytes / 2);
+            if (!added) {
+              cursor = key;
+            }
+            return added;
+          });
+    }
+
+    /** Adds an entry if it is the step's first, or fits below the limit. */
+    private boolean add(byte[] key, byte @Nullable [] value, long maxBytes) {
+      readsLeft--;
+      int size = BYTES_OF_AN_ENTRY + key.length + (value == null ? 0 : value.length);
+      if (entries.getEntriesCount() > 0 && bytes + size > maxBytes) {
+        return false;
+      }
+      var entry = entries.addEntriesBuilder().setKey(ByteString.copyFrom(key));
+      if (value != null) {
+        entry.setValue(ByteString.copyFrom(value));
+      }
+      bytes += size;
+      return true;
+    }
   }
 
-  /** Adds an entry if it is the step's first, or fits below the limit. */
-  private boolean add(
-      CopiedEntries.Builder entries, byte[] key, byte @Nullable [] value, long limit) {
-    int size = BYTES_OF_AN_ENTRY + key.length + (value == null ? 0 : value.length);
-    if (entries.getEntriesCount() > 0 && bytes + size > limit) {
-      return false;
+  /** After the scan the shard may be paused for this work, so it then waits for no other. */
+  private void schedule(Runnable work) {
+    if (isScanned()) {
+      shard.loop.soon(work);
+    } else {
+      shard.scheduler.slice(Flows.NONE, work);
     }
-    var entry = entries.addEntriesBuilder().setKey(ByteString.copyFrom(key));
-    if (value != null) {
-      entry.setValue(ByteString.copyFrom(value));
-    }
-    bytes += size;
-    return true;
   }
 
   private boolean isScanned() {
