@@ -102,7 +102,9 @@ We overloaded three real nodes, cut a link, killed and wiped a node, added one a
 - A leader that won again said that it "knew of no other", and so did one that was handed the lead within a tick. There is now a
   cause `reelection`, and a hand-over is named even if the predecessor is not known.
 - The gauge of sync time read 0 on an idle node. There is now a counter of the time spent in syncs.
-- **Not fixed:** when all nodes stop at once, they hand the leads back and forth, through about 18 terms in a second.
+- When all nodes stopped at once, they handed the leads back and forth, through about 18 terms in a second. A stopping node now offers
+  no lead to a node that it has seen lead since it began to stop, and does not wait for a lead that nobody can take. Refusing to take over
+  would be simpler, but each unanswered offer holds up the group's commands for 400 ms, while the nodes need them to record their last calls.
 
 ## What was deleted or moved
 

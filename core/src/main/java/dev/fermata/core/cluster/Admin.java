@@ -298,6 +298,7 @@ public final class Admin {
 
   private boolean canBePassedOn(ReplicaReport report) {
     return report.getLeading()
+        && !report.getKeepsLead()
         && jobs.router.view().getGroups(report.getGroup()).getReplicasCount() > 1;
   }
 

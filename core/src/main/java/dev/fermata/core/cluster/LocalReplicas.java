@@ -236,6 +236,7 @@ public final class LocalReplicas {
       report.setTerm(state.term()).setWaitingFor(state.waitingFor());
       report.setAppliedIndex(state.appliedIndex()).setDamage(state.damage());
       report.setLeading(localReplica.reconciler().isLeading());
+      report.setKeepsLead(localReplica.reconciler().keepsLead());
     }
     var reply = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());
     router.send(node, reply.setReport(report).build());

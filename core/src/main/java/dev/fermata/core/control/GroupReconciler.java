@@ -1,5 +1,7 @@
 package dev.fermata.core.control;
 
+import static java.util.function.Predicate.not;
+
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.timing.ControlTimings;
@@ -9,6 +11,7 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
+import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +35,19 @@ public final class GroupReconciler {
     long ticks;
     long nextOfferAt;
     int offers;
+    boolean keepsLead;
   }
 
   private final int group;
   private final Router router;
   private final DowntimeTracker downtime;
+
+  /**
+   * The nodes that have led since this one began to stop. Those that gave the lead up are probably
+   * stopping too, so they are not offered it again.
+   */
+  private final Set<String> leadersWhileStopping = new HashSet<>();
+
   private long eagerTicks;
   private @Nullable Term term;
 
@@ -85,6 +96,13 @@ public final class GroupReconciler {
     return term != null;
   }
 
+  /**
+   * Whether this stopping leader has stopped its offers, since all successors have had the lead.
+   */
+  public boolean keepsLead() {
+    return term != null && term.keepsLead;
+  }
+
   private void end() {
     if (term != null && term.pending != null) {
       term.pending.cancel();
@@ -100,6 +118,10 @@ public final class GroupReconciler {
     log.setNewGroup(Groups.shardOfGroup(group) >= Groups.shardCount(router.view()));
     var now = term;
     if (now == null) {
+      var leader = stopping ? log.leader() : null;
+      if (leader != null) {
+        leadersWhileStopping.add(leader);
+      }
       return;
     }
     now.ticks++;
@@ -167,7 +189,9 @@ public final class GroupReconciler {
    * of this node's groups starts with a different voter, which spreads the load.
    */
   private void giveUpLead(Log<?, ?> log, Term now, GroupInfo info, boolean stopping) {
-    var voters = log.report().voters();
+    var voters =
+        log.report().voters().stream().filter(not(leadersWhileStopping::contains)).toList();
+    now.keepsLead = !leadersWhileStopping.isEmpty() && voters.stream().noneMatch(this::answers);
     // A voter that is being moved away would have to hand the lead back to be removed.
     var successors =
         voters.stream().filter(info.getWantedList()::contains).filter(this::isHealthy).toList();

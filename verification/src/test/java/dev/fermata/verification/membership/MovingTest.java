@@ -6,6 +6,7 @@ import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,26 @@ class MovingTest {
     assertThat(fleet.overview().shards())
         .extracting(ClusterOverview.Group::leader)
         .doesNotContainNull();
+  }
+
+  @Test
+  void nodesThatAllStopAtOnceDoNotPassTheLeadsAround() {
+    var fleet = Fleet.founded(1, 3, 6, 3);
+    long before = highestTerm(fleet);
+    var finished = new ArrayList<String>();
+    fleet.machines.keySet().forEach(id -> fleet.admin(id).handOverLeads(() -> finished.add(id)));
+    fleet.scheduler.runFor(1_000);
+    assertThat(finished).hasSize(3);
+    fleet.scheduler.runFor(3_000);
+    assertThat(highestTerm(fleet) - before).isLessThanOrEqualTo(3);
+  }
+
+  private static long highestTerm(Fleet fleet) {
+    var terms = LongStream.builder();
+    fleet.observer = packet -> terms.add(packet.getReport().getTerm());
+    var _ = fleet.overview();
+    fleet.observer = _ -> {};
+    return terms.build().max().orElseThrow();
   }
 
   @Test
