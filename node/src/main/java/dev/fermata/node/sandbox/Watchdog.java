@@ -50,7 +50,7 @@ public final class Watchdog implements AutoCloseable {
   }
 
   private final Listener listener;
-  private final @Nullable Jvmti jvmti = Shared.JVMTI;
+  final @Nullable Jvmti jvmti = Shared.JVMTI;
 
   private final List<ThreadGuard> guards = new CopyOnWriteArrayList<>();
   private final ThreadLocal<ThreadGuard> own = ThreadLocal.withInitial(this::register);
@@ -76,7 +76,7 @@ public final class Watchdog implements AutoCloseable {
     private static @Nullable Jvmti connect() {
       try {
         var jvmti = new Jvmti();
-        stopOneThread(jvmti);
+        stopOneThread(jvmti, Thread::onSpinWait);
         return jvmti;
       } catch (RuntimeException | LinkageError e) {
         LOG.warn("This JVM cannot stop a thread, so a runaway workflow will end the process", e);
@@ -88,14 +88,18 @@ public final class Watchdog implements AutoCloseable {
   /**
    * Stops a test thread. This checks that stopping works, and links all code that later runs while
    * a thread is suspended, since that thread may hold a lock which linking needs.
+   *
+   * @param beforeParking work for that thread, with which a test can slow it down. It must not be
+   *     code of {@link Shared}, which that thread cannot run until this method has returned
    */
-  private static void stopOneThread(Jvmti jvmti) {
+  static void stopOneThread(Jvmti jvmti, Runnable beforeParking) {
     var handle = new CompletableFuture<Long>();
     var stopped = new CompletableFuture<Boolean>();
     Runnable victim =
         () -> {
           try {
             handle.complete(jvmti.currentThread());
+            beforeParking.run();
             while (true) {
               LockSupport.park();
             }

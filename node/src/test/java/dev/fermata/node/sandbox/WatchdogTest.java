@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -106,6 +107,17 @@ class WatchdogTest implements Watchdog.Listener {
       // It may be stopped just before or after.
     }
     assertThat(SlowToInitialize.TURNS).isPositive();
+  }
+
+  private static final class NeededForParking {
+    static final long TURNS = spin(300_000_000);
+  }
+
+  @Test
+  void theSelfTestDoesNotStopItsThreadInsideAnInitializer() {
+    var turns = new AtomicLong();
+    Watchdog.stopOneThread(watchdog.jvmti, () -> turns.set(NeededForParking.TURNS));
+    assertThat(turns).hasPositiveValue();
   }
 
   @Test
