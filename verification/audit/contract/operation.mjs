@@ -43,9 +43,9 @@ export const OBSERVING = {
       assert.ok(shards.size === 1 && range(8).includes([...shards][0]));
     }
     assert.match(answerOf(await desk.ask('GET', '/metrics')), /^# TYPE fermata_/m);
-    // A new node is not ready during its warm-up, which the documents limit to 25 s.
+    // A new node is not ready during its warm-up, which the documents limit to 25 s from its start.
     const isWarmingUp = async ({ http }) => /warming up/.test((await exchange(http, 'GET', '/health/ready')).answer?.detail);
-    await until(now() + 25_000, async () => !(await Promise.all(desk.cluster.nodes.map(isWarmingUp))).includes(true));
+    await until(desk.cluster.upAt + 25_000, async () => !(await Promise.all(desk.cluster.nodes.map(isWarmingUp))).includes(true));
     for (const probe of ['live', 'ready']) answerOf(await desk.ask('GET', `/health/${probe}`));
   },
 

@@ -40,7 +40,10 @@ function* repeats(history, purchase, slot, sends) {
     const before = sends[index];
     if (history.overlaps('freeze', repeat.arrived - TRANSIT_MILLIS, repeat.arrived)) continue;
     if (repeat.arrived > recorded?.ended + TRANSIT_MILLIS) yield `was fetched again after ${cite(recorded)}`;
-    const outlasts = ({ from, until }) => before.arrived < until && before.responded - Math.max(before.arrived, from) > STOP_GRACE_MILLIS;
+    // Only a call that the stopped process may have sent is excused, and none that came after its exit.
+    const exitAfter = (from) => history.all('exit').find(({ at }) => at >= from)?.at ?? Infinity;
+    const outlasts = ({ from, until }) =>
+      before.arrived < Math.min(until, exitAfter(from) + TRANSIT_MILLIS) && before.responded - Math.max(before.arrived, from) > STOP_GRACE_MILLIS;
     if (history.all('rolling').some((restart) => restart.from < repeat.arrived && outlasts(restart))) continue;
     const answered = Math.min(before.responded ?? Infinity, repeat.arrived);
     if (before.manner !== 'hang-up' && !isRetry(purchase, sends.slice(0, index + 1), repeat) && !history.isDisturbed(before.arrived, answered)) {

@@ -108,6 +108,7 @@ export class Operations extends Faults {
   #restartAs(node, command, meanwhile) {
     return this.during({ kind: 'rolling', node: node.id }, async () => {
       await this.cluster.stop(node);
+      this.record.push({ kind: 'exit', node: node.id, at: now() });
       await meanwhile?.();
       node.command = command;
       this.cluster.start([node]);

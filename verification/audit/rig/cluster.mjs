@@ -46,6 +46,7 @@ export class Cluster extends RemoteCluster {
     const flag = '--jvm-flag=-XX:TieredStopAtLevel=1';
     await run(this.command, ['up', '--dir', this.dir, ...shape, '--port', 28000, '--hosts', hosts, flag].map(String));
     this.replicas = replicas;
+    this.upAt = now();
     this.reload();
   }
 
