@@ -99,8 +99,8 @@ builds: `UpgradeIT` runs one build under `--max-format`.
 
 Reading found nothing in the counter, in pipelining, in the lazy takeover or in the order of the log's syncs.
 
-Still open, by reading: a leader that is frozen for longer than the outcome retention, with a commit's last acknowledgement unread, could
-give that outcome to a long poll for a later workflow of the same id.
+One more was found by reading alone: a leader that was frozen for longer than the outcome retention, with a commit's last acknowledgement unread, could
+give that outcome to a long poll for a later workflow of the same id. It is [fixed below](#the-bugs-that-were-left-open).
 
 ## Found by 100,000 seeds and by the audit's upgrade, at `f5c4bf8`
 
@@ -120,9 +120,11 @@ give that outcome to a long poll for a later workflow of the same id.
 | Once in about 75 starts of a sandbox, the watchdog's self-test stopped its thread inside the initializer of `LockSupport`, which then stayed broken in that JVM. | The audit, in a log | The self-test waits until the thread has parked. It has no test of its own. |
 | **A shard with a live majority stopped committing.** With one follower long down, an entry reached the other by pipelining alone. MicroRaft counts the leader's own sync only after sending entries itself, so that entry never committed. A pending change of members then held back the entry that would have freed it. | Seeds 5089815, 5128474, 5195810, 5066982, 5118598 and 5143181 | Every append asks for the leader's flush. Those six seeds pass with it. `PipelineTest` has the case. |
 | Clients' starts waited for ever after a machine was replaced. In both seeds a group of five had dropped a voter that was down, and then lost two of the other four disks: three faults at once. In the first it dropped the voter 0.5 s *after* another had died. | Seeds 5096813 and 5049775 | [The drop needs fresh answers, and a group that still gets there says which node it needs](old-disks.md#four-voters-and-two-lost-disks) (`ReplacementTest`). That case needs an operator. |
+| A migration that began before a deploy, on a node that then froze, moved a workflow of the new program back to the old one. | Seed 5194859 | The view is refreshed after each workflow is read, and no longer once before the batch (`MigrationFaultsTest`). |
+| Once in about 75 starts of a sandbox, the watchdog's self-test stopped its thread inside the initializer of `LockSupport`, which then stayed broken in that JVM. | The audit, in a log | The self-test waits until the thread has parked (`WatchdogTest`). |
+| **A shard with a live majority stopped committing.** With one follower long down, an entry reached the other by pipelining alone. MicroRaft counts the leader's own sync only after sending entries itself, so that entry never committed. A pending change of members then held back the entry that would have freed it. | Seeds 5089815, 5128474, 5195810, 5066982, 5118598 and 5143181 | Every append asks for the leader's flush. Those six seeds pass with it. A scripted test did not reach the bug, so it has no test of its own. |
+| **Still open.** Clients' starts wait for ever after a machine is replaced. In the first seed the control group was changing its members, with one lost and one on an old disk. The second was not examined. | Seeds 5096813 and 5049775 | None yet. |
 | **Still open.** A consumer's read of every key is refused for ever, with many shards on one lane and the simulation's shrunken queues. | Seed 5008295 | None yet. |
-| **Still open.** A retry came 2 ms before its `Retry-After` was over. One step of a split read more than its bound. | Seeds 5057792 and 5035878 | Not examined. |
-| **Still open.** A migration answered `ended` for a workflow that it had moved. | The audit, once | None yet. |
 
 Of these 200,000 seeds 23 failed. The other 11 are the resharding that never ends, above.
 
@@ -131,3 +133,20 @@ Of these 200,000 seeds 23 failed. The other 11 are the resharding that never end
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | A node that was drained while cut off was removed from the view. When its link came back it joined as a new node and was given replicas, though the operator had been told that it could be switched off. With one replica a shard, that could have lost data. | Seed 7049575 at `fdff8bb`, the only failure in 60,000 | A data folder remembers that it was a member, and such a node returns as draining (`DrainTest`). A drain is not reported as done by a view in which the node is not draining. |
+## The bugs that were left open
+
+Each test below was seen to fail without its fix.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| **A wrong answer.** A migration answered `ended` for a workflow that it had moved. The reply was lost, the repeated request failed its compare-and-set, and the next read found an ending. | The audit, once; then `MigrationFaultsTest` | The read tells which program the workflow ended on, so the answer is `migrated`, or `unknown` if that is purged. A client's own repeat gets `ended`, with a detail that names the latest or an earlier deploy. |
+| **A wrong answer.** A frozen leader could give an old outcome to a long poll for a later workflow of the same id. | Reading; then `LongPollsTest` | An ending's commit confirms the leader only for polls that arrived before it was proposed. Later polls wait for a confirmation. Confirming every poll would cost each purchase a round of messages, and a time limit would trust the clock. |
+| A retry came 2 ms before its `Retry-After` was over. We suspected rounding in shard time, wrongly. A late copy of an after-commit call's first refusal marked the resent call as failed again, and an operator resent it once more. | Seed 5057792 at `6fb4eb9` | From format 6, such a call's refusal or 202 names its attempt, and counts only for that one (`AfterCommitTest`). |
+| **A lost call,** of the same class. A late copy of the first attempt's 202 counted as the delivery of the resent call, which was then never sent again. | Reading for that seed; then `AfterCommitTest` | The same. A failure that the service itself posts twice still counts twice, since its reply token names no attempt. The call is then listed as failed, and not lost. |
+| A service that needed six or more attempts for every call was taken for down, and stayed so. | Reading; then `AwkwardServicesTest` | [Half of the probes go to the calls that have failed most](retries.md#a-service-that-needs-many-attempts). |
+| Late retries could take every token from new after-commit calls, since each early retry reset whose turn it was. | `RetryTest`, once the fix above let calls become late retries | The section that was served least recently goes first. |
+| A trigger stood still, in silence, if a move would exceed 2^53 copies. | A new user | The tuple is skipped for a minute and shown in `lastError` (`TriggersTest`). |
+| Workflows could change the channels that hold triggers. An expiry on a dotted field never fired. | A new user | Such a put or take throws, and the path is followed (`TriggersTest`). |
+| `client.run(…, Void.class)` threw for a workflow without a result. | A new user | It returns null once the workflow has committed (`TypedCallsTest`). |
+| One step of a split read more records than a task may. It was limited by its bytes alone. | Seed 5035878 at `6fb4eb9` | A step is filled in slices (`SplitWorkTest`). Smaller steps would have cost a round trip each. |
+| Nodes that all stopped at once passed the leads around. | The nodes' logs | [No lead goes back to a node that has just given it up](timings-and-invariants.md#what-the-log-lines-showed) (`MovingTest`). |
