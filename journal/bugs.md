@@ -150,3 +150,8 @@ Each test below was seen to fail without its fix.
 | `client.run(…, Void.class)` threw for a workflow without a result. | A new user | It returns null once the workflow has committed (`TypedCallsTest`). |
 | One step of a split read more records than a task may. It was limited by its bytes alone. | Seed 5035878 at `6fb4eb9` | A step is filled in slices (`SplitWorkTest`). Smaller steps would have cost a round trip each. |
 | Nodes that all stopped at once passed the leads around. | The nodes' logs | [No lead goes back to a node that has just given it up](timings-and-invariants.md#what-the-log-lines-showed) (`MovingTest`). |
+
+The benchmark's driver once had not exited when a limit of 800 s ended a run of 630 s, although it had printed its verdict. **That was not reproduced.** In a
+run of the same length at 700 purchases a second, the verdict came 78 s after the load, and the exit 3.8 s later. After the verdict the driver only closes its connections, kills
+the nodes, deletes their folder (4.4 GB there) and calls `System.exit`, so no other thread can keep it. The first run had four times as much to check and to delete, and
+the limit probably fell in that work.
