@@ -233,9 +233,20 @@ final class Indexer {
     }
     stepping = false;
     if (done) {
-      build.waiting.forEach(Runnable::run);
+      release(build.waiting, step.getChannel());
     }
     stepSoon();
+  }
+
+  /**
+   * Lets the requests that waited for a build proceed, each in a slice of its own, since there may
+   * be any number. The first goes at once, before its counter can be evicted.
+   */
+  private void release(List<Runnable> waiting, ChannelId channel) {
+    if (!waiting.isEmpty()) {
+      waiting.getFirst().run();
+      waiting.stream().skip(1).forEach(it -> scheduler.slice(ChannelHashes.of(channel), it));
+    }
   }
 
   /**
