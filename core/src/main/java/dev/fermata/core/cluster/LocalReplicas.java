@@ -29,7 +29,9 @@ import dev.fermata.core.schema.View;
 import dev.fermata.core.shard.Shard;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,12 @@ public final class LocalReplicas {
 
   /** The bootstrap version of each replica that this process has created and not yet opened. */
   private final Map<Integer, Long> createdVersions = new TreeMap<>();
+
+  /** The new shards of this node whose replicas do not run yet, since they are being created. */
+  private final Set<Integer> notYetRunning = new TreeSet<>();
+
+  /** Those of them that were on this disk when an operator declared it trusted. */
+  private final Set<Integer> trustedWhenOpened = new TreeSet<>();
 
   private boolean hasSeenAView;
 
@@ -87,10 +95,13 @@ public final class LocalReplicas {
           .filter(not(mine::contains))
           .forEach(g -> deleteLeftovers(g, view));
     }
+    notYetRunning.clear();
+    trustedWhenOpened.retainAll(mine);
     for (int group : mine) {
       if (belongsHere(group) && !localReplicas.containsKey(group)) {
         var info = view.getGroups(group);
         if (Views.isBeingCreated(info)) {
+          notYetRunning.add(group);
           createIfChosen(group, info);
         } else {
           open(group, info, bootstrap && Views.hasInitialMembers(info));
@@ -186,6 +197,9 @@ public final class LocalReplicas {
             machines.andThen(reconciler::watching));
     localReplicas.put(group, new LocalReplica(log, reconciler));
     router.replicaOpened(group, log);
+    if (trustedWhenOpened.remove(group)) {
+      log.trustDisk();
+    }
   }
 
   private void retire(int group) {
@@ -225,11 +239,15 @@ public final class LocalReplicas {
   public void onProbe(String node, Packet packet) {
     var report = ReplicaReport.newBuilder().setGroup(packet.getGroup());
     var localReplica = localReplicas.get(packet.getGroup());
+    var probe = packet.getProbe();
+    boolean trusts = probe.hasTrustStart() && probe.getTrustStart() == nodeState.self().getStart();
     if (localReplica == null) {
       report.setWaitingFor("this node has not opened its replica yet");
+      if (trusts && notYetRunning.contains(packet.getGroup())) {
+        trustedWhenOpened.add(packet.getGroup());
+      }
     } else {
-      var probe = packet.getProbe();
-      if (probe.hasTrustStart() && probe.getTrustStart() == nodeState.self().getStart()) {
+      if (trusts) {
         localReplica.log().trustDisk();
       }
       var state = localReplica.log().report();

@@ -103,6 +103,24 @@ class SplitTest {
     finish(2);
   }
 
+  /** The operator trusts two rebooted disks before their nodes know that the new shard may run. */
+  @Test
+  void trustInADiskCoversAReplicaThatDoesNotRunYet() {
+    begin(Fleet.founded(1, 12, 1, 3), 100);
+    var chosen = cutOffOnceCreated(3);
+    fleet.awaitThat("all are reported", () -> !Views.isBeingCreated(newGroup()));
+    chosen.forEach(fleet::kill);
+    for (var node : chosen.subList(1, 3)) {
+      fleet.machines.get(node).disk.cutPower();
+      fleet.start(node);
+      fleet.scheduler.runFor(500);
+      fleet.admin(node).trustDisk(_ -> {});
+    }
+    fleet.scheduler.runFor(500);
+    fleet.cutOff.clear();
+    finish(2);
+  }
+
   /** Begins a resharding, and cuts off each initial member once it has reported its replica. */
   private List<String> cutOffOnceCreated(int count) {
     var reported = new LinkedHashSet<String>();
