@@ -43,7 +43,7 @@ public final class SteadyTrade {
    *
    * @param p99Millis of their whole time, less what the approver took
    */
-  public record Sample(long refusals, long p99Millis) {}
+  public record Sample(long refusals, long p99Millis, long maxMillis) {}
 
   private static final long APPROVAL_MILLIS = 1_000;
   private static final long QUOTE_MILLIS = 20;
@@ -141,7 +141,7 @@ public final class SteadyTrade {
             .sorted()
             .toArray();
     long refusals = refusedAt.stream().filter(at -> at >= fromMillis && at < toMillis).count();
-    return new Sample(refusals, times[times.length * 99 / 100]);
+    return new Sample(refusals, times[times.length * 99 / 100], times[times.length - 1]);
   }
 
   private void buy() {

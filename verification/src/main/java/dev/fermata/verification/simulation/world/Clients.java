@@ -5,6 +5,7 @@ import dev.fermata.core.rpc.Outcome;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -27,10 +28,17 @@ public final class Clients {
   private final SeededRandom random;
   private final Map<Object, String> unanswered = new LinkedHashMap<>();
 
+  private List<Computer> gateways = List.of();
+
   public Clients(SimulatedCluster fleet) {
     this.world = fleet.world;
     this.fleet = fleet;
     this.random = SeededRandom.of(world);
+  }
+
+  /** From now on, only these nodes are asked. */
+  public void askOnly(List<Computer> nodes) {
+    gateways = List.copyOf(nodes);
   }
 
   /** Asks one node, once. The answer may come very late, or never. */
@@ -38,7 +46,7 @@ public final class Clients {
     if (fleet.all().isEmpty()) {
       return;
     }
-    var computer = random.pick(fleet.allAndTwins());
+    var computer = random.pick(gateways.isEmpty() ? fleet.allAndTwins() : gateways);
     travel(
         () ->
             computer.runOnLane(
