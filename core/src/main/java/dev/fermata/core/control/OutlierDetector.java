@@ -67,6 +67,7 @@ final class OutlierDetector {
       case LAG, ROUND_TRIP -> 20;
       case SYNC -> 30;
       case LOSS -> 15;
+      case STEAL -> 200;
       case INDICATOR_UNSPECIFIED, UNRECOGNIZED -> Integer.MAX_VALUE;
     };
   }

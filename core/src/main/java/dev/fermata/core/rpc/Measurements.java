@@ -75,6 +75,13 @@ public final class Measurements {
     this.timings = timings;
   }
 
+  private int stealPermille = -1;
+
+  /** Records how much of its time this machine loses to its host. Not every system can tell. */
+  public synchronized void onSteal(int permille) {
+    stealPermille = permille;
+  }
+
   synchronized void onRequestRate(int group, int perSecond) {
     requestRates.put(group, perSecond);
   }
@@ -151,6 +158,7 @@ public final class Measurements {
         Indicator.SYNC,
         lanes.values().stream().mapToLong(it -> it.syncMillis).filter(millis -> millis >= 0),
         1);
+    add(latest, Indicator.STEAL, LongStream.of(stealPermille).filter(it -> it >= 0), 1);
     // These need two connections, since one does not show which of its ends is slow.
     add(latest, Indicator.ROUND_TRIP, roundTrips.build(), 2);
     add(latest, Indicator.LOSS, losses.build(), 2);

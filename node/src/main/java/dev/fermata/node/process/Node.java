@@ -145,6 +145,7 @@ final class Node {
     metrics.watch(transport);
     metrics.watch(storage);
     metrics.watch(nodeState, lanes.getFirst().admin(), threads.loops().getFirst());
+    StealMeter.start(nodeState.routing().measurements()::onSteal);
     storage.scrub(options.scrubBytesPerSecond(), BETWEEN_SCRUBS);
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
   }

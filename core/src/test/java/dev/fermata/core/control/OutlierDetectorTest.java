@@ -1,0 +1,36 @@
+package dev.fermata.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.port.Timings;
+import dev.fermata.core.schema.Measurement;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Slowness.Indicator;
+import dev.fermata.core.schema.View;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutlierDetectorTest {
+  @ParameterizedTest
+  @CsvSource({"410, 20, true", "150, 0, false", "410, 130, false"})
+  void aMachineIsSetAsideOnlyIfItLosesFarMoreTimeToItsHostThanTheOthers(
+      int permille, int others, boolean setAside) {
+    var view = View.newBuilder();
+    var reports = new HashMap<String, List<Measurement>>();
+    for (var id : List.of("a", "b", "c", "d", "e")) {
+      view.addNodes(NodeInfo.newBuilder().setId(id).setUp(true));
+      var steal = Measurement.newBuilder().setIndicator(Indicator.STEAL);
+      reports.put(id, List.of(steal.setValue(id.equals("a") ? permille : others).build()));
+    }
+    var detector = new OutlierDetector(view.build(), Timings.DEFAULT);
+    for (int round = 0; round < 20; round++) {
+      var _ = detector.judge(reports, view.build());
+    }
+
+    assertThat(view.getNodesList())
+        .filteredOn(node -> detector.judged(node).hasSlow())
+        .hasSize(setAside ? 1 : 0);
+  }
+}

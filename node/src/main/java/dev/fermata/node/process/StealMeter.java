@@ -1,0 +1,64 @@
+package dev.fermata.node.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+
+/**
+ * Measures the share of time that a virtual machine's host gives to others while this machine wants
+ * to run, which Linux calls steal. It comes in pauses of some milliseconds. They lengthen the
+ * slowest commits, but hardly move the means and medians that the other indicators are.
+ */
+final class StealMeter {
+  private static final Path STAT = Path.of("/proc/stat");
+  private static final Duration PERIOD = Duration.ofMillis(500);
+
+  /** The columns that add up to all time. Steal is the last of them. */
+  private static final int COLUMNS = 8;
+
+  /** How much the latest period counts in the moving average, so that a burst moves no lead. */
+  private static final double WEIGHT = 0.125;
+
+  private long total;
+  private long stolen;
+  private double share;
+
+  /** Reports thousandths from a thread of its own. Reports nothing where Linux's file is missing. */
+  static void start(IntConsumer report) {
+    if (Files.isReadable(STAT)) {
+      Thread.ofPlatform().name("steal-meter").daemon().start(() -> new StealMeter().run(report));
+    }
+  }
+
+  private void run(IntConsumer report) {
+    while (true) {
+      try (var lines = Files.newBufferedReader(STAT)) {
+        report.accept(add(String.valueOf(lines.readLine())));
+      } catch (IOException | NumberFormatException unreadable) {
+        report.accept(0); // A node that is out of descriptors, for example, is not blamed for it.
+      }
+      LockSupport.parkNanos(PERIOD.toNanos());
+    }
+  }
+
+  /** Takes the file's first line, and returns the moving average in thousandths. */
+  int add(String line) {
+    long[] times =
+        Arrays.stream(line.split(" +")).skip(1).limit(COLUMNS).mapToLong(Long::parseLong).toArray();
+    if (times.length < COLUMNS) {
+      return 0;
+    }
+    long newTotal = Arrays.stream(times).sum();
+    long newStolen = times[COLUMNS - 1];
+    if (total > 0 && newTotal > total) {
+      share += WEIGHT * (Math.clamp((double) (newStolen - stolen) / (newTotal - total), 0, 1) - share);
+    }
+    total = newTotal;
+    stolen = newStolen;
+    return (int) Math.round(1_000 * share);
+  }
+}
