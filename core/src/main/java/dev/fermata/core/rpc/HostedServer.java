@@ -20,7 +20,7 @@ final class HostedServer {
   private static final int BUSY_REQUESTS_PER_SECOND = 3_000;
 
   private final Server server;
-  private final BiConsumer<String, Packet> send;
+  private final BiConsumer<String, Packet.Builder> send;
   private final Map<Asker, Open> open = new LinkedHashMap<>();
 
   private int served;
@@ -48,11 +48,11 @@ final class HostedServer {
     }
 
     void answer(Packet.Builder body) {
-      send.accept(asker.node, body.setLane(asker.lane).setId(asker.id).build());
+      send.accept(asker.node, body.setLane(asker.lane).setId(asker.id));
     }
   }
 
-  HostedServer(Server server, BiConsumer<String, Packet> send) {
+  HostedServer(Server server, BiConsumer<String, Packet.Builder> send) {
     this.server = server;
     this.send = send;
   }

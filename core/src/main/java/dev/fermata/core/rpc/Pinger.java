@@ -142,7 +142,8 @@ public final class Pinger {
     if (pong.getSample()) {
       measurements.describe(node, pong, loop.millis());
     }
-    network.send(node, Packet.newBuilder().setLane(packet.getReplyLane()).setPong(pong).build());
+    var answer = Packet.newBuilder().setLane(packet.getReplyLane()).setPong(pong);
+    network.send(node, answer.setLostLinks(detector.lostLinks(node)).build());
   }
 
   void onPong(String node, Ping pong) {

@@ -20,6 +20,7 @@ import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.View;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,6 +69,11 @@ public final class Router {
 
   /** For each group without a known leader, the requests that wait for one. */
   private final Map<Integer, Set<PendingRequest>> stranded = new LinkedHashMap<>();
+
+  /** How often each node has lost a link to this one, by its own count. */
+  private final Map<String, Integer> lostLinksOf = new HashMap<>();
+
+  private final Set<String> mayHaveLostResponses = new HashSet<>();
 
   private Consumer<Packet> inLane = _ -> {};
   private int shardsHeardOf;
@@ -167,7 +173,7 @@ public final class Router {
 
   /** Serves the group's requests, now that this lane leads it. */
   public void host(int group, Server server) {
-    hosted.put(group, new HostedServer(server, this::send));
+    hosted.put(group, new HostedServer(server, this::respond));
     var predecessor = leaders.electedHere(group);
     if (predecessor == null) {
       onLeading(self.getNode(), group);
@@ -179,6 +185,13 @@ public final class Router {
               .setPredecessor(predecessor)
               .build());
     }
+  }
+
+  private void respond(String node, Packet.Builder packet) {
+    if (!node.equals(self.getNode())) {
+      packet.setLostLinks(detector.lostLinks(node));
+    }
+    send(node, packet.build());
   }
 
   /**
@@ -311,6 +324,9 @@ public final class Router {
   /** Must be given every packet that arrives. Returns whether the router has handled it. */
   public boolean receive(String node, Packet packet) {
     pinger.heardFrom(node);
+    if (packet.getLostLinks() != 0) {
+      noteLostLinks(node, packet.getLostLinks());
+    }
     switch (packet.getBodyCase()) {
       case REQUEST -> admit(node, packet);
       case RESPONSE -> onResponse(node, packet);
@@ -327,7 +343,19 @@ public final class Router {
     return true;
   }
 
+  /**
+   * Has the next sweep resend this node's long polls, if it has lost a link to this one since it
+   * last said. Their responses may be gone, and their own timeouts are as long as their holds.
+   */
+  private void noteLostLinks(String node, int count) {
+    var before = lostLinksOf.put(node, count);
+    if (before == null || before != count) {
+      mayHaveLostResponses.add(node);
+    }
+  }
+
   public void linkLost(String node) {
+    lostLinksOf.remove(node); // A restart begins the count again.
     detector.linkLost(node);
     strandAt(node, _ -> true);
   }
@@ -586,15 +614,21 @@ public final class Router {
     var overdue = new ArrayList<PendingRequest>();
     for (var ask : asking.values()) {
       // A request to this node itself cannot have been lost.
-      if (ask.node != null && ask.resendAt <= loop.millis() && !ask.node.equals(self.getNode())) {
+      if (ask.node != null && !ask.node.equals(self.getNode()) && isOverdue(ask)) {
         overdue.add(ask);
       }
     }
+    mayHaveLostResponses.clear();
     for (var ask : overdue) {
       ask.uncertain = true;
       ask.timeouts++;
       recall(ask);
       dispatch(ask);
     }
+  }
+
+  private boolean isOverdue(PendingRequest ask) {
+    return ask.resendAt <= loop.millis()
+        || (ask.holdMillis > 0 && mayHaveLostResponses.contains(ask.node));
   }
 }
