@@ -57,7 +57,8 @@ public final class Views {
       case LAG -> "its threads lag by %d ms, and its peers' by %d".formatted(value, usual);
       case SYNC -> "its disk takes %d ms to sync, and its peers' %d".formatted(value, usual);
       case ROUND_TRIP -> "its round trips take %d ms, and its peers' %d".formatted(value, usual);
-      case STEAL -> "its host takes %d%% of its time, and its peers' %d%%".formatted(value / 10, usual / 10);
+      case STEAL ->
+          "its host takes %d%% of its time, and its peers' %d%%".formatted(value / 10, usual / 10);
       case LOSS ->
           "its connections lose %d packets in 1,000, and its peers' %d".formatted(value, usual);
       case INDICATOR_UNSPECIFIED, UNRECOGNIZED -> "for a reason that this version does not know";

@@ -41,7 +41,8 @@ class HostedServerTest {
     var sent = new ArrayList<Packet>();
     var server =
         new HostedServer(
-            (_, reply) -> reply.accept(Response.getDefaultInstance()), (_, it) -> sent.add(it.build()));
+            (_, reply) -> reply.accept(Response.getDefaultInstance()),
+            (_, it) -> sent.add(it.build()));
     for (int perSecond : List.of(1_000, 20_000, 1_000)) {
       IntStream.range(0, perSecond).forEach(_ -> server.serve("n1", REQUEST));
       assertThat(server.takeRate(1_000)).isBetween(perSecond, perSecond + 1);

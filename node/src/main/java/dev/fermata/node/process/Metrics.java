@@ -202,7 +202,8 @@ final class Metrics implements Monitor {
     measurement(Indicator.LOSS, "loss.ratio", "Retransmissions to or from most of its peers");
     measurement(Indicator.STEAL, "steal.ratio", "The time that this machine loses to its host");
     for (var reason :
-        List.of(Indicator.LAG, Indicator.SYNC, Indicator.ROUND_TRIP, Indicator.LOSS, Indicator.STEAL)) {
+        List.of(
+            Indicator.LAG, Indicator.SYNC, Indicator.ROUND_TRIP, Indicator.LOSS, Indicator.STEAL)) {
       Gauge.builder(
               "fermata.node.slow", () -> nodeState.slowness().getIndicator() == reason ? 1 : 0)
           .description("1 while this node is set aside, as it is far slower than its peers")

@@ -27,7 +27,9 @@ final class StealMeter {
   private long stolen;
   private double share;
 
-  /** Reports thousandths from a thread of its own. Reports nothing where Linux's file is missing. */
+  /**
+   * Reports thousandths from a thread of its own. Reports nothing where Linux's file is missing.
+   */
   static void start(IntConsumer report) {
     if (Files.isReadable(STAT)) {
       Thread.ofPlatform().name("steal-meter").daemon().start(() -> new StealMeter().run(report));
@@ -55,7 +57,8 @@ final class StealMeter {
     long newTotal = Arrays.stream(times).sum();
     long newStolen = times[COLUMNS - 1];
     if (total > 0 && newTotal > total) {
-      share += WEIGHT * (Math.clamp((double) (newStolen - stolen) / (newTotal - total), 0, 1) - share);
+      share +=
+          WEIGHT * (Math.clamp((double) (newStolen - stolen) / (newTotal - total), 0, 1) - share);
     }
     total = newTotal;
     stolen = newStolen;

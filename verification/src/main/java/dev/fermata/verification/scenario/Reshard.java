@@ -11,6 +11,7 @@ import dev.fermata.verification.history.Event.Window;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 
 /**
  * The number of shards is raised eightfold under load, while 50,000 purchases are parked. With
@@ -18,11 +19,20 @@ import java.time.Duration;
  */
 final class Reshard implements Scenario {
   private enum Variant {
-    CALM,
+    CALM(0),
     /** Each node in turn is killed and restarted meanwhile, once the last has recovered. */
-    DEATHS,
-    /** The same by the clock, so that the last one may still be starting or catching up. */
-    HASTY_DEATHS
+    DEATHS(Integer.MAX_VALUE),
+    /**
+     * The same by the clock, so that the last one may still be starting. A split needs all of its
+     * new replicas, so the resharding can end only after the deaths do.
+     */
+    HASTY_DEATHS(9);
+
+    final int maxDeaths;
+
+    Variant(int maxDeaths) {
+      this.maxDeaths = maxDeaths;
+    }
   }
 
   private static final int PARKED = 50_000;
@@ -79,9 +89,10 @@ final class Reshard implements Scenario {
       client.admin().reshard(shards);
     }
     int deaths = 0;
-    while (variant != Variant.CALM && serving(rig) < shards) {
+    while (deaths < variant.maxDeaths && serving(rig) < shards) {
       var node = rig.processes().ids().get(deaths++ % rig.processes().ids().size());
       int before = serving(rig);
+      card.say("Killing %s at %s.".formatted(node, Instant.ofEpochMilli(rig.now() / 1000)));
       rig.processes().kill(node);
       Await.sleep(BETWEEN_DEATHS);
       rig.processes().restart(node);

@@ -26,7 +26,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LongFreezeTest {
   private static final ClusterShape SHAPE =
       new ClusterShape(
-          3, 12, 6, 6, 2, false, false, HomePolicy.DEFAULT, Settings.REBUILD_AFTER_MILLIS, ClusterShape.Theme.PLAIN);
+          3,
+          12,
+          6,
+          6,
+          2,
+          false,
+          false,
+          HomePolicy.DEFAULT,
+          Settings.REBUILD_AFTER_MILLIS,
+          ClusterShape.Theme.PLAIN);
 
   private static final long FREEZE_MILLIS = 28_000;
   private static final long TIMEOUT_MILLIS = 120_000;
