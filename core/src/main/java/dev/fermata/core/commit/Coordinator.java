@@ -2,6 +2,7 @@ package dev.fermata.core.commit;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
@@ -26,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * The coordinator of two-phase commit, run by a home's leader for one term. Its decisions are in
  * the home's Raft log, as in Spanner, so a failed coordinator is replaced by an election.
  *
- * <p>Prepares are sent while the attempt is still being logged. That is safe because a decision
- * counts only for an attempt that is in the log, and a shard that asks about any other attempt is
- * told that it aborted ("presumed abort").
+ * <p>Prepares are sent before the attempt is logged. That is safe because a decision counts only
+ * for an attempt that is in the log, and a shard that asks about any other attempt is told that it
+ * aborted ("presumed abort").
  *
  * <p>Invariant: a shard is told to commit only after the home's log has applied that decision.
  */
@@ -36,12 +37,14 @@ public final class Coordinator {
   /** One attempt, until every shard has settled it. */
   private static final class OpenCommit {
     final Attempt attempt;
+    final long beganAtMillis;
     @Nullable PreparePhase prepare;
     @Nullable Decision decision;
     int unsettledShards;
 
-    OpenCommit(Attempt attempt) {
+    OpenCommit(Attempt attempt, long beganAtMillis) {
       this.attempt = attempt;
+      this.beganAtMillis = beganAtMillis;
       this.unsettledShards = attempt.getPartsCount();
     }
   }
@@ -53,6 +56,7 @@ public final class Coordinator {
   private final long term;
   private final Attempts attempts;
   private final Router router;
+  private final Loop loop;
   private final Sequencer positions;
   private final Consumer<HomeCommand> propose;
   private final Map<AttemptId, OpenCommit> openCommits = new LinkedHashMap<>();
@@ -69,6 +73,7 @@ public final class Coordinator {
   private final Map<String, Integer> workflows = new HashMap<>();
 
   private long counter;
+  private long lastPrepareMillis = Long.MAX_VALUE;
   private long tickedAtMillis;
   private long forgotAtMillis;
 
@@ -77,12 +82,14 @@ public final class Coordinator {
       long term,
       Attempts attempts,
       Router router,
+      Loop loop,
       Sequencer positions,
       Consumer<HomeCommand> propose) {
     this.home = home;
     this.term = term;
     this.attempts = attempts;
     this.router = router;
+    this.loop = loop;
     this.positions = positions;
     this.propose = propose;
   }
@@ -101,13 +108,18 @@ public final class Coordinator {
 
   /**
    * Gives an append's attempt its id, and sends the prepares. The caller must propose the returned
-   * append at once.
+   * append at once, though it may wait in a batch.
    */
   public Append begin(Append append) {
     var id = AttemptId.newBuilder().setHome(home).setTerm(term).setCounter(++counter);
     var named = append.toBuilder().setAttempt(id).build();
     startPreparing(track(attemptOf(named)), false);
     return named;
+  }
+
+  /** How long the last attempt took from its beginning until its decision could be proposed. */
+  public long lastPrepareMillis() {
+    return lastPrepareMillis;
   }
 
   public static Attempt attemptOf(Append append) {
@@ -194,7 +206,7 @@ public final class Coordinator {
   }
 
   private OpenCommit track(Attempt attempt) {
-    var open = new OpenCommit(attempt);
+    var open = new OpenCommit(attempt, loop.millis());
     var earlier = openCommits.put(attempt.getId(), open);
     invariant(earlier == null, "attempt %s was begun twice", attempt.getId());
     workflows.merge(attempt.getContender().getWorkflow(), 1, Integer::sum);
@@ -203,12 +215,14 @@ public final class Coordinator {
   }
 
   private void startPreparing(OpenCommit open, boolean inherited) {
-    open.prepare = new PreparePhase(open.attempt, inherited, router, positions, this::decide);
+    open.prepare =
+        new PreparePhase(open.attempt, inherited, router, positions, it -> decide(open, it));
     ticking.add(open);
     open.prepare.prepare();
   }
 
-  private void decide(Decide decide) {
+  private void decide(OpenCommit open, Decide decide) {
+    lastPrepareMillis = loop.millis() - open.beganAtMillis;
     propose.accept(HomeCommand.newBuilder().setDecide(decide).build());
     if (forgotAtMillis != tickedAtMillis) {
       forgetSettled();

@@ -33,6 +33,8 @@ class EarlyStartTest {
 
   @Test
   void aClientsStartTakesOneEntryLessThanAChilds() {
+    // A leader's first attempt is never batched, so it is not counted.
+    var _ = entriesOf(HomeRequest.newBuilder().setChild(start("a").setWorkflow("first")));
     long child = entriesOf(HomeRequest.newBuilder().setChild(start("a").setWorkflow("child")));
     long client = entriesOf(HomeRequest.newBuilder().setStart(start("b")));
     assertThat(client).isEqualTo(child - 1);

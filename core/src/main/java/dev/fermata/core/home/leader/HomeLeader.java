@@ -69,7 +69,8 @@ public final class HomeLeader implements Home.Listener {
     this.router = router;
     this.loop = loop;
     var workerPool = new WorkerPool(shard, router, loop, policy.runElsewhere());
-    coordinator = new Coordinator(shard, term, home.attempts, router, positions, homeLog::propose);
+    coordinator =
+        new Coordinator(shard, term, home.attempts, router, loop, positions, homeLog::propose);
     scheduler = new WorkflowScheduler(home.workflows, workerPool, router.pinger(), loop);
     slices = new Slices(loop, lane, shard);
     timers = new TimerQueue(home.workflows, homeLog, loop, slices, this::changed);
@@ -285,11 +286,28 @@ public final class HomeLeader implements Home.Listener {
     var command = commandOf(start);
     if (Formats.isOn(Formats.EARLY_START, router.view())
         && home.workflows.expect(start.getWorkflow())) {
-      long time = homeLog.proposeBatched(command, reply);
+      long time =
+          homeLog.proposeBatched(
+              command, start.getProgram().isEmpty() ? withLatestStatus(reply) : reply);
       scheduler.startEarly(start, WorkflowState.firstRevision(time));
     } else {
       homeLog.propose(command, reply);
     }
+  }
+
+  /**
+   * Answers a transaction's start once the rest of its entry is applied. That often holds its
+   * decision, which spares its client a second request.
+   */
+  private Consumer<HomeResponse> withLatestStatus(Consumer<HomeResponse> reply) {
+    return started ->
+        loop.soon(
+            () -> {
+              boolean current = started.hasStatus() && home.listener == this;
+              var workflow =
+                  current ? home.workflows.find(started.getStatus().getWorkflow()) : null;
+              reply.accept(workflow == null ? started : Home.statusOf(workflow));
+            });
   }
 
   private HomeCommand commandOf(Start start) {
@@ -302,8 +320,7 @@ public final class HomeLeader implements Home.Listener {
   private void append(Append asked, Consumer<HomeResponse> reply) {
     var append = dispatcher.admit(asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked);
     var applied = answerIntake.noteAppend(append);
-    homeLog.propose(
-        HomeCommand.newBuilder().setAppend(append).build(),
+    Consumer<HomeResponse> then =
         response -> {
           applied.run();
           if (append.getProgress().hasMalformed() && response.getAppended().getAccepted()) {
@@ -315,7 +332,21 @@ public final class HomeLeader implements Home.Listener {
             homeMetrics.attempted(append);
           }
           reply.accept(response);
-        });
+        };
+    var command = HomeCommand.newBuilder().setAppend(append).build();
+    if (append.hasAttempt() && expectsQuickVotes()) {
+      homeLog.proposeBatched(command, then);
+    } else {
+      homeLog.propose(command, then);
+    }
+  }
+
+  /**
+   * Whether an attempt may wait for its decision, so that both share a replicated write. It must
+   * not if the batch window may close first, since the decision would then queue behind that write.
+   */
+  private boolean expectsQuickVotes() {
+    return coordinator.lastPrepareMillis() <= loop.timings().shard().batchWindowMillis / 2;
   }
 
   private Extracted extract(Extract extract) {
