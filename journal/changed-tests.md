@@ -128,7 +128,7 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's operator, in seeds 5096813 and 5049775, where a group of five had dropped a voter and then lost two more disks | Its code is unchanged, but it acts in one more case: it starts a blank node wherever a replica's report asks for one, and a group of four voters now does if its silent and lost voters are half of it. Before, such a seed failed as a wedge. It still acts only 30 s after the storm, and only for a machine that is gone for good. | Not yet checked. |
 | `LaneSchedulerTest.refusesReadsAndNoStartWhileTheStartsAloneFit` | Its load lasts 8 s in place of 5, since a read now waits for 5 s in place of 2 before it is refused. Its checks are the same. | Not yet checked. |
 | `PlacementTest.assertEven`, with more nodes than shards | Replicas are no longer spread over all nodes, by design. It now requires that no node has more replicas than a shard has, and that only one shard's nodes have fewer. With fewer nodes it is as before. | Not yet checked |
-| The load driver and the stubs, with `--direct` (no test had failed) | If a home's leader does not answer, they ask that home's other replicas before any other node, as the Java client now does. | Not yet checked |
+| The load driver and the stubs, with `--direct` (no test had failed) | If a home's leader does not answer, they ask that home's other replicas before any other node, as the Java client now does. Like it, they ask the first ready node for the layout, and no longer each node in turn. | Not yet checked |
 | The audit's rule for rolling restarts, before it was first committed | It excuses the repeat of a keyed call that stayed unanswered for over 4 s after SIGTERM. Its first run flagged two such calls, of 8 and 6 s, but `operating.md` has always made that exception. | **Right, but it was wider than the documents, and is now narrower.** It also excused a slow call that arrived long after the stopped process had gone, until its successor was ready. The load now records the exit, and such a call is not excused. |
 | The audit's rule for the feed's `limit` | A page may pass its limit with commits at the very next positions, and with no others. The rule was right when it failed: the documents were changed to say this (e90ceee3), and the code was not. | **Weaker than before, and exactly as strict as the documents.** It still fails a page that goes on over a gap in the positions, and a forgery shows that. The contract sets no limit. The old rule cannot be restored unless the feed changes. |
 | The audit's check of `/health/ready`, which got a 503 at a load average of 80 | It first waits up to 25 s, and only while a node says that it is warming up. `operating.md` allows that, and `up` promises only leaders. | **Right, but it was looser than the documents, and is now tighter.** The 25 s ran from the check, so a much longer warm-up passed. They now run from the return of `up`. |
