@@ -39,6 +39,7 @@ that was busy with other work; the pages say which.
 | [Large shards](large-shards.md) | Copying and backing up a shard that goes on changing |
 | [Upgrades](upgrades.md) | Switching a format on, and the read-only mode |
 | [Placement and founding](placement-and-founding.md) | Where replicas go, and how a cluster begins |
+| [Many nodes](many-nodes.md) | Followers that lead, proxies for positions, a lost long poll, and steal time |
 | [Placement by load](placement-by-load.md) | Why leads are balanced over lanes, by measured weights |
 | [Triggers](triggers.md) | Schedules, consumers and expiry as one reconciliation loop |
 | [Renaming](renaming.md) | Replacing a private language with the field's words |

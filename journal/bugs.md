@@ -157,3 +157,9 @@ the nodes, deletes their folder (4.4 GB there) and calls `System.exit`, so no ot
 the limit probably fell in that work.
 | All the requests that waited for one index were served in one task, however many they were. | Seed 7071392 at `bae3a0a`, `BOUNDS` | Each gets a slice of its own (`IndexerTest`). |
 | `unsafe-trust-disk` skipped a new shard's replica that had been created but did not run yet. After a power cut and a lost machine, the resharding waited for a second such command. | Seed 7097945 at `bae3a0a` | The trust is applied when the replica opens (`SplitTest`). |
+
+## On many nodes
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| The response to a long poll could be lost with the leader's relay or connection, unnoticed by the asker, which then waited for the poll's end: up to a minute. | Reading, after [a purchase had waited 34 s](many-nodes.md#the-purchase-that-waited-34-s). That this was its cause is not proven | Responses and pongs carry a count of lost links (`LostResponseTest`). |

@@ -19,4 +19,5 @@ that Raft makes anyway. Across a real network each hop adds its round trip, and 
 
 **Choice.** Workflows run on the leader, except for a fair share that goes to the nodes that lead nothing, each of which
 serves a few shards. A small cluster has no such nodes and makes no hops, and in a large one every node works:
-[earlier-scale-runs.md](earlier-scale-runs.md) has the CPU of 300.
+[earlier-scale-runs.md](earlier-scale-runs.md) has the CPU of 300. [Later](many-nodes.md), nodes without any replica
+lost that share, except while a leader lags.
