@@ -100,6 +100,24 @@ One run each at `f4ee05f`, which has the first five steps and the longer saves b
 - **Logging the start with the first append.** It saves one entry of about eight at a light load, and nothing where entries are shared. A worker would
   then run an input that the log may never have, so the append would need to prove which start it belongs to. Not built.
 
+### Starting workflows in batches
+
+The same code costs a third as much at a high load, so we guessed that it is cheaper for running several purchases in a row. No commit waits
+for a start, so each lane kept its starts until the next multiple of 10 or 25 ms ([the patch](experiments/cost/batched-starts.patch), for `5d74040b`).
+One run each, on a quiet machine.
+
+| CPU ms, answer-to-ack p50 / p99 ms | 4,500 a second | 1,000 |
+| --- | --- | --- |
+| As it was | 2.14, 29 / 55 | 6.04, 6.0 / 17 |
+| Batches of 10 ms; the host was short of processors | 2.35, 107 / 286 | 6.21, 8.5 / 14 |
+| The same, with huge pages for code | 2.15, 30 / 66 | 6.06, 7.6 / 16 |
+| Batches of 25 ms | 2.14, 32 / 131 | 6.23, 7.4 / 14 |
+| 10 ms, three lanes and 9 shards | 1.99, 43 / 73 | 4.80, 8.0 / 13 |
+| 10 ms, two lanes and 6 shards | 1.69, 81 / 135 | 3.59, 11 / 20 |
+
+**It gained nothing.** Even two saturated lanes, whose writes to sockets were three times as full, cost 1.69 ms. So no amount of batching
+leads to 1 ms. We also listed the copies of diffs, the JSON parser, timers and streams in a profile. None was worth more than 1%.
+
 ## A benchmark that found a bug
 
 Our first closing comparison had a p99 of 8 to 13 s at 4,500 a second, three times in three. We suspected the larger blocks, but the profile was

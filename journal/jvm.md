@@ -3,7 +3,7 @@
 **Problem.** The code waits for memory, and ZGC has neither compressed pointers nor, where Linux gives none for shared
 memory, huge pages. We guessed that another collector would win a tenth. And a node is slow for its first minute.
 
-**No flag changed.** The one that helps a cold node came too late for the final checks. The scripts and plans are in
+**ZGC stayed, after two comparisons.** The scripts and plans are in
 [experiments/jvm](experiments/jvm). Figures are for three nodes on 12 cores of a 32-vCPU AMD EPYC virtual machine, with 12
 shards and every result checked. Each is one run, unless several are listed.
 
@@ -42,6 +42,44 @@ with ZGC, at `8722200` and 3,200 a second:
 | The same, with huge pages for `malloc` and more inlining | 2.14 | 73 | 0.49 | 1.6 |
 
 **The tenth was gone**, and the lanes' own CPU was the same within 2%. ZGC stays.
+
+## The collectors again
+
+A purchase allocates 480 KB, and ZGC with its barriers takes a tenth of the profile. So we tried larger heaps, at `2c0cd4c4` and
+4,500 purchases a second on a quiet machine. One run each, in this order, and without compact headers unless stated.
+
+| | CPU ms | p50 / p99 ms |
+| --- | --- | --- |
+| Shenandoah, a fixed heap of 3 GB | 1.83 | 22 / 44 |
+| ZGC, a soft limit of 2 GB | 2.26 | 36 / 75 |
+| G1, a young generation of 1.8 GB | 1.96 | 26 / 62 |
+| Generational Shenandoah, 3 GB | 2.02 | 25 / 66 |
+| ZGC, 2 GB, with compact headers | 2.07 | 27 / 51 |
+| ZGC, 3 GB, huge pages for code, and no allowance for spikes | 2.04 | 27 / 62 |
+
+We built the first row as a default whose heap follows the live data ([the patch](experiments/jvm/shenandoah.patch), for `bae3a0aa`),
+and ran it in turn with ZGC. The host was short of processors during the first pair.
+
+| | CPU ms at 4,500 a second | p99 ms | CPU ms at 1,000 |
+| --- | --- | --- | --- |
+| ZGC | 2.39, 2.05, 2.28 | 270, 56, 78 | 6.51, 5.92, 6.16 |
+| Shenandoah | 2.25, 2.15, 2.08 | 151, 103, 75 | 6.01, 6.18, 6.01 |
+
+**Wrong guess, for the second time.** Runs of the same code differ by 11%, so single runs cannot rank these rows. Generational Shenandoah
+also has open reports of crashes in JDK 25.
+
+We did take two small changes. Compiled code now gets huge pages, which took 6 to 10% off the lanes' CPU at light loads in four windows of four.
+The soft limit is 768 MB for each core, for 512, since fewer collections were cheaper in both single runs that tried it. That is weak evidence, and
+it costs a node of four cores 1 GB.
+
+## Compact headers are off
+
+While looking for Shenandoah's known bugs we found one in a flag that we had used from the start. With `-XX:+UseCompactObjectHeaders`, the
+optimizing compiler can zero the first four bytes of an array that is copied from a fresh copy, as in `builder.toString().getBytes(…)`
+([JDK-8380060](https://bugs.openjdk.org/browse/JDK-8380060)). In July 2026 the fix had not reached JDK 25, and ours is from April.
+
+Such damage happens before any checksum is taken, so all replicas would agree on it. We could not provoke it with 14 small programs, and no check has
+ever shown it. We turned the flag off all the same. By the rows above that costs between nothing and 9% of the CPU.
 
 ## Shards
 

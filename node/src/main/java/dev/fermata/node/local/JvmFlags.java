@@ -19,11 +19,7 @@ public final class JvmFlags {
       List.of("-XX:+UseZGC", "-XX:ZUncommitDelay=30");
 
   private static final List<String> WITH_SHORT_PAUSES =
-      List.of(
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=20",
-          "-XX:GCTimeRatio=4",
-          "-XX:+UseTransparentHugePages");
+      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:GCTimeRatio=4");
 
   private JvmFlags() {}
 
@@ -59,6 +55,10 @@ public final class JvmFlags {
                 "-XX:-OmitStackTraceInFastThrow",
                 // Otherwise a pause can last as long as a write to a busy disk.
                 "-XX:+PerfDisableSharedMem"));
+    if (System.getProperty("os.name").equals("Linux")) {
+      // Compiled code gains from huge pages even where ZGC's heap gets none, and warns of that.
+      flags.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
+    }
     // ExitOnOutOfMemoryError is not set: a program that gets that error only moves to a sandbox.
     flags.addAll(WatchdogFlags.ALL);
     if (own.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
@@ -70,7 +70,7 @@ public final class JvmFlags {
       flags.addAll(roomy ? WITHOUT_PAUSES : WITH_SHORT_PAUSES);
       if (roomy) {
         // A collection slows every lane, and with a smaller heap collections run back to back.
-        long megabytes = Math.clamp(Math.min(512L * cores / nodes, heapBytes >> 21), 1280, 3072);
+        long megabytes = Math.clamp(Math.min(768L * cores / nodes, heapBytes >> 21), 1280, 3072);
         flags.add("-XX:SoftMaxHeapSize=" + megabytes + "m");
       }
     }
