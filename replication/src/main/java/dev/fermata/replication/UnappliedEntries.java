@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * would ever delete those.
  */
 final class UnappliedEntries {
-  /** A leader saves well before it has applied this much. */
-  private static final long MAX_BYTES = 2 * Applier.SAVE_BYTES;
+  /** A leader saves well before it has applied this much, even if its entries are of the largest size. */
+  private static final long MAX_BYTES = 8 * Applier.SAVE_BYTES;
 
   /**
    * Entries wait this many save periods for a diff. The wait is long because an overloaded leader
@@ -34,6 +34,9 @@ final class UnappliedEntries {
    * A batch of entries is applied in this many slices, so that the loop can do other work between.
    */
   static final int SLICES_IN_A_BATCH = 8;
+
+  /** A slice also ends after this long, since a small entry may cause much work. */
+  private static final long SLICE_MICROS = 8_000;
 
   private final Host host;
   private final Applier<?, ?> applier;
@@ -176,8 +179,12 @@ final class UnappliedEntries {
       return;
     }
     long enough = bytes - host.settings.batchBytes() / SLICES_IN_A_BATCH;
+    long endMicros = host.loop.micros() + SLICE_MICROS;
     while (applier.index() < index && bytes > enough) {
       applier.apply(remove());
+      if (host.loop.micros() > endMicros) {
+        break;
+      }
     }
     if (applier.index() < index) {
       betweenSlices = true;

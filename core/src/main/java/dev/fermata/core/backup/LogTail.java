@@ -55,7 +55,7 @@ final class LogTail {
       if (!passed || command.getHome().hasCancel()) {
         kept.add(command);
       } else if (positions.stream().anyMatch(position -> isBefore(position, cut))) {
-        kept.add(command.hasSpace() ? settlingBelow(cut, command) : command);
+        kept.add(command.getSpace().hasSettle() ? settlingBelow(cut, command) : command);
       }
     }
     return kept;
@@ -66,6 +66,7 @@ final class LogTail {
     return Stream.concat(
             command.getSpace().getSettle().getDecisionsList().stream().map(Decision::getPosition),
             Stream.of(
+                command.getSpace().getApplyPuts().getPosition(),
                 home.getDecide().getDecision().getPosition(),
                 home.getAppend().getEnding().getPosition(),
                 home.getStart().getPromisedAt()))

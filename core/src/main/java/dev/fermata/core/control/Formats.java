@@ -60,6 +60,9 @@ public final class Formats {
   /** A detached call's 202 or refusal names the attempt that got it. */
   public static final int RESPONSE_NONCE = 6;
 
+  /** A shard applies a large commit with several commands. */
+  public static final int SLICED_COMMITS = 6;
+
   public static final int NEWEST = 6;
 
   private Formats() {}

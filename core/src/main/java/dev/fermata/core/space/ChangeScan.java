@@ -9,7 +9,9 @@ import dev.fermata.core.schema.ReadChanges;
 import dev.fermata.core.space.DeltaArchive.Run;
 import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.SerialOrder;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -33,7 +35,7 @@ public final class ChangeScan {
       new PriorityQueue<>(
           Comparator.comparing((Run run) -> run.summary().getLowest(), SerialOrder::compare)
               .thenComparingLong(Run::first));
-  private final NavigableMap<Position, AppliedCommit> found = new TreeMap<>(SerialOrder::compare);
+  private final NavigableMap<Position, List<AppliedCommit>> found = new TreeMap<>(SerialOrder::compare);
 
   /** Commits at or above this position are left for a later page. */
   private Position until;
@@ -70,7 +72,7 @@ public final class ChangeScan {
       }
     }
     return ChangePage.newBuilder()
-        .addAllCommits(found.headMap(until).values())
+        .addAllCommits(found.headMap(until).values().stream().map(ChangeScan::joined).toList())
         .setUntil(until)
         .build();
   }
@@ -108,14 +110,23 @@ public final class ChangeScan {
       return;
     }
     var kept = commit.toBuilder().clearDeltas().addAllDeltas(wanted).build();
-    found.put(kept.getPosition(), kept);
+    // A large commit is stored as several slices with one position.
+    found.computeIfAbsent(kept.getPosition(), _ -> new ArrayList<>(1)).add(kept);
     changes += kept.getDeltasCount();
     bytes += kept.getSerializedSize();
     while (found.size() > 1 && (changes > read.getLimit() || bytes > read.getMaxBytes())) {
-      var last = found.pollLastEntry().getValue();
-      changes -= last.getDeltasCount();
-      bytes -= last.getSerializedSize();
-      until = last.getPosition();
+      until = found.lastKey();
+      for (var dropped : found.pollLastEntry().getValue()) {
+        changes -= dropped.getDeltasCount();
+        bytes -= dropped.getSerializedSize();
+      }
     }
+  }
+
+  private static AppliedCommit joined(List<AppliedCommit> slices) {
+    slices.sort(Comparator.comparingInt(AppliedCommit::getSlice));
+    var commit = slices.getFirst().toBuilder().clearSlice();
+    slices.stream().skip(1).forEach(slice -> commit.addAllDeltas(slice.getDeltasList()));
+    return commit.build();
   }
 }

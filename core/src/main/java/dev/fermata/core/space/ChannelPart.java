@@ -6,11 +6,14 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The claims and changes that one {@code Part} has on one channel. Claims of the same pattern are
@@ -25,7 +28,7 @@ public final class ChannelPart {
 
   private final ChannelId channel;
   private final Map<Pattern, Bounds> claims = new LinkedHashMap<>(4);
-  private final Map<ByteString, Change> changes = new LinkedHashMap<>(4);
+  private final SequencedMap<ByteString, Change> changes = new LinkedHashMap<>(4);
   private long gains;
   private boolean takes;
   private boolean hasFloor;
@@ -47,7 +50,7 @@ public final class ChannelPart {
       channelParts.computeIfAbsent(delta.getChannel(), ChannelPart::new).add(delta);
     }
     channelParts.values().forEach(ChannelPart::complete);
-    return List.copyOf(channelParts.values());
+    return new ArrayList<>(channelParts.values());
   }
 
   public ChannelId channel() {
@@ -60,6 +63,28 @@ public final class ChannelPart {
 
   public Collection<Change> changes() {
     return changes.values();
+  }
+
+  /** Whether it only puts, and claims nothing. Every take has a claim. */
+  boolean isUnconditional() {
+    return claims.isEmpty() && !changes.isEmpty();
+  }
+
+  /** Moves the first puts of an unconditional part to a new part. */
+  ChannelPart splitOff(int puts) {
+    var first = new ChannelPart(channel);
+    while (first.changes.size() < puts) {
+      var put = changes.pollFirstEntry();
+      first.changes.put(put.getKey(), put.getValue());
+    }
+    first.complete();
+    gains -= first.gains;
+    return first;
+  }
+
+  Stream<Delta> deltas() {
+    return changes.values().stream()
+        .map(it -> Delta.newBuilder().setChannel(channel).setTuple(it.tuple()).setChange(it.amount()).build());
   }
 
   /** The change to one tuple's count, or 0. */

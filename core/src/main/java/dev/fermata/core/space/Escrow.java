@@ -98,9 +98,10 @@ public final class Escrow {
   }
 
   void add(long number, ChannelPart channelPart) {
-    forEachPattern(channelPart, this::retain);
+    boolean bulk = channelPart.changes().size() > BULK_CHANGES;
+    forEachPattern(channelPart, bulk, this::retain);
     channelParts.put(number, channelPart);
-    if (isBulk(channelPart)) {
+    if (bulk) {
       bulkParts.add(channelPart);
     }
     count(channelPart, sumsByPattern.nets(channelPart), 1);
@@ -109,18 +110,37 @@ public final class Escrow {
   void remove(long number, ChannelPart channelPart, boolean committed) {
     var held = channelParts.remove(number);
     invariant(held != null, "a hold is released from %s, where it has no part", channel);
-    bulkParts.remove(channelPart);
+    boolean bulk = bulkParts.remove(channelPart);
     var nets = sumsByPattern.nets(channelPart);
     count(channelPart, nets, -1);
     if (committed) {
       channelPart.claims().forEach(this::checkStillTrue);
       nets.forEach(PatternSums::committed);
     }
-    forEachPattern(channelPart, this::release);
+    forEachPattern(channelPart, bulk, this::release);
     invariant(
         !channelParts.isEmpty() || (gains == 0 && netLoss == 0 && netGain == 0 && changers == 0),
         "the sums of %s outlive its holds",
         channel);
+  }
+
+  /**
+   * Commits the first puts of an unconditional part, and returns them. The rest stays held. No other
+   * hold's claim can turn false, since each was granted both with all of these puts and with none.
+   */
+  ChannelPart commitFirst(ChannelPart held, int puts) {
+    var first = held.splitOff(puts);
+    sumsByPattern
+        .nets(first)
+        .forEach(
+            (sums, net) -> {
+              sums.move(net, -1);
+              sums.committed(net);
+            });
+    netGain -= first.gains();
+    gains -= first.gains();
+    forEachPattern(first, bulkParts.contains(held), this::release);
+    return first;
   }
 
   /**
@@ -196,9 +216,9 @@ public final class Escrow {
     return sums;
   }
 
-  private void forEachPattern(ChannelPart channelPart, Consumer<Pattern> action) {
+  private void forEachPattern(ChannelPart channelPart, boolean bulk, Consumer<Pattern> action) {
     channelPart.claims().keySet().forEach(action);
-    if (isBulk(channelPart)) {
+    if (bulk) {
       return;
     }
     for (var change : channelPart.changes()) {
@@ -206,10 +226,6 @@ public final class Escrow {
         action.accept(Patterns.exactly(channel, change.tuple()));
       }
     }
-  }
-
-  private static boolean isBulk(ChannelPart channelPart) {
-    return channelPart.changes().size() > BULK_CHANGES;
   }
 
   private void retain(Pattern pattern) {

@@ -1,8 +1,17 @@
 package dev.fermata.core.space;
 
 import static dev.fermata.core.port.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
 
+import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.CommitProgress;
+import dev.fermata.core.schema.Position;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChannelId;
@@ -24,11 +33,18 @@ import org.jspecify.annotations.Nullable;
 
 /** All of a shard's holds. Most are gone before the next save, and never reach the store. */
 public final class Holds {
+  private static final Comparator<ChannelPart> UNCONDITIONAL_LAST =
+      Comparator.comparing(ChannelPart::isUnconditional);
+
   private final Store store;
   private final Channels channels;
   private final NavigableMap<AttemptId, Hold> byAttempt = new TreeMap<>(AttemptIds.ORDER);
   private final NavigableMap<Long, Hold> byNumber = new TreeMap<>();
   private final Map<ChannelId, Escrow> escrows = new HashMap<>();
+
+  /** The holds that have committed, and are being applied a slice at a time. */
+  private final NavigableMap<AttemptId, CommitProgress> committing = new TreeMap<>(AttemptIds.ORDER);
+
   private long lastNumber;
   private long lastSaved;
 
@@ -36,11 +52,24 @@ public final class Holds {
     this.store = store;
     this.channels = channels;
     store.scan(
+        Tables.PROGRESS.bytes(),
+        Tables.PROGRESS.end(),
+        (_, record) -> {
+          var progress = Stored.parse(CommitProgress.parser(), record);
+          return committing.put(progress.getAttempt(), progress) == null;
+        });
+    store.scan(
         Tables.HOLDS.bytes(),
         Tables.HOLDS.end(),
         (_, record) -> {
           var prepare = Stored.parse(Prepare.parser(), record);
-          add(prepare, ChannelPart.of(prepare.getPart()));
+          var channelParts = ChannelPart.of(prepare.getPart());
+          var progress = committing.get(prepare.getAttempt());
+          if (progress != null) {
+            channelParts.sort(UNCONDITIONAL_LAST);
+            var _ = takePuts(channelParts, progress.getAppliedPuts(), _ -> {}, ChannelPart::splitOff);
+          }
+          add(prepare, channelParts);
           return true;
         });
     lastSaved = lastNumber;
@@ -128,25 +157,97 @@ public final class Holds {
     invariant(held != null, "the hold of attempt %s is released twice", hold.attempt());
     byNumber.remove(hold.number());
     if (hold.number() <= lastSaved) {
-      store.delete(keyOf(hold));
+      store.delete(keyOf(Tables.HOLDS, hold.attempt()));
+    }
+    if (committing.remove(hold.attempt()) != null) {
+      store.delete(keyOf(Tables.PROGRESS, hold.attempt()));
     }
     for (var channelPart : hold.channelParts()) {
-      var escrow = on(channelPart.channel());
-      escrow.remove(hold.number(), channelPart, committed);
-      if (escrow.channelParts().isEmpty()) {
-        escrows.remove(channelPart.channel());
-      }
+      release(hold, channelPart, committed);
       if (committed) {
-        channelPart
-            .changes()
-            .forEach(it -> channels.change(channelPart.channel(), it.tuple(), it.amount()));
+        apply(channelPart);
       }
     }
   }
 
+  private void release(Hold hold, ChannelPart channelPart, boolean committed) {
+    var escrow = on(channelPart.channel());
+    escrow.remove(hold.number(), channelPart, committed);
+    if (escrow.channelParts().isEmpty()) {
+      escrows.remove(channelPart.channel());
+    }
+  }
+
+  private void apply(ChannelPart channelPart) {
+    channelPart.changes().forEach(it -> channels.change(channelPart.channel(), it.tuple(), it.amount()));
+  }
+
+  /** Null unless the attempt has committed and is being applied a slice at a time. */
+  public @Nullable CommitProgress progressOf(AttemptId attempt) {
+    return committing.get(attempt);
+  }
+
+  /** Of the commits that are being applied a slice at a time, the one that was granted first. */
+  public Optional<CommitProgress> oldestCommitting() {
+    return committing.values().stream()
+        .min(Comparator.comparingLong(it -> requireNonNull(get(it.getAttempt())).number()));
+  }
+
+  /** Keeps a hold that has committed, so that {@link #applyPuts} can apply it in slices. */
+  void beginCommit(Hold hold, Position position) {
+    hold.channelParts().sort(UNCONDITIONAL_LAST);
+    record(CommitProgress.newBuilder().setAttempt(hold.attempt()).setPosition(position).build());
+  }
+
+  /** Applies and returns up to so many unconditional puts of a hold that has committed. */
+  List<ChannelPart> applyPuts(Hold hold, int maxPuts) {
+    var slice =
+        takePuts(
+            hold.channelParts(),
+            maxPuts,
+            whole -> release(hold, whole, true),
+            (held, puts) -> on(held.channel()).commitFirst(held, puts));
+    slice.forEach(this::apply);
+    var progress = requireNonNull(committing.get(hold.attempt()));
+    int applied = progress.getAppliedPuts() + unconditionalPuts(slice);
+    record(progress.toBuilder().setAppliedPuts(applied).build());
+    return slice;
+  }
+
+  static int unconditionalPuts(List<ChannelPart> channelParts) {
+    return channelParts.stream().filter(ChannelPart::isUnconditional).mapToInt(it -> it.changes().size()).sum();
+  }
+
+  /**
+   * Removes unconditional puts from the last parts of a list, and returns them. A channel's puts keep
+   * their order, which gives them their ages.
+   */
+  private static List<ChannelPart> takePuts(
+      List<ChannelPart> from,
+      int puts,
+      Consumer<ChannelPart> onWhole,
+      BiFunction<ChannelPart, Integer, ChannelPart> splitOff) {
+    var taken = new ArrayList<ChannelPart>();
+    for (int left = puts; left > 0 && !from.isEmpty() && from.getLast().isUnconditional(); ) {
+      if (from.getLast().changes().size() > left) {
+        taken.add(splitOff.apply(from.getLast(), left));
+      } else {
+        taken.add(from.removeLast());
+        onWhole.accept(taken.getLast());
+      }
+      left -= taken.getLast().changes().size();
+    }
+    return taken;
+  }
+
+  private void record(CommitProgress progress) {
+    committing.put(progress.getAttempt(), progress);
+    store.put(keyOf(Tables.PROGRESS, progress.getAttempt()), progress.toByteArray());
+  }
+
   void save() {
     for (var hold : byNumber.tailMap(lastSaved, false).values()) {
-      store.put(keyOf(hold), hold.prepare().toByteArray());
+      store.put(keyOf(Tables.HOLDS, hold.attempt()), hold.prepare().toByteArray());
     }
     lastSaved = lastNumber;
   }
@@ -160,9 +261,8 @@ public final class Holds {
     return 0;
   }
 
-  private static byte[] keyOf(Hold hold) {
-    var attempt = hold.attempt();
-    return Tables.HOLDS
+  private static byte[] keyOf(Key table, AttemptId attempt) {
+    return table
         .and(attempt.getHome())
         .and(attempt.getTerm())
         .and(attempt.getCounter())

@@ -8,6 +8,7 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.ChangedChannels;
+import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.DeltaSegment;
 import dev.fermata.core.schema.ListChanged;
 import dev.fermata.core.schema.Position;
@@ -213,12 +214,12 @@ public final class RecentDeltas {
     }
   }
 
-  void add(Position position, Prepare prepare, long time) {
-    var deltas = prepare.getPart().getDeltasList();
+  /** Adds the deltas of a commit, or of one slice of a large commit. */
+  void add(Position position, Prepare prepare, int slice, List<Delta> deltas, long time) {
     if (deltas.isEmpty()) {
       return;
     }
-    var commit = AppliedCommit.newBuilder().setPosition(position).addAllDeltas(deltas);
+    var commit = AppliedCommit.newBuilder().setPosition(position).setSlice(slice).addAllDeltas(deltas);
     if (archive.isOn()) {
       commit.setWorkflow(prepare.getContender().getWorkflow());
     }

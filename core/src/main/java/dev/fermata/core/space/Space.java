@@ -2,7 +2,9 @@ package dev.fermata.core.space;
 
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.ApplyPuts;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Settle;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the same commands give the same verdicts on every replica, whenever each was saved
  * or rebuilt.
+ *
+ * <p>A commit with many puts is applied by several commands, and what is not applied yet stays held.
+ * To others it is then like a commit that has been settled on one shard and not yet on the next.
  */
 public final class Space {
   /**
@@ -28,6 +33,9 @@ public final class Space {
     default void granted() {}
 
     default void committed(Hold hold, Position position) {}
+
+    /** One slice of a large commit has been applied. The hold has only the parts of that slice. */
+    default void appliedPuts(Hold slice) {}
 
     default void released(Hold hold, boolean committed) {}
   }
@@ -58,6 +66,7 @@ public final class Space {
     return switch (command.getKindCase()) {
       case PREPARE -> prepare(command.getPrepare());
       case SETTLE -> settle(command.getSettle(), shardTime);
+      case APPLY_PUTS -> applyPuts(command.getApplyPuts(), shardTime);
       case EXTEND_INDEX -> {
         channels.extend(command.getExtendIndex());
         yield Verdict.SETTLED;
@@ -92,7 +101,9 @@ public final class Space {
    * cluster has its own attempts and snapshots.
    */
   public void dropAttempts() {
-    List.copyOf(holds.upTo(Long.MAX_VALUE)).forEach(hold -> release(hold, false));
+    for (var hold : List.copyOf(holds.upTo(Long.MAX_VALUE))) {
+      release(hold, holds.progressOf(hold.attempt()) != null);
+    }
     settled.clear();
     recent.clear();
   }
@@ -130,20 +141,63 @@ public final class Space {
     for (var decision : settle.getDecisionsList()) {
       settled.add(decision.getAttempt());
       var hold = holds.get(decision.getAttempt());
-      if (hold != null) {
-        if (decision.hasPosition()) {
-          recent.add(decision.getPosition(), hold.prepare(), shardTime);
-          observer.committed(hold, decision.getPosition());
-        }
-        release(hold, decision.hasPosition());
+      if (hold == null || isCommitting(hold)) {
+        continue;
+      }
+      if (decision.hasPosition()) {
+        commit(hold, decision.getPosition(), settle.getMaxPuts(), shardTime);
+      } else {
+        release(hold, false);
       }
     }
     settle.getRangesList().forEach(settled::add);
     if (settle.hasLowWater()) {
       settled.raise(settle.getLowWater());
-      holds.before(settle.getLowWater()).forEach(abandoned -> release(abandoned, false));
+      for (var hold : holds.before(settle.getLowWater())) {
+        if (!isCommitting(hold)) {
+          release(hold, false);
+        }
+      }
     }
     return Verdict.SETTLED;
+  }
+
+  /** The home may have forgotten such an attempt, so nothing that it says later concerns the hold. */
+  private boolean isCommitting(Hold hold) {
+    return holds.progressOf(hold.attempt()) != null;
+  }
+
+  private void commit(Hold hold, Position position, int maxPuts, long shardTime) {
+    if (maxPuts > 0 && Holds.unconditionalPuts(hold.channelParts()) > maxPuts) {
+      holds.beginCommit(hold, position);
+      observer.committed(hold, position);
+    } else {
+      recent.add(position, hold.prepare(), 0, hold.prepare().getPart().getDeltasList(), shardTime);
+      observer.committed(hold, position);
+      release(hold, true);
+    }
+  }
+
+  private Verdict applyPuts(ApplyPuts command, long shardTime) {
+    var hold = holds.get(command.getAttempt());
+    var progress = holds.progressOf(command.getAttempt());
+    if (hold == null || progress == null) {
+      return Verdict.SETTLED;
+    }
+    var slice = holds.applyPuts(hold, command.getMaxPuts());
+    int number = progress.getAppliedPuts();
+    recent.add(progress.getPosition(), hold.prepare(), number, deltasOf(slice), shardTime);
+    observer.appliedPuts(new Hold(hold.number(), hold.prepare(), slice));
+    var rest = hold.channelParts();
+    if (rest.isEmpty() || !rest.getLast().isUnconditional()) {
+      recent.add(progress.getPosition(), hold.prepare(), number + 1, deltasOf(rest), shardTime);
+      release(hold, true);
+    }
+    return Verdict.SETTLED;
+  }
+
+  private static List<Delta> deltasOf(List<ChannelPart> channelParts) {
+    return channelParts.stream().flatMap(ChannelPart::deltas).toList();
   }
 
   private void release(Hold hold, boolean committed) {

@@ -41,6 +41,9 @@ public final class Tables {
   /** The {@code DeltaSegment} that is still growing. */
   public static final Key OPEN_SEGMENT = Key.of(0x25);
 
+  /** Attempt: its {@code CommitProgress}, while a large commit is being applied. */
+  public static final Key PROGRESS = Key.of(0x26);
+
   /** The {@code ArchivedSegments}. */
   public static final Key ARCHIVE = Key.of(0x28);
 

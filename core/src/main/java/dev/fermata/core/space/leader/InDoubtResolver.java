@@ -87,7 +87,7 @@ final class InDoubtResolver {
     var byHome = new TreeMap<Integer, Inquiry.Builder>();
     for (var hold : holds.upTo(mark(SWEEPS_UNTIL_ASKING))) {
       int home = hold.attempt().getHome();
-      if (!open.containsKey(home)) {
+      if (!open.containsKey(home) && holds.progressOf(hold.attempt()) == null) {
         var inquiry = byHome.computeIfAbsent(home, _ -> Inquiry.newBuilder());
         if (inquiry.getAttemptsCount() < MAX_ATTEMPTS) {
           inquiry.addAttempts(hold.attempt());

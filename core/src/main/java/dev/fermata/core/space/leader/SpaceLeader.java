@@ -51,7 +51,8 @@ public final class SpaceLeader {
     void confirm(Runnable confirmed);
   }
 
-  private record Release(Hold hold, boolean committed) {}
+  /** A hold that has ended, or only one slice of a large commit. */
+  private record Release(Hold hold, boolean committed, boolean whole) {}
 
   private final Space space;
   private final Loop loop;
@@ -66,6 +67,7 @@ public final class SpaceLeader {
   private final Subscribers subscribers;
   private final InDoubtResolver inDoubtResolver;
   private final ConflictQueue conflictQueue;
+  private final LargeCommits largeCommits;
   private final Deque<Release> releases = new ArrayDeque<>();
   private boolean closed;
 
@@ -90,6 +92,7 @@ public final class SpaceLeader {
     this.subscribers = new Subscribers(watchers, deadlines, loop);
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
     this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);
+    this.largeCommits = new LargeCommits(space.holds, deadlines, router, scheduler.budgets(), host);
     space.observe(events);
   }
 
@@ -175,7 +178,7 @@ public final class SpaceLeader {
           conflictQueue.request(
               request.getReservation(), it -> reply.accept(response.setReservation(it).build()));
       case PREPARE ->
-          prepare(request.getPrepare(), it -> reply.accept(vote(request.getPrepare(), it)));
+          prepareInTurn(request, it -> reply.accept(vote(request.getPrepare(), it)));
       case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
       case KIND_NOT_SET -> reply.accept(response.build());
     }
@@ -209,6 +212,21 @@ public final class SpaceLeader {
     return request.hasCheck() ? request.getCheck().hasPosition() : !request.hasSettle();
   }
 
+  private void prepareInTurn(SpaceRequest request, Consumer<Verdict> reply) {
+    var prepare = request.getPrepare();
+    if (!largeCommits.isLarge(prepare) || space.knownVerdict(prepare.getAttempt()) != null) {
+      prepare(prepare, reply);
+      return;
+    }
+    // The channels may have grown during the wait, so the indexer is asked again.
+    largeCommits.prepareInTurn(
+        done -> {
+          var judged = reply.andThen(_ -> done.run());
+          indexer.whenReadyFor(
+              request, () -> prepare(prepare, judged), () -> judged.accept(Verdict.BUSY));
+        });
+  }
+
   private void prepare(Prepare prepare, Consumer<Verdict> reply) {
     Consumer<Verdict> judged =
         verdict -> {
@@ -239,7 +257,7 @@ public final class SpaceLeader {
    * other holds, since a home sends its next decisions only after this settle's answer.
    */
   private void settle(Settle settle, Runnable applied) {
-    var command = SpaceCommand.newBuilder().setSettle(settle).build();
+    var command = SpaceCommand.newBuilder().setSettle(largeCommits.limit(settle)).build();
     if (endsAllHolds(settle)) {
       host.proposeWithNext(command, _ -> applied.run());
     } else {
@@ -268,8 +286,12 @@ public final class SpaceLeader {
       return;
     }
     for (var release = releases.poll(); release != null; release = releases.poll()) {
-      snapshotReader.released(release.hold());
-      conflictQueue.released(release.hold(), release.committed());
+      if (release.whole()) {
+        snapshotReader.released(release.hold());
+        conflictQueue.released(release.hold(), release.committed());
+      } else {
+        conflictQueue.reconsider(release.hold());
+      }
       if (release.committed()) {
         watchers.committed(release.hold());
         changeWaiters.committed(release.hold());
@@ -287,14 +309,24 @@ public final class SpaceLeader {
     @Override
     public void committed(Hold hold, Position position) {
       timestampCache.committed(hold, position);
+      largeCommits.committed(hold);
+    }
+
+    @Override
+    public void appliedPuts(Hold slice) {
+      announceSoon(new Release(slice, /* committed= */ true, /* whole= */ false));
     }
 
     @Override
     public void released(Hold hold, boolean committed) {
+      announceSoon(new Release(hold, committed, /* whole= */ true));
+    }
+
+    private void announceSoon(Release release) {
       if (releases.isEmpty()) {
         loop.soon(SpaceLeader.this::announceReleases);
       }
-      releases.add(new Release(hold, committed));
+      releases.add(release);
     }
 
     @Override

@@ -48,6 +48,7 @@ public enum CoveragePoint {
   OVERLOAD,
   REFUSED_READ,
   COUNTER_STEP,
+  COMMIT_SLICE,
   NEXT_PAGE,
   CHANGE_READ,
   RELAYED,

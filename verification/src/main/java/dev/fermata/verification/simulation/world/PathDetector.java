@@ -36,6 +36,7 @@ final class PathDetector {
   private void space(SpaceCommand command, Verdict verdict) {
     when(command.hasSettle(), CoveragePoint.SETTLEMENT);
     when(command.getExtendIndex().getCountedCount() > 0, CoveragePoint.COUNTER_STEP);
+    when(command.hasApplyPuts(), CoveragePoint.COMMIT_SLICE);
     when(command.hasPrepare() && verdict == Verdict.GRANTED, CoveragePoint.HOLD);
     when(
         command.hasPrepare() && verdict == Verdict.SETTLED, CoveragePoint.PREPARE_AFTER_SETTLEMENT);
