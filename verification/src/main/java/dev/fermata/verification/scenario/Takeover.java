@@ -72,7 +72,7 @@ final class Takeover implements Scenario {
     var outcome = Await.join(woken);
     card.atMost("longestGapSeconds", longestGap / 1e6, GAP_SECONDS);
     card.atLeast("woke", outcome.isCommitted() ? 1 : 0, 1);
-    card.note("wakeSeconds", (outcome.seenAt() - killedAt) / 1e6);
+    card.atMost("wakeSeconds", (outcome.seenAt() - killedAt) / 1e6, GAP_SECONDS);
     rig.processes().restart(leader);
     Await.sleep(WATCHED);
   }
