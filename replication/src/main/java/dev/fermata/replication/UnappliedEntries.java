@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * would ever delete those.
  */
 final class UnappliedEntries {
-  /** A leader saves well before it has applied this much, even if its entries are of the largest size. */
+  /**
+   * A leader saves well before it has applied this much, even if its entries are of the largest
+   * size.
+   */
   private static final long MAX_BYTES = 8 * Applier.SAVE_BYTES;
 
   /**

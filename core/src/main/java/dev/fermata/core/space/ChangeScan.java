@@ -35,7 +35,8 @@ public final class ChangeScan {
       new PriorityQueue<>(
           Comparator.comparing((Run run) -> run.summary().getLowest(), SerialOrder::compare)
               .thenComparingLong(Run::first));
-  private final NavigableMap<Position, List<AppliedCommit>> found = new TreeMap<>(SerialOrder::compare);
+  private final NavigableMap<Position, List<AppliedCommit>> found =
+      new TreeMap<>(SerialOrder::compare);
 
   /** Commits at or above this position are left for a later page. */
   private Position until;

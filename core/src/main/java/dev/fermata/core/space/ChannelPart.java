@@ -84,7 +84,13 @@ public final class ChannelPart {
 
   Stream<Delta> deltas() {
     return changes.values().stream()
-        .map(it -> Delta.newBuilder().setChannel(channel).setTuple(it.tuple()).setChange(it.amount()).build());
+        .map(
+            it ->
+                Delta.newBuilder()
+                    .setChannel(channel)
+                    .setTuple(it.tuple())
+                    .setChange(it.amount())
+                    .build());
   }
 
   /** The change to one tuple's count, or 0. */

@@ -125,8 +125,9 @@ public final class Escrow {
   }
 
   /**
-   * Commits the first puts of an unconditional part, and returns them. The rest stays held. No other
-   * hold's claim can turn false, since each was granted both with all of these puts and with none.
+   * Commits the first puts of an unconditional part, and returns them. The rest stays held. No
+   * other hold's claim can turn false, since each was granted both with all of these puts and with
+   * none.
    */
   ChannelPart commitFirst(ChannelPart held, int puts) {
     var first = held.splitOff(puts);

@@ -5,29 +5,29 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
-import dev.fermata.core.schema.CommitProgress;
-import dev.fermata.core.schema.Position;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.CommitProgress;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.Tables;
 import dev.fermata.core.tuple.AttemptIds;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,8 @@ public final class Holds {
   private final Map<ChannelId, Escrow> escrows = new HashMap<>();
 
   /** The holds that have committed, and are being applied a slice at a time. */
-  private final NavigableMap<AttemptId, CommitProgress> committing = new TreeMap<>(AttemptIds.ORDER);
+  private final NavigableMap<AttemptId, CommitProgress> committing =
+      new TreeMap<>(AttemptIds.ORDER);
 
   private long lastNumber;
   private long lastSaved;
@@ -67,7 +68,8 @@ public final class Holds {
           var progress = committing.get(prepare.getAttempt());
           if (progress != null) {
             channelParts.sort(UNCONDITIONAL_LAST);
-            var _ = takePuts(channelParts, progress.getAppliedPuts(), _ -> {}, ChannelPart::splitOff);
+            var _ =
+                takePuts(channelParts, progress.getAppliedPuts(), _ -> {}, ChannelPart::splitOff);
           }
           add(prepare, channelParts);
           return true;
@@ -179,7 +181,9 @@ public final class Holds {
   }
 
   private void apply(ChannelPart channelPart) {
-    channelPart.changes().forEach(it -> channels.change(channelPart.channel(), it.tuple(), it.amount()));
+    channelPart
+        .changes()
+        .forEach(it -> channels.change(channelPart.channel(), it.tuple(), it.amount()));
   }
 
   /** Null unless the attempt has committed and is being applied a slice at a time. */
@@ -215,12 +219,15 @@ public final class Holds {
   }
 
   static int unconditionalPuts(List<ChannelPart> channelParts) {
-    return channelParts.stream().filter(ChannelPart::isUnconditional).mapToInt(it -> it.changes().size()).sum();
+    return channelParts.stream()
+        .filter(ChannelPart::isUnconditional)
+        .mapToInt(it -> it.changes().size())
+        .sum();
   }
 
   /**
-   * Removes unconditional puts from the last parts of a list, and returns them. A channel's puts keep
-   * their order, which gives them their ages.
+   * Removes unconditional puts from the last parts of a list, and returns them. A channel's puts
+   * keep their order, which gives them their ages.
    */
   private static List<ChannelPart> takePuts(
       List<ChannelPart> from,
@@ -262,10 +269,6 @@ public final class Holds {
   }
 
   private static byte[] keyOf(Key table, AttemptId attempt) {
-    return table
-        .and(attempt.getHome())
-        .and(attempt.getTerm())
-        .and(attempt.getCounter())
-        .bytes();
+    return table.and(attempt.getHome()).and(attempt.getTerm()).and(attempt.getCounter()).bytes();
   }
 }

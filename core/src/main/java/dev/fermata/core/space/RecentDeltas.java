@@ -219,7 +219,8 @@ public final class RecentDeltas {
     if (deltas.isEmpty()) {
       return;
     }
-    var commit = AppliedCommit.newBuilder().setPosition(position).setSlice(slice).addAllDeltas(deltas);
+    var commit =
+        AppliedCommit.newBuilder().setPosition(position).setSlice(slice).addAllDeltas(deltas);
     if (archive.isOn()) {
       commit.setWorkflow(prepare.getContender().getWorkflow());
     }

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the same commands give the same verdicts on every replica, whenever each was saved
  * or rebuilt.
  *
- * <p>A commit with many puts is applied by several commands, and what is not applied yet stays held.
- * To others it is then like a commit that has been settled on one shard and not yet on the next.
+ * <p>A commit with many puts is applied by several commands, and what is not applied yet stays
+ * held. To others it is then like a commit that has been settled on one shard and not yet on the
+ * next.
  */
 public final class Space {
   /**
@@ -162,7 +163,9 @@ public final class Space {
     return Verdict.SETTLED;
   }
 
-  /** The home may have forgotten such an attempt, so nothing that it says later concerns the hold. */
+  /**
+   * The home may have forgotten such an attempt, so nothing that it says later concerns the hold.
+   */
   private boolean isCommitting(Hold hold) {
     return holds.progressOf(hold.attempt()) != null;
   }

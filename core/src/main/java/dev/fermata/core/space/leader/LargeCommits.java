@@ -4,24 +4,27 @@ import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ApplyPuts;
+import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.space.Hold;
 import dev.fermata.core.space.Holds;
-import dev.fermata.core.schema.Prepare;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Has the puts of large commits applied a slice at a time, with one command in the log at a time. So
- * other commits go on between two slices. A new leader continues what the last one has begun.
+ * Has the puts of large commits applied a slice at a time, with one command in the log at a time.
+ * So other commits go on between two slices. A new leader continues what the last one has begun.
  *
- * <p>A commit is acknowledged before it is applied, so large commits could pile up. To prevent that, a
- * large prepare waits until the earlier ones are applied. They wait for nothing, so this cannot deadlock.
+ * <p>A commit is acknowledged before it is applied, so large commits could pile up. To prevent
+ * that, a large prepare waits until the earlier ones are applied. They wait for nothing, so this
+ * cannot deadlock.
  */
 final class LargeCommits {
-  /** The size that is assumed for a put, when the budget of a slice is turned into a number of puts. */
+  /**
+   * The size that is assumed for a put, when the budget of a slice is turned into a number of puts.
+   */
   private static final int BYTES_OF_A_PUT = 128;
 
   private final Holds holds;
@@ -73,7 +76,9 @@ final class LargeCommits {
   Settle limit(Settle settle) {
     for (var decision : settle.getDecisionsList()) {
       var hold = holds.get(decision.getAttempt());
-      if (hold != null && isLarge(hold.prepare()) && Formats.isOn(Formats.SLICED_COMMITS, router.view())) {
+      if (hold != null
+          && isLarge(hold.prepare())
+          && Formats.isOn(Formats.SLICED_COMMITS, router.view())) {
         return settle.toBuilder().setMaxPuts(maxPuts).build();
       }
     }

@@ -177,8 +177,7 @@ public final class SpaceLeader {
       case RESERVATION ->
           conflictQueue.request(
               request.getReservation(), it -> reply.accept(response.setReservation(it).build()));
-      case PREPARE ->
-          prepareInTurn(request, it -> reply.accept(vote(request.getPrepare(), it)));
+      case PREPARE -> prepareInTurn(request, it -> reply.accept(vote(request.getPrepare(), it)));
       case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
       case KIND_NOT_SET -> reply.accept(response.build());
     }

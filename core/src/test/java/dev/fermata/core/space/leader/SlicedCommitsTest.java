@@ -76,7 +76,9 @@ class SlicedCommitsTest {
       rig.commit(
           Contender.getDefaultInstance(),
           part,
-          _ -> order.add(count + " " + (rig.space(0).channels.total(Messages.channel(ROWS)) > 3 * PUTS)));
+          _ ->
+              order.add(
+                  count + " " + (rig.space(0).channels.total(Messages.channel(ROWS)) > 3 * PUTS)));
     }
     rig.loop.runFor(1_000);
 
@@ -158,7 +160,8 @@ class SlicedCommitsTest {
                 : settleInSlices(attempt, Messages.position(step), 2));
       }
       var pattern = terms.pattern();
-      assertThat(follower.channels.count(pattern)).isEqualTo(NaiveSpace.count(model.counts, pattern));
+      assertThat(follower.channels.count(pattern))
+          .isEqualTo(NaiveSpace.count(model.counts, pattern));
       assertThat(follower.holds.possible(pattern)).isEqualTo(leader.holds.possible(pattern));
     }
 
@@ -220,7 +223,9 @@ class SlicedCommitsTest {
   }
 
   private static List<Delta> puts(int count) {
-    return IntStream.range(0, count).mapToObj(n -> Messages.delta(ROWS, "{'n':" + n + "}", 1)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(n -> Messages.delta(ROWS, "{'n':" + n + "}", 1))
+        .toList();
   }
 
   private static SpaceCommand settleInSlices(AttemptId attempt, Position position, int maxPuts) {
