@@ -28,10 +28,9 @@ public final class StateStore implements Store {
   public static final long GENESIS = 1;
 
   /**
-   * A larger save would not fit in a packet, so followers apply its entries themselves. That blocks
-   * their lanes just after the leader's, so the save of one large commit should fit.
+   * A larger save is not sent, as it would clog the links. Followers apply its entries themselves.
    */
-  private static final long MAX_DIFF_BYTES = 30 << 20;
+  private static final long MAX_DIFF_BYTES = 8 << 20;
 
   /** Receives the diff of each save of a leader. */
   public interface SaveListener {
