@@ -163,3 +163,4 @@ the limit probably fell in that work.
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | The response to a long poll could be lost with the leader's relay or connection, unnoticed by the asker, which then waited for the poll's end: up to a minute. | Reading, after [a purchase had waited 34 s](many-nodes.md#the-purchase-that-waited-34-s). That this was its cause is not proven | Responses and pongs carry a count of lost links (`LostResponseTest`). |
+| **A shard stopped for good.** A replica without a state won every election, since it ended each term before a tick could see that it had led. Its copy never finished either: without another leader, a source that the rate limit held back for a moment was given up for the next. | Seeds 7212688 and 7218173 at `a2a127e` | After leading without a state it leaves the next elections to the others, and a source that has answered gets the full timeout (`StateRepairTest`). |

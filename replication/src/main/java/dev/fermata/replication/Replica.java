@@ -138,7 +138,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   void tick() {
     sender.tick();
-    if (receiver != null && receiver.isStuck(hasBetterSourceThan(receiver.source))) {
+    if (receiver != null && receiver.isStuck(hasBetterSourceThan(receiver))) {
       abandonCopy();
     } else if (receiver != null) {
       receiver.tick();
@@ -164,11 +164,14 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   /**
    * Whether another node would be a better source for a copy. A new member often knows of no
-   * leader, because MicroRaft forgets a leader that is not in its list of members.
+   * leader, because MicroRaft forgets a leader that is not in its list of members. Without another
+   * leader, a repair tries the next voter only if this one has not answered at all.
    */
-  private boolean hasBetterSourceThan(String source) {
+  private boolean hasBetterSourceThan(CopyReceiver copy) {
     String leader = leader();
-    return leader == null ? repair.isNeeded() : !leader.equals(source);
+    return (leader == null || leader.equals(host.self))
+        ? repair.isNeeded() && !copy.hasBegun()
+        : !leader.equals(copy.source);
   }
 
   private void saveAndFlushIfDue() {
@@ -208,9 +211,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
     repair.check(applier.store);
     if (leader() != null || canLead()) {
-      campaignsWithoutStateAt =
-          host.now()
-              + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.raft().leaderTimeoutMillis;
+      postponeCampaignWithoutState();
     }
     if (!canLead() && host.now() < campaignsWithoutStateAt) {
       guard.elections.holdBack(2 * RaftTimings.TICK_MILLIS);
@@ -228,6 +229,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       var source = repair.nextSource(sources, leader());
       receiver = new CopyReceiver(host, group, source, atLeast, this::install);
     }
+  }
+
+  private void postponeCampaignWithoutState() {
+    campaignsWithoutStateAt =
+        host.now()
+            + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.raft().leaderTimeoutMillis;
   }
 
   /** Runs work that may read the state. If a read fails, the replica goes on without a machine. */
@@ -345,6 +352,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       if (leadership != null
           && !guard.engine.isLoneVoter()
           && committed.index() >= leadership.firstIndex) {
+        // Its log is on a majority now, so a replica with a state can win the next election.
+        postponeCampaignWithoutState();
+        guard.elections.holdBack(2 * RaftTimings.TICK_MILLIS);
         leadership.endTerm();
       }
       return;

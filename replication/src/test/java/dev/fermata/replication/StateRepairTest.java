@@ -147,6 +147,36 @@ class StateRepairTest {
     expectRepaired();
   }
 
+  /** Only A can be elected: it has the longest log, and B is not proven. */
+  @Test
+  void aReplicaThatHasLedWithoutAStateLeavesTheNextElectionToOthers() {
+    s.connect();
+    s.a.hashMachine.write(2, 8);
+    s.runFor(3000);
+    rotAll(s.a);
+    s.a.disk.scrub(true);
+    s.b.restart(MemoryDisk::cutPower);
+    s.runFor(10_000);
+    s.links = (_, _, sent) -> !sent.hasChunk();
+
+    assertThat(s.writeOn("BC")).isTrue();
+  }
+
+  /** The rate limit holds the chunk after a large one back for over a second. */
+  @Test
+  void aSlowCopyIsNotAbandonedWhileThereIsNoBetterSource() {
+    s.a.hashMachine.write(1, 100_000);
+    s.runFor(6000);
+    s.links = (_, _, sent) -> sent.hasFetch() || sent.hasChunk();
+    s.runFor(3000);
+    rotAll(s.c);
+    s.c.disk.scrub(true);
+    s.runFor(100);
+    assertThat(s.c.report().damage()).isNotEmpty();
+
+    assertThat(s.runUntil(() -> s.c.report().damage().isEmpty(), 30_000)).isTrue();
+  }
+
   @Test
   void twoDamagedStatesAreRepairedFromTheThird() {
     rotAll(s.a);

@@ -130,6 +130,11 @@ public final class CopyReceiver {
     return Math.clamp(millis, timings.minCopyTimeoutMillis, timings.maxCopyTimeoutMillis);
   }
 
+  /** Whether the source has sent a chunk. */
+  public boolean hasBegun() {
+    return receivedBytes > 0;
+  }
+
   /** Whether the copy has timed out. With {@code aBetterSource}, a young copy times out sooner. */
   public boolean isStuck(boolean aBetterSource) {
     long taken = progressAt - beganAt;
