@@ -44,16 +44,37 @@ record RestoreCheck(World world, String position) {
             .filter(it -> it.submission().isPresent())
             .map(WorkflowHistory::id)
             .collect(toSet());
+    long lastReadBelow =
+        old.all(Event.Read.class).stream()
+            .filter(read -> isBelow(read.position()))
+            .mapToLong(Event.Read::beganAt)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    var endedBelow =
+        before.values().stream()
+            .filter(outcome -> outcome.position() != null && isBelow(outcome.position()))
+            .map(Event.Outcome::workflow)
+            .collect(toSet());
     old.stories().stream()
         .filter(story -> known.contains(story.id()))
         .forEach(
             story -> {
               story.calls().forEach(joined::add);
-              story.replies().forEach(joined::add);
+              for (var reply : story.replies()) {
+                boolean inBackup =
+                    endedBelow.contains(story.id()) || reply.endedAt() < lastReadBelow;
+                joined.add(inBackup ? reply : unconfirmed(reply));
+              }
             });
     Checker.check(joined, Limits.atLeast(0), Models.byType()).violations().stream()
         .filter(violation -> RULES.contains(violation.rule()))
         .forEach(violation -> world.fail(Check.EXACT_BACKUP, "after the restore, " + violation));
+  }
+
+  /** The restored cluster need not have a reply that the old one recorded after the backup. */
+  private static Event.Reply unconfirmed(Event.Reply reply) {
+    return new Event.Reply(
+        reply.workflow(), reply.key(), reply.ref(), reply.sentAt(), reply.endedAt(), false);
   }
 
   private void compare(
