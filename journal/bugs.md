@@ -155,7 +155,8 @@ The benchmark's driver once had not exited when a limit of 800 s ended a run of 
 run of the same length at 700 purchases a second, the verdict came 78 s after the load, and the exit 3.8 s later. After the verdict the driver only closes its connections, kills
 the nodes, deletes their folder (4.4 GB there) and calls `System.exit`, so no other thread can keep it. The first run had four times as much to check and to delete, and
 the limit probably fell in that work.
-| All the requests that waited for one index were served in one task, however many they were. | Seed 7071392 at `bae3a0a`, `BOUNDS` | Each gets a slice of its own (`IndexerTest`). |
+| All the requests that waited for one index were served in one task, however many they were. | Reading, after a wrong guess about the next row's seed | Each gets a slice of its own (`IndexerTest`). |
+| A find read 32 entries of each index to choose between them, however small its slice was. Only the simulation's slices are that small. | Seeds 7071392 at `bae3a0a` and 7234765 at `a2a127e`, `BOUNDS` | It reads no more of each than the slice allows (`StoreWorkTest`). |
 | `unsafe-trust-disk` skipped a new shard's replica that had been created but did not run yet. After a power cut and a lost machine, the resharding waited for a second such command. | Seed 7097945 at `bae3a0a` | The trust is applied when the replica opens (`SplitTest`). |
 
 ## On many nodes

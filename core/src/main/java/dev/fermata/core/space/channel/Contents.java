@@ -27,8 +27,12 @@ sealed interface Contents permits InlineContents, IndexedContents {
   /** The copies that meet a pattern's conditions. */
   long count(Pattern pattern);
 
-  /** Visits a superset of the matching tuples, oldest first. */
-  void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor);
+  /**
+   * Visits a superset of the matching tuples, oldest first. To choose an index, it reads at most
+   * {@code maxProbed} entries of each.
+   */
+  void candidatesByAge(
+      Pattern pattern, long fromAge, long maxProbed, Predicate<StoredTuple> visitor);
 
   void candidatesByName(
       Pattern pattern, TupleName from, int maxSorted, BiPredicate<TupleName, StoredTuple> visitor);
@@ -46,6 +50,7 @@ sealed interface Contents permits InlineContents, IndexedContents {
     candidatesByAge(
         pattern,
         fromAge,
+        slice.tuplesLeft(),
         stored -> {
           if (slice.isUsedUp()) {
             next[0] = OptionalLong.of(stored.getAge());

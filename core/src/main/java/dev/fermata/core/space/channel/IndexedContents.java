@@ -136,7 +136,8 @@ final class IndexedContents implements Contents {
   }
 
   @Override
-  public void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
+  public void candidatesByAge(
+      Pattern pattern, long fromAge, long maxProbed, Predicate<StoredTuple> visitor) {
     if (Patterns.isExact(pattern)) {
       var stored = find(pattern.getExact());
       if (stored != null && stored.getAge() >= fromAge) {
@@ -144,7 +145,7 @@ final class IndexedContents implements Contents {
       }
       return;
     }
-    indexes.candidates(pattern).visit(fromAge, (_, name) -> visitor.test(listed(name)));
+    indexes.candidates(pattern, maxProbed).visit(fromAge, (_, name) -> visitor.test(listed(name)));
   }
 
   @Override

@@ -108,6 +108,12 @@ final class Indexes {
 
   /** Returns the shortest list of candidates that a complete index offers, or else all tuples. */
   Listing candidates(Pattern pattern) {
+    return candidates(pattern, SHORT_SCAN);
+  }
+
+  /** The same, but compares the lists only by their first {@code maxProbed} entries. */
+  Listing candidates(Pattern pattern, long maxProbed) {
+    int probed = Math.clamp(maxProbed, 1, SHORT_SCAN);
     Listing best = ages;
     for (var condition : indexable(pattern)) {
       var index = byField.get(Field.of(condition));
@@ -116,10 +122,7 @@ final class Indexes {
             condition.hasEqual()
                 ? index.equalTo(condition.getEqual(), ages.head())
                 : afterShortScan(index.within(condition.getRange(), ages));
-        best =
-            best == ages || listing.sizeUpTo(SHORT_SCAN) < best.sizeUpTo(SHORT_SCAN)
-                ? listing
-                : best;
+        best = best == ages || listing.sizeUpTo(probed) < best.sizeUpTo(probed) ? listing : best;
       }
     }
     return best;

@@ -75,7 +75,8 @@ final class InlineContents implements Contents {
   }
 
   @Override
-  public void candidatesByAge(Pattern pattern, long fromAge, Predicate<StoredTuple> visitor) {
+  public void candidatesByAge(
+      Pattern pattern, long fromAge, long maxProbed, Predicate<StoredTuple> visitor) {
     for (var stored : oldestFirst) {
       if (stored.getAge() >= fromAge && !visitor.test(stored)) {
         return;

@@ -21,6 +21,10 @@ public final class Slice {
     return tuples <= 0 || bytes <= 0;
   }
 
+  long tuplesLeft() {
+    return tuples;
+  }
+
   public void spend(int tupleBytes) {
     tuples--;
     bytes -= tupleBytes;

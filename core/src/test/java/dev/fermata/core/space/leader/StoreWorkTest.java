@@ -11,6 +11,7 @@ import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.RecentDeltas;
 import dev.fermata.core.space.Space;
+import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.Limits;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -60,6 +61,25 @@ class StoreWorkTest {
     take(pattern, 100);
 
     assertThat(store.work() - before).isLessThanOrEqualTo(100 * 8);
+  }
+
+  @Test
+  void choosingBetweenTwoIndexesStaysWithinASmallSlice() {
+    commit(
+        0,
+        IntStream.range(0, 500)
+            .mapToObj(i -> Messages.delta("jobs", "{'a':1,'b':1,'n':" + i + "}", 1))
+            .toList());
+    index(Messages.pattern("jobs", "~{'a':1}"));
+    index(Messages.pattern("jobs", "~{'b':1}"));
+    space.save();
+    long before = store.work();
+
+    var both = Messages.pattern("jobs", "~{'a':1,'b':1}");
+    var next = space.channels.oldestFirst(both, 0, new Slice(2, 1 << 10), _ -> true);
+
+    assertThat(next).isPresent();
+    assertThat(store.work() - before).isLessThan(20);
   }
 
   @Test
