@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * value instead. Many workflows end within seconds, and would each put and delete three index
  * entries on every replica.
  *
- * <p>Invariant: each workflow here is {@link WorkflowState#isActive active} and not paused, so a
- * new leader must load it anyway.
+ * <p>Invariant: each workflow here is {@link WorkflowState#isUnderWay under way}, so a new leader
+ * must load it anyway, and keeps its timer in memory.
  */
 final class UnindexedWorkflows {
   /**

@@ -188,6 +188,11 @@ public final class WorkflowState {
     return hasEnded() || isRunnable() || !calls.owners().isEmpty();
   }
 
+  /** Whether the workflow has not ended or been paused, and is active or is committing. */
+  public boolean isUnderWay() {
+    return !hasEnded() && !isPaused() && (record.hasAttempt() || isActive());
+  }
+
   /** Whether nothing is left to do for the workflow, so that it may be purged. */
   public boolean isFinished() {
     return isDormant() && !calls.hasUndelivered();

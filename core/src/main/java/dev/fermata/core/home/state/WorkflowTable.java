@@ -230,8 +230,7 @@ public final class WorkflowTable {
     if (workflow.archived) {
       return;
     }
-    if (workflow.isUnindexed()
-        && (workflow.hasEnded() || workflow.isPaused() || !workflow.isActive())) {
+    if (workflow.isUnindexed() && !workflow.isUnderWay()) {
       indexAtNextWrite(workflow);
     }
     changed.add(workflow);

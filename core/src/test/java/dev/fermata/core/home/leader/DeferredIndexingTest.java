@@ -67,6 +67,19 @@ class DeferredIndexingTest {
     assertThat(active(replica)).hasSize(5_000).doesNotHaveDuplicates();
   }
 
+  @Test
+  void aSaveDuringItsCommitDoesNotIndexAWorkflow() {
+    var replica = new MeasuredHome();
+    replica.home.apply(start("w").setDeferIndexing(true).build(), 0);
+    var command = HomeCommand.newBuilder();
+    var append = command.getAppendBuilder().setWorkflow("w").setNonce(1);
+    append.setRevision(replica.workflow("w").revision()).getAttemptBuilder().setCounter(1);
+    replica.home.apply(command.build(), 1);
+    replica.restart();
+    assertThat(replica.workflow("w").attempt()).isNotNull();
+    assertThat(replica.contents()).noneMatch(entry -> entry.matches("(51|5c|79).*"));
+  }
+
   private static HomeCommand.Builder any(Random random, MeasuredHome replica) {
     var id = "w" + random.nextInt(40);
     var workflow = replica.home.workflows.find(id);
