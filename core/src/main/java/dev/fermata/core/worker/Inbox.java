@@ -20,7 +20,7 @@ final class Inbox {
     answers.addAll(wake.getAnswersList());
     woken = true;
     readAgain |= wake.getReadAgain();
-    if (wake.getEarly()) {
+    if (wake.getStartNonce() != 0) {
       early = wake;
     } else if (wake.getRevision() >= newest.getRevision()) {
       newest = wake;

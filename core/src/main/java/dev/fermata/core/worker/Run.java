@@ -2,7 +2,6 @@ package dev.fermata.core.worker;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
-import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
@@ -88,10 +87,10 @@ final class Run {
   private long revision;
 
   /**
-   * The secret of a start that came ahead of the log, until an append or a load shows what the log
+   * The nonce of a start that came ahead of the log, until an append or a load shows what the log
    * has.
    */
-  private ByteString unconfirmedSecret = ByteString.EMPTY;
+  private long startNonce;
 
   private Phase phase = Phase.RUNNING;
   private Activity activity = Activity.READY;
@@ -163,9 +162,7 @@ final class Run {
 
   private void begin(Wake wake) {
     revision = wake.getRevision();
-    if (wake.getEarly()) {
-      unconfirmedSecret = wake.getStart().getSecret();
-    }
+    startNonce = wake.getStartNonce();
     open(History.newBuilder().setStart(wake.getStart()).build(), null);
   }
 
@@ -408,7 +405,7 @@ final class Run {
 
   private void append(Append.Builder builder) {
     builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
-    builder.setStartSecret(unconfirmedSecret);
+    builder.setStartNonce(startNonce);
     var append = pendingAppend.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
     if (append.getSerializedSize() > MAX_APPEND_BYTES) {
       giveUp(Endings.TOO_LARGE);
@@ -422,7 +419,7 @@ final class Run {
 
   private void onAppended(Append append, Appended appended) {
     if (appended.getAccepted()) {
-      unconfirmedSecret = ByteString.EMPTY;
+      startNonce = 0;
       for (var line : append.getProgress().getLogList()) {
         PROGRAM_LOG.atLevel(Level.valueOf(line.getLevel())).log("{}: {}", id, line.getText());
       }
@@ -495,7 +492,7 @@ final class Run {
       return;
     }
     revision = loaded.getRevision();
-    unconfirmedSecret = ByteString.EMPTY;
+    startNonce = 0;
     pendingAppend.sawInstead(loaded.getUnseenList());
     conflictRetry.restore(loaded.getContender());
     if (loaded.hasConflict() && !load.hasUntil()) {

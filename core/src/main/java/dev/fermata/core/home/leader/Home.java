@@ -88,7 +88,7 @@ public final class Home {
     workflows.indexOverdue(time);
     workflows.writeIdle(time);
     return switch (command.getKindCase()) {
-      case START -> start(command.getStart(), command.getDeferIndexing());
+      case START -> start(command);
       case APPEND -> change(command.getAppend().getWorkflow(), w -> append(w, command.getAppend()));
       case INPUT -> change(command.getInput().getWorkflow(), w -> record(w, command.getInput()));
       case RECLAIM ->
@@ -177,13 +177,15 @@ public final class Home {
     return workflow.isSameAs(start) ? statusOf(workflow) : refusal(Refusal.ID_TAKEN);
   }
 
-  private HomeResponse start(Start start, boolean deferIndexing) {
+  private HomeResponse start(HomeCommand command) {
+    var start = command.getStart();
     var existing = workflows.find(start.getWorkflow());
     if (existing != null) {
       return restart(existing, start);
     }
     var workflow = workflows.create(start, time);
-    if (deferIndexing) {
+    workflow.startedBy(command.getStartNonce());
+    if (command.getDeferIndexing()) {
       workflows.deferIndexing(workflow, time);
     }
     workflows.suspendedIndex().countRunning(1);

@@ -130,7 +130,7 @@ public final class HomeLeader implements Home.Listener {
     var command = HomeCommand.newBuilder();
     switch (request.getKindCase()) {
       case START -> start(request.getStart(), reply);
-      case CHILD -> homeLog.propose(commandOf(request.getChild()), reply);
+      case CHILD -> homeLog.propose(commandOf(request.getChild()).build(), reply);
       case APPEND -> append(withWaitIndexed(inCurrentFormat(request.getAppend())), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
       case RECLAIM -> homeLog.propose(command.setReclaim(request.getReclaim()).build(), reply);
@@ -286,12 +286,12 @@ public final class HomeLeader implements Home.Listener {
     var command = commandOf(start);
     if (Formats.isOn(Formats.EARLY_START, router.view())
         && home.workflows.expect(start.getWorkflow())) {
-      long time =
-          homeLog.proposeBatched(
-              command, start.getProgram().isEmpty() ? withLatestStatus(reply) : reply);
-      scheduler.startEarly(start, WorkflowState.firstRevision(time));
+      long nonce = loop.random().nextLong() | 1;
+      var then = start.getProgram().isEmpty() ? withLatestStatus(reply) : reply;
+      long time = homeLog.proposeBatched(command.setStartNonce(nonce).build(), then);
+      scheduler.startEarly(start, nonce, WorkflowState.firstRevision(time));
     } else {
-      homeLog.propose(command, reply);
+      homeLog.propose(command.build(), reply);
     }
   }
 
@@ -310,11 +310,10 @@ public final class HomeLeader implements Home.Listener {
             });
   }
 
-  private HomeCommand commandOf(Start start) {
+  private HomeCommand.Builder commandOf(Start start) {
     return HomeCommand.newBuilder()
         .setStart(start)
-        .setDeferIndexing(Formats.isOn(Formats.DEFERRED_INDEXING, router.view()))
-        .build();
+        .setDeferIndexing(Formats.isOn(Formats.DEFERRED_INDEXING, router.view()));
   }
 
   private void append(Append asked, Consumer<HomeResponse> reply) {

@@ -67,7 +67,8 @@ final class TimerQueue implements LeaderTask {
     long deadline = workflow.hasEnded() ? 0 : workflow.calls().deadline();
     // The index lists an active workflow as due now, and not under its deadline. It may not list
     // one with an open attempt at all.
-    if (deadline != 0 && (deadline < horizon || workflow.isActive() || workflow.attempt() != null)) {
+    if (deadline != 0
+        && (deadline < horizon || workflow.isActive() || workflow.attempt() != null)) {
       set(workflow.id(), deadline);
     } else {
       clear(workflow.id());

@@ -101,11 +101,11 @@ final class WorkflowScheduler implements LeaderTask {
   /**
    * Sends a start to a worker before the log has it. No further wake follows when it is applied.
    */
-  void startEarly(Start start, long revision) {
+  void startEarly(Start start, long nonce, long revision) {
     var assignment = assign(start.getWorkflow(), revision);
     assignment.woken = true;
     var wake = Wake.newBuilder().setWorkflow(start.getWorkflow()).setRevision(revision);
-    workerPool.send(assignment.worker, wake.setStart(start).setEarly(true));
+    workerPool.send(assignment.worker, wake.setStart(start).setStartNonce(nonce));
   }
 
   /** Wakes a workflow because a watch of its blocked branches has fired. */

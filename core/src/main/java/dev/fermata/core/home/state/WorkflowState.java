@@ -265,6 +265,11 @@ public final class WorkflowState {
     return !record.getDigest().isEmpty();
   }
 
+  /** Notes which proposal started the workflow, for a worker that got it ahead of the log. */
+  public void startedBy(long nonce) {
+    record.setStartNonce(nonce);
+  }
+
   public boolean isRepeat(Append append) {
     return append.getNonce() == record.getLastNonce();
   }
@@ -277,8 +282,9 @@ public final class WorkflowState {
     if (!isOpen() || append.getRevision() != revision()) {
       return false;
     }
-    var secret = append.getStartSecret();
-    if (!secret.isEmpty() && !secret.equals(start().getSecret())) {
+    // A proposal that is not in the log before this append never will be, so this refusal is final.
+    // So is the one that the append gets if there is no such workflow yet.
+    if (append.getStartNonce() != 0 && append.getStartNonce() != record.getStartNonce()) {
       return false;
     }
     if (append.getProgress().getSegment().getFrom() > journal.length()) {
@@ -322,7 +328,7 @@ public final class WorkflowState {
     calls.markSeen(append.getSeenList());
     calls.intend(append, time);
     progress.getCancelsList().forEach(call -> calls.cancel(call, time));
-    record.setRevision(revision() + 1).setLastNonce(append.getNonce());
+    record.setRevision(revision() + 1).setLastNonce(append.getNonce()).clearStartNonce();
     record.setParked(append.getParked()).clearBlocked().clearConflict();
     if (append.getParked() && !calls.hasUnseen()) {
       record.clearAnsweredWallMillis();
