@@ -71,11 +71,13 @@ public final class Backup {
     }
     var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition()).build();
     onEveryShard(shard -> steps.take(on(shard).setSeal(seal.toBuilder().setImage(imageOf(shard)))));
+    var later = describe();
     // After a deploy, one shard's tail could start a workflow whose program the backup lacks.
-    if (describe().getDeployedIn() != manifest.getDeployedIn()) {
+    if (later.getDeployedIn() != manifest.getDeployedIn()) {
       throw new IllegalStateException("A program was deployed just then. Take the backup again.");
     }
-    return manifest;
+    // A tail may have commands of a format that was switched on before its seal.
+    return manifest.toBuilder().setFormat(later.getFormat()).build();
   }
 
   private Manifest describe() {
