@@ -63,6 +63,9 @@ public final class Formats {
   /** A shard applies a large commit with several commands. */
   public static final int SLICED_COMMITS = 6;
 
+  /** A lane may ask one voter to get its positions from the others. */
+  public static final int POSITION_PROXIES = 6;
+
   public static final int NEWEST = 6;
 
   private Formats() {}
