@@ -57,6 +57,7 @@ that was busy with other work; the pages say which.
 | [What a purchase costs](cost-of-a-purchase.md) | Two forms of the store, half the disk traffic, and CPU that did not fall |
 | [Fewer hops](fewer-hops.md) | Guessed takes, and a position that is fetched while preparing |
 | [HTTP beneath the framework](http.md) | Fifteen exchanges a purchase, the interpreter's garbage, and a driver that keeps up |
+| [The light load](light-load.md) | Where 29 ms a purchase go at 25 a second, six small steps, and a target that was missed |
 | [Waking less](waking-less.md) | Resting under load, and what held up the syncs |
 | [Shorter tails](shorter-tails.md) | What the slowest purchases wait for: a core, the end of a turn, a save, the collector |
 | [The JVM](jvm.md) | Collectors and huge pages, which gained nothing; cold starts, and the prelude |

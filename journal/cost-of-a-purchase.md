@@ -96,7 +96,7 @@ One run each at `f4ee05f`, which has the first five steps and the longer saves b
 - **Saving every 1.5 s while little has changed** ([the patch](experiments/cost/small-saves.patch)). It took the bytes between nodes at 25 a second
   from 36 to 30 KB. But a follower that had lost diffs then took longer to return to them, and two cases of `DiffsTest` failed. We dropped the change.
 - **Sending entries at once to a bare majority**, and to the third replica in batches. By counting wake-ups it might save 15% at 1,000 a second.
-  But a commit would no longer take the faster of two followers, and only one of them could be elected at once. Not built.
+  But a commit would no longer take the faster of two followers, and only one of them could be elected at once. [Built later, and it lost](light-load.md#what-lost).
 - **Logging the start with the first append.** It saves one entry of about eight at a light load, and nothing where entries are shared. A worker would
   then run an input that the log may never have, so the append would need to prove which start it belongs to. Not built.
 

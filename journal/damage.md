@@ -49,7 +49,7 @@ A state that cannot be opened has lost the members that go with it. That one gro
 It reads files, and not keys. Reading all values would be one random read each, and would miss the manifest. RocksDB's own check covers
 no blob files and cannot be paced, so tables are compared with the checksum that the manifest records, and blob files and the manifest
 are checked by their formats. `DamageTest` flips every single bit of each kind of file, and all are found. It reads past the page cache,
-at 8 MiB a second by default, which is about 700 GB a day.
+at 8 MiB a second by default, which is about 700 GB a day. A large log is scrubbed [less often than the states](light-load.md#the-steps).
 
 ## Evidence
 
