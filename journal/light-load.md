@@ -5,7 +5,7 @@ and at 1,000 a second 6 ms. The target was half of `d5e6845`'s, with no longer a
 about an eighth off the CPU at 25 a second, and nothing that we could measure at 1,000.
 
 All figures are for three nodes of four lanes with 12 shards, on AMD EPYC virtual machines. A *wake-up* is a thread being given a core, as
-`/proc/PID/task/*/schedstat` counts it. Counts repeat within 5%. Times on the 8-core machines differed by 30% from one minute to the next, so there we ran
+`/proc/PID/task/*/schedstat` counts it. Counts repeat within about 5%. Times on the 8-core machines differed by 30% from one minute to the next, so there we ran
 two or three clusters *side by side*, and compare only those.
 
 ## Where it goes
@@ -24,7 +24,7 @@ At `5d74040b`, on an 8-core machine, after a warm-up at 400 or 500 a second. One
 
 So a third of the cost at 25 a second is what an idle cluster spends. By a profile with kernel frames, sockets and `epoll` take 25%, syncs 18%,
 Raft's Java code 10%, timers 8%, background threads 15%, and the purchase itself (HTTP, the program, applying commands) about 15%. No method of ours has 1.5%,
-except the one that first runs after a sync's wake-up. The 71 packets of a purchase, after the first three steps below, are:
+except the one that first runs after a sync's wake-up. The 71 packets of a purchase, after most of the steps below, are:
 
 | Entries and their acks | Raft's heartbeats | Requests and responses | The detector's pings | Confirming a check | Positions | Diffs |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -45,7 +45,7 @@ four probes for each purchase at 25 a second, and each probe asked all 13 replic
 | --- | --- | --- |
 | The lag probe fires with the lane's other timers | An idle cluster's lanes woke 1,442 times a second | 982 |
 | While batches are small, the log's file is lengthened 128 KB at a time, with zeros | 4.7 wake-ups for a sync in a new file | 3.4 |
-| A save that would cover under 16 small entries is put off, for up to 1.5 s | 8.4 wake-ups of the saving threads for a purchase | 3.4 |
+| A save that would cover under 16 small entries is put off, for up to 1.5 s | 8.3 wake-ups of the saving threads for a purchase | 3.4 |
 | A settle that ends all of a shard's holds waits up to 100 ms for another command | 24 to 26 syncs for a purchase | 22 to 23 |
 | Readiness probes share a clean survey for half a second | 37 surveys a second | 6 at most, by design |
 | The log is scrubbed for a tenth of the time at most | The scrubber took up to 5% | Not measured apart |
@@ -88,8 +88,8 @@ The compilers were still at work in these windows, which is why the CPU at 25 a 
 | Each node kept on one core, or on two | The lanes' CPU was 19 to 21 ms, against 19 to 24. On one core the p99 was up to four times as long. |
 | The C1 compiler alone, side by side | The lanes took 45 ms for 30. No compiler ran, but that saved only 4. |
 | One lane, side by side | 40 ms for 44. |
-| Huge pages under ZGC, which reach only the compiled code, side by side | The lanes took 2 to 15% less, in all eleven windows. The usual gain was 7 to 10%. |
-| Huge pages for ZGC's heap as well | No further gain, on a machine too disturbed to say much. |
+| Huge pages under ZGC, which reach only the compiled code, side by side | The lanes took 2 to 15% less, in all nine windows from idle to 150 a second; the median was 9%. **This one was adopted.** |
+| Huge pages for ZGC's heap as well | 9 and 14% less than with none, so no further gain, on a machine too disturbed to say much. |
 | A fifth of the usual thresholds for the C2 compiler, side by side | The lanes took 18.5 ms for 19.8, in one window. It only brings the steady state sooner, and [a like setting cost at the peak](jvm.md#cold-starts). |
 | The JVM's own limits on inlining, side by side | The lanes took 23.0 ms for 25.2, in one window, but compiling took six times as much in the first minute. |
 
