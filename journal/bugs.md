@@ -165,3 +165,9 @@ the limit probably fell in that work.
 | --- | --- | --- |
 | The response to a long poll could be lost with the leader's relay or connection, unnoticed by the asker, which then waited for the poll's end: up to a minute. | Reading, after [a purchase had waited 34 s](many-nodes.md#the-purchase-that-waited-34-s). That this was its cause is not proven | Responses and pongs carry a count of lost links (`LostResponseTest`). |
 | **A shard stopped for good.** A replica without a state won every election, since it ended each term before a tick could see that it had led. Its copy never finished either: without another leader, a source that the rate limit held back for a moment was given up for the next. | Seeds 7212688 and 7218173 at `a2a127e` | After leading without a state it leaves the next elections to the others, and a source that has answered gets the full timeout (`StateRepairTest`). |
+
+## Found in a sandbox
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A sandbox whose heap filled slowly collected garbage until it was killed, since that time counts for no thread. The kill was taken for a crash, so the workflow ran twice more. A transaction got 503 for over a minute before it ended as `too-costly`. | `RunawayIT` on two cores, whose 503 had been blamed on a busy machine | The watchdog stops a workflow once a full collection leaves the heap 85% full. A kill for CPU time is an overrun, and is not tried again. |

@@ -138,3 +138,6 @@ version was never committed, the one that stands was judged against the design a
 | The audit's four new parts | They get 240 s more for judging, and key placements are asked for at the end of a run. | **As strict.** The cluster's deadline is unchanged, and the extra time is the judge's alone. Placements were asked for only once before, too. The resharding comes before every outage, so the last placements are those that the rules need. |
 | The audit's rules for rolling restarts and for `/health/ready` (no test had failed) | Both were narrowed, as their rows above say. | Not yet checked. |
 | The simulation's check of a restored cluster, in seed 7207482 | A reply that the *old* cluster confirmed now counts as confirmed only if it is known to be in the backup: its workflow ended below the backup's position, or it was confirmed before a read below that position began. The seed's purchase began after the backup and ran again with other quotes. The check took the old run's quote of 10 as sure to have been seen, and so rejected `no-funds` for 13. | Not yet checked. |
+| `RunawayIT.aTransactionWhoseTakesAllCompete…` | It is as it was before it got a 503: one request, which must be answered within its 20 s. The verdict above was wrong, since the system was at fault ([bugs](bugs.md#found-in-a-sandbox)). | Not yet checked. |
+| `SleepersTest`, `SpaceHarness` | Their waits are indexed by channel, and their view has the newest format. No check changed. | Not yet checked. |
+| `bench takeover` | The time until the last sleeper wakes was only reported. It must now be within 2 s. | Not yet checked. |

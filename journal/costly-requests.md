@@ -48,17 +48,64 @@ Requests over 32 KiB are one flow, in which each counts as one task for every 32
 Size alone is a poor measure of cost, since one long string is cheap. So a permit also measures how late its lane runs, and keeps its place for that long after its release.
 The flood of reads needed more: a shard parses and validates a query before its scheduler sees it, and each read sent 64 at once.
 
-**The gap is still just over 1 s.** The price is that a lane has about 1 MiB of large requests in progress at a time; we did not measure bulk loading again.
+**That left a gap of just over 1 s.** The price is that a lane has about 1 MiB of large requests in progress at a time; we did not measure bulk loading again.
 About 40% of the flood's own transactions got a 503 and not a 429, probably because the router had asked their home twice.
 Large answers, and small inputs whose programs write much, still count as one task.
 
+## Taking the long tasks off the lanes
+
+We logged every task of over 60 ms with its CPU time and samples of its stack. That showed causes that we had not guessed.
+
+| What the log showed | What we changed |
+| --- | --- |
+| All twelve lanes parsed a 1 MiB body at once. Each needed 70 ms of CPU and took 600 ms, and most of those requests were then refused. | One thread for each node parses and checks large bodies (`BodyParser`). |
+| A shard parsed the 1,000 values of a match three times, even if the channel was empty. | It validates them once, and otherwise parses a condition only when a tuple reaches it. |
+| A quarter of the small transactions got 429, since one large commit alone filled the log's backlog. | A command counts as 1 MiB at most there. |
+| The escrow made and dropped sums for each of 80,000 puts. | A large part's puts get sums only when another hold claims their tuples. |
+| A settle took 0.3 to 0.7 s on the leader. Its save was too large to send, so both followers then stalled as long. | A large commit is applied in slices. |
+
+### A commit in slices
+
+| Option | Verdict |
+| --- | --- |
+| A lower limit on a commit | Rejected: it would refuse imports that work today. |
+| Write the tuples lazily, when a channel is next used | Rejected on paper. Reads would change what the leader saves, and diffs need equal saves. |
+| Send saves of up to 30 MiB to followers | Tried, and taken back. The leader's task stayed whole, and `DiffsTest` forbids packets that large. |
+| **Keep the hold, and apply 2,048 puts with each further command** | Chosen (`LargeCommits`, format 6). |
+
+What is not applied yet stays held, so the commit looks like one that is settled on one shard and not yet on the next. Readers already wait for that.
+Only the puts on channels where the commit claims nothing are sliced. They only raise counts, so every state in between lies within the range for which
+other holds were granted. The change feed joins the slices again. Once the decision is logged, no later message from the home can drop the hold.
+
+**The first version was worse than none**, with a gap of 3 s. A commit is acknowledged before it is applied, so one client piled up many large holds, and followers
+that fell 8 MiB behind loaded them all again and again. Now a large prepare waits until the earlier ones are applied, and a follower may be 32 MiB behind.
+
+With the simulation's small budgets, a slice has 2 or 16 puts. 14,400 seeds applied 344,000 slices, and none failed. That build still sent the larger saves.
+
+### Results
+
+Three nodes on four cores, one shard, 15 to 20 s for each row. The two virtual machines differ: the slow one starts a cluster in 25 s, and the fast one in 10 s.
+The first machine was slow early on and fast later. A cell has the longest gap, and the share of small transactions that committed within 1 s.
+
+| Load | `5d74040b`, fast | With slices and the larger saves, fast | `5d74040b`, slow, with a profiler | `1e12d688`, slow, two runs |
+| --- | --- | --- | --- | --- |
+| 32 clients, transactions of 18,000 puts | 1.31 s, 99% | 0.20 s, 100% | 2.94 s, 68% | 0.73 and **1.20 s**, 98% |
+| The same on 18,000 keys | 0.57 s, 100% | 0.37 s, 100% | 1.78 s, 70% | 0.51 and 0.41 s, 100% |
+| 32 clients, reads of 100 queries of 1,000 fields | 0.63 s, 100% | not run | 1.31 s, 97% | 0.40 and 0.52 s, 99.5% |
+| 32 clients, one match of 80,000 fields | 0.35 s, 100% | not run | not recorded | 0.11 s, 100% |
+| Commits of 80,000 tuples, one after another | 0.75 s, 71% | 0.29 s, 100% | 1.62 s, 78% | 0.39 and 0.57 s, 100% |
+| The same on 80,000 keys | 1.15 s, 56% | 0.39 s, 100% | 3.40 s, 40% | **1.68 and 1.47 s**, 88% |
+
 ## What still slows others
 
-| Request | Gap, and share within 1 s | Why |
-| --- | --- | --- |
-| 32 clients that read one match of 80,000 fields | 22 s and 17% at first; **1.4 s and 84%** before the weights, and not run since | They are refused, but only once they are parsed. |
-| The same with numbers of 990 digits | 1.0 s and 91% at first; 0.9 s and 99% before the weights | |
-| Commits of 80,000 new tuples | **1.6 s, 82%** | A settle is one task. The limit of 8 MiB is its only bound. Weights do not help against a single task. |
+**The two figures in bold miss the target of 1 s.** We did not trace them. The last row may be due to followers that apply a prepare themselves, since its save is over 8 MiB.
+Sending a large save in pieces would be the next step.
+
+These are still one task each, bounded only by the 8 MiB of a commit:
+
+- A prepare. For 80,000 keys it takes 0.2 to 0.6 s, mostly to read each channel's total.
+- The worker's last step, and the home's append.
+- Takes, and the puts on a channel where the commit also takes or claims something.
 
 We read, but did not reproduce, two more costs. The ranges of one open commit are tested against the changes of *another*, and nothing bounds that product.
 And a counter can be replaced between a leader's look at a prepare and its applying, which costs one scan.

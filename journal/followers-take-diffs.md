@@ -22,7 +22,7 @@ would keep that hold for ever. So:
 
 - **A follower takes a diff only on a state saved at its first index.** One that is elsewhere applies the log up to the
   beginning of the next diff, saves, and drops its machine again. It never applies ahead of need, or it would always be
-  past that place. With no diff for 3 s, or 8 MB behind, it applies what it has.
+  past that place. With no diff for 3 s, or 32 MB behind, it applies what it has.
 - **Two replicas' saves at one index must be the same.** They nearly were. The exception was the recent deltas, which each
   replica cut into segments when it saved; now shard time cuts them. (The hint of where a channel's oldest tuple is may
   still differ, since reads move it. Any replica's hint is true for all.) Logging the save points would not have been

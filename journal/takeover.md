@@ -34,11 +34,31 @@ on its leader. The number of running workflows is stored too, since counting the
 The waits have a stored index of their own, so the scan parses no records. The watched shard keeps a home's old watches while
 that home's new leader sends them again, so a failover of the home alone delays no wake.
 
-**What still grows with the sleepers.** Commits, answers and timers do not wait for the scan. But after a failover of the
-*watched* shard, a workflow whose tuple arrives is woken only once the scan has reached it. With a million sleepers, the last
-was woken 12, 26 and 21 s after three kills, while commits paused for 1.01 s at most. Only a stored index by channel would cure that.
-The watched shard's leader also keeps
-each watch in memory, up to two million claims. Beyond that, watches are checked every 30 s instead of being kept.
+## Waking before the scan has ended
+
+Commits, answers and timers never waited for that scan. But after a failover of the *watched* shard, a workflow whose tuple arrived was woken only
+once the scan had reached it. With a million sleepers that took 12, 26 and 21 s after three kills.
+
+| Option | Verdict |
+| --- | --- |
+| A faster scan | Rejected on paper. It still grows with the sleepers. |
+| An index by channel in the watched shard's replicated state | Rejected for the reasons in the first row above. |
+| **An index by channel at the home, used only while a long scan lasts** | Chosen. The home asks each shard which channels have changed, and sends their watches first. |
+
+The shard answers from the recent deltas that it stores anyway, beginning 5 s before its last commit. So a put that was acknowledged just before
+the failover is covered too. The index only makes wakes earlier: whatever it misses, the scan still sends. A wait for tuples costs one more put and
+delete for each channel. A purchase never waits for tuples, so it pays nothing.
+
+Each wait says in its command whether it is indexed (format 6), so no stored wait had to be converted.
+
+`bench takeover --variant tuples` with a million sleepers, three nodes on seven cores of one virtual machine, one run of the build just before `1e12d688`:
+after three kills the last sleeper woke in **0.64, 0.31 and 0.20 s**, and commits paused for 0.45 s at most.
+
+**What still grows with the sleepers.**
+
+- Workflows that wait on the *same* channel and key, for different field values, are found one after another.
+- Only the first 64 channels of a wait are indexed, and none of a wait from before format 6.
+- The watched shard's leader keeps each watch in memory, up to two million claims. Beyond that, watches are checked every 30 s instead of being kept.
 
 ## An attempt that stays open
 
