@@ -64,7 +64,14 @@ others four, and during the last two the host took a tenth of the machine.
 | | CPU ms | Wake-ups | p50 ms | p99 ms |
 | --- | --- | --- | --- | --- |
 | `5d74040b` | 35.0, 32.9, 28.7, 49.8, 45.0 | 295, 292, 295, 305, 329 | 5.4, 5.0, 4.2, 10.5, 9.6 | 10.1, 12.4, 8.9, 26.8, 30.2 |
-| With the steps | 33.6, 29.2, 24.7, 44.1, 39.4 | 244, 233, 239, 246, 253 | 5.2, 5.0, 4.3, 10.0, not read | 10.0, 9.2, 12.6, 24.5, not read |
+| With the steps | 33.6, 29.2, 24.7, 44.1, 39.4 | 244, 233, 239, 246, 253 | 5.2, 5.0, 4.3, 10.0, 8.6 | 10.0, 9.2, 12.6, 24.5, 22.6 |
+
+`7405249b` also has huge pages for the compiled code, and a purchase with fewer commands and entries. Side by side again, on one machine, in two windows at 25 a second and one at 200:
+
+| | 25 a second: CPU ms | Wake-ups | Syncs | Packets | p50 / p99 ms | 200 a second: CPU ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `5d74040b` | 31.2, 35.8 | 288, 294 | 24.6, 24.3 | 78, 78 | 4.7 / 7.6, 6.2 / 15.6 | 13.7 |
+| `7405249b` | 24.5, 25.9 | 201, 197 | 15.8, 15.5 | 61, 60 | 4.7 / 6.9, 6.0 / 15.2 | 10.6 |
 
 **One side-by-side run failed its check.** Thirteen seconds into a cold start, with two clusters on one machine, six purchases stalled for about 2.5 s, and their keyed calls were sent
 twice. That is allowed when a node is silent for 1.75 s, but the checker had been told of no fault. The nodes' logs were lost, so starvation is our reading and is not shown.
