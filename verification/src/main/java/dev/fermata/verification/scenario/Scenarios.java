@@ -31,6 +31,7 @@ public final class Scenarios implements Iterable<String> {
               entry("outside-faults", new OutsideFaults()),
               entry("overload", new Overload()),
               entry("stall", new Stall()),
+              entry("stall-requests", new RequestStall()),
               entry("unfriendly-suppliers", new UnfriendlySuppliers()),
               entry("service-outage", new ServiceOutage()),
               entry("soak", new Soak())));

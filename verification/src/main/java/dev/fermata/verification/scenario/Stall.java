@@ -22,15 +22,15 @@ import java.util.List;
  * seconds, and then all of them. Clients send each refused read again until it is answered.
  */
 final class Stall implements Scenario {
-  private static final double SHARE = 0.7;
+  static final double SHARE = 0.7;
   private static final Duration FREEZE = Duration.ofSeconds(2);
-  private static final Duration RECOVERY = Duration.ofSeconds(10);
-  private static final Duration JUDGED = Duration.ofSeconds(5);
+  static final Duration RECOVERY = Duration.ofSeconds(10);
+  static final Duration JUDGED = Duration.ofSeconds(5);
 
   /** A refused read is sent again after a second, so one that is quicker was never refused. */
-  private static final double UNREFUSED_READ_MILLIS = 999;
+  static final double UNREFUSED_READ_MILLIS = 999;
 
-  private static final double MEMORY_GROWTH = 1.25;
+  static final double MEMORY_GROWTH = 1.25;
 
   private enum Variant {
     /** The traffic and the rate of the options, with no search. */
@@ -107,7 +107,7 @@ final class Stall implements Scenario {
     }
   }
 
-  private static void freeze(Rig rig, List<String> nodes) {
+  static void freeze(Rig rig, List<String> nodes) {
     nodes.forEach(rig.processes()::freeze);
     Await.sleep(FREEZE);
     nodes.forEach(rig.processes()::thaw);
