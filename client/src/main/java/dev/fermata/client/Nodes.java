@@ -173,9 +173,11 @@ final class Nodes implements AutoCloseable {
     }
   }
 
+  /** Adds up to a half, so that requests that were refused together do not return together. */
   private static long retryAfterMillis(HttpResponse<?> response) {
     var seconds = response.headers().firstValue("Retry-After").filter(s -> s.matches("[0-9]{1,4}"));
-    return 1000 * Long.parseLong(seconds.orElse("1"));
+    long millis = 1000 * Long.parseLong(seconds.orElse("1"));
+    return millis + ThreadLocalRandom.current().nextLong(millis / 2 + 1);
   }
 
   private static String detail(HttpResponse<byte[]> response) {
