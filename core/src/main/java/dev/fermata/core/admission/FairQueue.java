@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The waiting tasks of one class. Flows are served round-robin (Nagle, RFC 970), and each in order
  * of arrival. A flow is skipped while the cost of its tasks in progress fills its share.
+ *
+ * <p>Flows of promised tasks and flows of refusable ones take turns. Each start by a client is a
+ * flow of its own, so in a flood of those the one flow of child starts would otherwise get nothing.
  */
 final class FairQueue {
   /** The tasks of one flow. The object exists only while a task waits or is in progress. */
@@ -28,9 +31,10 @@ final class FairQueue {
   final Priority priority;
   private final Map<Integer, Flow> flows = new HashMap<>();
 
-  /** Each flow with a waiting task is in just one of these two. */
-  private final SequencedSet<Flow> ready = new LinkedHashSet<>();
+  /** Each flow with a waiting task is in just one of these three. */
+  private final SequencedSet<Flow> readyPromised = new LinkedHashSet<>();
 
+  private final SequencedSet<Flow> readyRefusable = new LinkedHashSet<>();
   private final SequencedSet<Flow> atShare = new LinkedHashSet<>();
 
   /** Each waiting task is in just one of these two, oldest first. */
@@ -38,6 +42,7 @@ final class FairQueue {
 
   private final SequencedSet<Task> promised = new LinkedHashSet<>();
   private long refusableBytes;
+  private boolean promisedWasLast;
 
   FairQueue(Priority priority) {
     this.priority = priority;
@@ -68,26 +73,29 @@ final class FairQueue {
   void add(int key, long now, int cost, Consumer<Permit> work, Task.@Nullable Refusable terms) {
     var flow = flows.computeIfAbsent(key, Flow::new);
     var task = new Task(flow, now, cost, work, terms);
-    if (flow.waiting.isEmpty()) {
-      ready.add(flow);
-    }
     flow.waiting.add(task);
+    if (flow.waiting.size() == 1) {
+      makeReady(flow);
+    }
     (terms == null ? promised : refusable).add(task);
     refusableBytes += terms == null ? 0 : terms.bytes();
   }
 
   /** Starts the next task of a flow that has less than {@code share} in progress. */
   @Nullable Task start(double share) {
-    while (!ready.isEmpty()) {
-      var flow = ready.removeFirst();
+    while (!readyPromised.isEmpty() || !readyRefusable.isEmpty()) {
+      boolean takesPromised =
+          readyRefusable.isEmpty() || (!promisedWasLast && !readyPromised.isEmpty());
+      var flow = (takesPromised ? readyPromised : readyRefusable).removeFirst();
       if (flow.inProgress >= share) {
         atShare.add(flow);
         continue;
       }
       var task = flow.waiting.remove();
+      promisedWasLast = takesPromised;
       flow.inProgress += task.cost;
       if (!flow.waiting.isEmpty()) {
-        ready.add(flow);
+        makeReady(flow);
       }
       unlist(task);
       return task;
@@ -98,7 +106,7 @@ final class FairQueue {
   void finished(Flow flow, int cost) {
     flow.inProgress -= cost;
     if (atShare.remove(flow)) {
-      ready.add(flow);
+      makeReady(flow);
     }
     forgetIfIdle(flow);
   }
@@ -109,7 +117,8 @@ final class FairQueue {
     flow.waiting.remove(task);
     unlist(task);
     if (flow.waiting.isEmpty()) {
-      ready.remove(flow);
+      readyPromised.remove(flow);
+      readyRefusable.remove(flow);
       atShare.remove(flow);
       forgetIfIdle(flow);
     }
@@ -117,8 +126,12 @@ final class FairQueue {
 
   /** Makes all flows eligible again, after the share has changed. */
   void reconsider() {
-    ready.addAll(atShare);
+    atShare.forEach(this::makeReady);
     atShare.clear();
+  }
+
+  private void makeReady(Flow flow) {
+    (flow.waiting.element().refusable == null ? readyPromised : readyRefusable).add(flow);
   }
 
   private void unlist(Task task) {

@@ -70,6 +70,15 @@ class LaneSchedulerTest {
   }
 
   @Test
+  void childStartsKeepUpDuringAFloodOfClientsStarts() {
+    loop.setLagMillis(30);
+    loop.every(
+        1, () -> scheduler.submit(Priority.START, 0, permit -> loop.after(10, permit::release)));
+    trade(6_000, 20, 0);
+    assertThat(scheduler.waiting()).as("a tenth of a second's").isLessThan(2_300);
+  }
+
+  @Test
   void aBurstOnALateLaneIsNotRefused() {
     loop.setLagMillis(800);
     for (int i = 0; i < 1_000; i++) {
