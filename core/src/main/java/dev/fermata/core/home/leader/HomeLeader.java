@@ -168,8 +168,7 @@ public final class HomeLeader implements Home.Listener {
 
   /** The flow in which a workflow's answers are queued. */
   public int flowOf(String id) {
-    var workflow = home.workflows.find(id);
-    return Flows.of(id, workflow == null ? Flows.NONE : workflow.flow());
+    return Flows.of(id, home.workflows.flowOf(id));
   }
 
   public long paused() {

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -67,6 +68,7 @@ public final class WorkflowTable {
   /** The ids that {@link #expect} has found unused, so that their starts need not read again. */
   private final Set<String> expected = new HashSet<>();
 
+  private final FlowCache flows = new FlowCache();
   private long saves;
 
   public WorkflowTable(Store store) {
@@ -119,6 +121,16 @@ public final class WorkflowTable {
   /** Forgets the starts of a leader that has stepped down. */
   public void expectNone() {
     expected.clear();
+  }
+
+  /** The flow that a workflow named when it last parked, or 0. It may be outdated. */
+  public int flowOf(String id) {
+    var cached = inMemory.containsKey(id) ? OptionalInt.empty() : flows.get(id);
+    if (cached.isPresent()) {
+      return cached.getAsInt();
+    }
+    var workflow = find(id);
+    return workflow == null ? 0 : workflow.flow();
   }
 
   /** Deletes all traces of a workflow that a split has given to another home. */
@@ -341,8 +353,15 @@ public final class WorkflowTable {
     callQueue.save();
     saves++;
     var oldestFirst = inMemory.values().iterator();
-    while (oldestFirst.hasNext() && saves - oldestFirst.next().usedAt > SAVES_IN_MEMORY) {
+    while (oldestFirst.hasNext()) {
+      var workflow = oldestFirst.next();
+      if (saves - workflow.usedAt <= SAVES_IN_MEMORY) {
+        return;
+      }
       oldestFirst.remove();
+      if (workflow.isOpen()) {
+        flows.put(workflow.id(), workflow.flow());
+      }
     }
   }
 
