@@ -124,7 +124,10 @@ give that outcome to a long poll for a later workflow of the same id. It is [fix
 | Once in about 75 starts of a sandbox, the watchdog's self-test stopped its thread inside the initializer of `LockSupport`, which then stayed broken in that JVM. | The audit, in a log | The self-test waits until the thread has parked (`WatchdogTest`). |
 | **A shard with a live majority stopped committing.** With one follower long down, an entry reached the other by pipelining alone. MicroRaft counts the leader's own sync only after sending entries itself, so that entry never committed. A pending change of members then held back the entry that would have freed it. | Seeds 5089815, 5128474, 5195810, 5066982, 5118598 and 5143181 | Every append asks for the leader's flush. Those six seeds pass with it. A scripted test did not reach the bug, so it has no test of its own. |
 | **Still open.** Clients' starts wait for ever after a machine is replaced. In the first seed the control group was changing its members, with one lost and one on an old disk. The second was not examined. | Seeds 5096813 and 5049775 | None yet. |
-| **Still open.** A consumer's read of every key is refused for ever, with many shards on one lane and the simulation's shrunken queues. | Seed 5008295 | None yet. |
+| A consumer's read of every key was refused for ever, with many shards on one lane and the simulation's shrunken queues. | Seed 5008295 at `6fb4eb99` | Its first query is sent again for up to a second (`SnapshotsTest`). |
+| A flood of refused reads starved the shards' scans, so that ever fewer reads were served. | `bench stall` | [Scans get time, and equal reads share a snapshot](scheduler.md#the-collapse-with-reads). |
+| A flood of clients' starts left child starts almost no turn. | `bench stall-requests` | They take turns (`LaneSchedulerTest`). |
+| **Still open.** Transactions that are repeated every second can keep a cold cluster overloaded. | `bench stall-requests` | [Two attempts failed](scheduler.md#starts-that-are-repeated-for-ever). |
 
 Of these 200,000 seeds 23 failed. The other 11 are the resharding that never ends, above.
 
