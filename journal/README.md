@@ -56,6 +56,7 @@ that was busy with other work; the pages say which.
 | [Making a purchase cheap](speed.md) | Each step, and what is left |
 | [What a purchase costs](cost-of-a-purchase.md) | Two forms of the store, half the disk traffic, and CPU that did not fall |
 | [Fewer hops](fewer-hops.md) | Guessed takes, and a position that is fetched while preparing |
+| [Fewer steps](fewer-steps.md) | Three log entries fewer for a purchase, which helps a light load and not the peak |
 | [HTTP beneath the framework](http.md) | Fifteen exchanges a purchase, the interpreter's garbage, and a driver that keeps up |
 | [The light load](light-load.md) | Where 29 ms a purchase go at 25 a second, six small steps, and a target that was missed |
 | [Waking less](waking-less.md) | Resting under load, and what held up the syncs |

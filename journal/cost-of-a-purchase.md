@@ -98,7 +98,7 @@ One run each at `f4ee05f`, which has the first five steps and the longer saves b
 - **Sending entries at once to a bare majority**, and to the third replica in batches. By counting wake-ups it might save 15% at 1,000 a second.
   But a commit would no longer take the faster of two followers, and only one of them could be elected at once. [Built later, and it lost](light-load.md#what-lost).
 - **Logging the start with the first append.** It saves one entry of about eight at a light load, and nothing where entries are shared. A worker would
-  then run an input that the log may never have, so the append would need to prove which start it belongs to. Not built.
+  then run an input that the log may never have, so the append would need to prove which start it belongs to. It was [built later](fewer-steps.md).
 
 ### Starting workflows in batches
 
