@@ -4,7 +4,7 @@
 We expected 0.4 to 0.5 ms from fewer commands and messages ([what a purchase costs](cost-of-a-purchase.md)).
 
 **Result.** Four steps took three of the home's six log entries away. That saves about 8% of the CPU at 1,000 a second and about 15% at 25,
-and a quarter of the time to the first call. **At 4,000 a second it saves nothing that we could measure.**
+and 30% of the time to the first call. **At 4,000 a second it saves nothing that we could measure.**
 
 ## One purchase, counted
 
@@ -64,8 +64,16 @@ Every promise held in all runs. A first run without the steps is left out, since
 | | Answer to ack, p99 ms | 6.0, 6.6 | 10.7, 7.6, 6.0 |
 | | Syncs; packets | 22.8; 71 | 16.3; 60 |
 
-The p99 at 25 a second is of 150 purchases, so it is their second slowest. On a machine with eight cores and runs of 500 purchases it was
-8.4 and 7.2 ms without the steps, and 7.6 and 7.8 with them. The steps were not timed apart.
+The p99 at 25 a second is of 150 purchases, so it is their second slowest. The steps were not timed apart.
+
+Three more pairs ran at `7f093059`, on a noisy virtual machine with eight cores and six shards, for 20 s at each rate. The last run with the steps
+is much the worst. It had a third to a half fewer syncs than its partner, which suggests a slow disk, but we did not measure the disk.
+
+| Purchases a second | Without: CPU ms | p99 ms | With: CPU ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| 1,000 | 3.80, 3.76, 3.71 | 80, 61, 67 | 3.85, 3.70, 3.64 | 100, 71, 140 |
+| 500 | 6.88, 6.73, 6.55 | 39, 32, 26 | 6.36, 6.06, 6.12 | 34, 31, 79 |
+| 25 | 22.7, 22.0, 21.2 | 8.4, 7.2, 9.0 | 19.2, 19.6, 21.2 | 7.6, 7.8, 15.7 |
 
 ## What we got wrong
 
