@@ -111,7 +111,9 @@ public final class WorkflowText {
             ? ", after-commit calls: %s pending, %s failed"
                 .formatted(status.at("/afterCommit/pending"), status.at("/afterCommit/failed"))
             : "")
-        + (status.has("paused") ? ", paused (" + Table.text(status.at("/paused/reason")) + ")" : "")
+        + (status.hasNonNull("paused")
+            ? ", paused (" + Table.text(status.at("/paused/reason")) + ")"
+            : "")
         + (status.path("committing").asBoolean() ? ", committing" : "");
   }
 

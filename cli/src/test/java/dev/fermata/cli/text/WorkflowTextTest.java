@@ -1,0 +1,26 @@
+package dev.fermata.cli.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.fermata.client.Status;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class WorkflowTextTest {
+  @Test
+  void onlyAPausedWorkflowIsShownAsPaused() {
+    assertThat(WorkflowText.outcome(status("committed", null))).isEqualTo("w: committed\n");
+    assertThat(WorkflowText.outcome(status("running", new Status.Paused("operator", "By hand."))))
+        .isEqualTo("w: running, paused (operator)\n");
+  }
+
+  /** The commands print the client's record, which has a null where the HTTP body has no field. */
+  private static JsonNode status(String state, Status.@Nullable Paused paused) {
+    var status =
+        new Status("w", state, null, NullNode.getInstance(), null, null, null, 0, 0, 0, 0, paused);
+    return new ObjectMapper().valueToTree(status);
+  }
+}
