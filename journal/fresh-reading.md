@@ -101,3 +101,29 @@ After the renaming, a reader who knew Raft and two-phase commit, and had seen on
 Those of the other seven are now renamed or explained, but for the paths `/v1/admin/vouch` and `/v1/admin/founding`, which clients use.
 The draw had no file of `replication` and none of the commit protocol, and its files are short, so it says little about the hardest code.
 If it is typical, most files that were not drawn still have such a name or sentence.
+
+## Ten more files at random
+
+Another newcomer repeated that at `d129c86f`, with one draw from the production files of all modules. The accounts were written down
+before the glossary was opened.
+
+| File | What it does, as first read | Needed a second reading |
+| --- | --- | --- |
+| `AdminRoutes` (again) | Maps operators' HTTP routes to `Admin` | Whether "it serves nothing" meant the origin or the cluster; `changeShared`; the paths `founding` and `vouch` |
+| `Load`, of the Raft experiment | Offers load in an open or a closed loop | Its `Lane` is a group's queue, and not the glossary's thread |
+| `Disk` | A log and a state, as ordered maps with asynchronous writes | "Generation" and "head", never defined; "this start"; "refilled"; "a copy takes as long as the state is large"; "exposes an old copy"; the subject of `writesLost` |
+| `AnswerIntake` | Proposes answers, and shows them to the worker early | "An append in the log", first taken for Raft's; too late for what; why a refusal calls `confirm` |
+| `Bag` | A multiset with lazy indexes | "The one that makes enough copies"; `enter`, which also removes |
+| `CallSenderMonitor` | Has the calls of a dead process taken over | `Owner` and `Sender` for one thing; `handovers`; "whose owner is nobody" |
+| `ReplyToken` | Encodes a call's key and its workflow's id | Nothing |
+| `StartIndex` | Lists workflows by state and start time | "One save out of date"; what overwrites what in `restore`; "with its id, that is enough" |
+| `Pattern` | Selects tuples by their fields | "From the tuple inwards"; "passes it if it is an `Is`"; "none to give"; "gives each method reference a text" |
+| `Documents` | Writes responses as JSON | No sentence, but `holds`, `rewinds` and `weight` had to be guessed |
+
+**The purpose of all ten was understood, but only one had nothing to guess or to read twice.** The glossary confirmed the guesses at
+*rewind* and *hold*, and half of that at *home*: that it also coordinates the commit does not show in these files. It lacked *append*, *owner*,
+*handover*, *generation*, *head* and *mark*, and now has them. One guess was wrong: `handovers` counts reassignments of calls, and not moves of
+the workflow. `weight`, a shard's load, was not guessed at all.
+
+The sentences above are rewritten. No name was changed, and the experiment was left as it ran. This draw too had no file of the commit protocol.
+Seven of ten files had an unclear sentence, so many that were not drawn still will.

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Some of the tuples of one channel. Fields that it does not mention are wildcards.
+ * Selects tuples of one channel. Fields that it does not mention are wildcards.
  *
  * <pre>{@code
  * JOBS.at("print").where(Job::colour, true).where("paper.grams", Is.between(80, 120))
@@ -14,7 +14,7 @@ import java.util.function.Function;
  * <p>Matching an exact tuple or a field's value does not scan the channel.
  */
 public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exactly, Pattern.Where {
-  /** A test of one field, which is named from the tuple inwards, with dots between the names. */
+  /** A test of one field. A nested field is named by its path, such as {@code "address.city"}. */
   record Condition(String field, Is test) {}
 
   /** The copies of one tuple. Get one from {@link Channel#exactly}. */
@@ -32,16 +32,17 @@ public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exact
   /** The channel whose tuples it matches. */
   Channel<T> channel();
 
-  /** The conditions that a tuple must pass. An exact pattern has none to give, and throws. */
+  /** The conditions that a tuple must pass. A pattern for an exact tuple throws instead. */
   List<Condition> conditions();
 
   /**
-   * Those whose field equals {@code value}, or passes it if it is an {@link Is}.
+   * Narrows this pattern to the tuples whose field equals {@code value}. If {@code value} is an
+   * {@link Is}, the field must pass that test instead.
    *
    * @param field a reference to an accessor, such as {@code Order::buyer}
    */
   default Pattern<T> where(Function<T, ?> field, Object value) {
-    // The loader gives each method reference a text that names its method.
+    // In a deployed program, a method reference's toString() ends with "::" and the method's name.
     var text = field.toString();
     if (!text.contains("::")) {
       throw new IllegalArgumentException(

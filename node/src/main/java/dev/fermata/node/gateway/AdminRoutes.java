@@ -71,7 +71,10 @@ final class AdminRoutes {
     return Documents.object(json -> json.writeStringField("status", "ok"));
   }
 
-  /** Creates a cluster. With an "origin", it serves nothing until that backup is loaded. */
+  /**
+   * Creates a cluster. If the body's "origin" names a backup, the cluster serves nothing until that
+   * backup has been restored into it.
+   */
   private void bootstrap(Exchange exchange) {
     var form = JsonBody.ofBody(exchange.body(), List.of("peers", "shards", "replicas", "origin"));
     var peers =
@@ -84,6 +87,10 @@ final class AdminRoutes {
         answering(exchange, id -> json -> json.writeStringField("id", id)));
   }
 
+  /**
+   * Deploys the JAR in the body. The parameters give services their addresses and limits, and
+   * "changeShared" names those that may be changed although other programs use them.
+   */
   private void deploy(Exchange exchange) {
     var services = new LinkedHashMap<String, String>();
     for (var service : exchange.parameters("service")) {

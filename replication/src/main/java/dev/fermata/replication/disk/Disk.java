@@ -6,8 +6,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's access to its node's storage: two ordered maps, the log and the state, and the marks
- * that are kept outside the data folder.
+ * One event loop's access to its node's storage. The storage is two ordered maps, each shared by
+ * all Raft groups: the log, and the state of their state machines. Each group also has a {@link
+ * #mark}.
+ *
+ * <p>A <i>generation</i> is one copy of a group's state. A replica that copies a peer's state
+ * writes it as a new generation. The group's <i>head</i> is the record that names the generation in
+ * use.
  *
  * <p>Each list of changes is applied atomically, and after the lists given before it. Callbacks run
  * on the loop, in order. A write that fails never calls back: it stops the process.
@@ -21,11 +26,12 @@ public interface Disk {
   /**
    * What was found wrong with one generation of a group's state.
    *
-   * @param writesLost it no longer takes writes, though they still call back, and all reads fail
+   * @param writesLost whether the generation is unusable: writes to it call back but are dropped,
+   *     and all reads of it fail
    */
   record Damage(String description, boolean writesLost) {}
 
-  /** A read of the state met damaged bytes, or the generation beneath a view has been deleted. */
+  /** A read of the state met damaged bytes, or a view's generation has been deleted. */
   final class UnreadableException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -50,8 +56,8 @@ public interface Disk {
   Reader log();
 
   /**
-   * Whether this start found records of the log missing. Their keys are unknown, so any key may
-   * read as an earlier value than its last.
+   * Whether records of the log were found missing when the process started. Their keys are unknown,
+   * so a read of any key may return an outdated value.
    */
   boolean logHasGap();
 
@@ -70,8 +76,9 @@ public interface Disk {
   void flushState(int group, Runnable durable);
 
   /**
-   * How many bytes of a group's log are worth keeping for a replica that is being refilled. A copy
-   * takes as long as the state is large, so this grows with the state, while the disk has room.
+   * How many bytes of a group's log are worth keeping for a replica that is copying the state, and
+   * will need the entries after that copy. A larger state takes longer to copy, so the number grows
+   * with the state, as long as the disk has room.
    */
   long roomForLog(int group);
 
@@ -82,8 +89,9 @@ public interface Disk {
   boolean takeLogLoss(int group);
 
   /**
-   * A group's mark, which names its last durable log write. It is kept outside the data folder, so
-   * that it exposes an old copy of the folder, and lasts until the machine reboots.
+   * A group's mark, which names its last durable log write. The mark is kept outside the data
+   * folder, until the machine reboots. If the folder is replaced by an older copy, its log then
+   * ends before the mark.
    */
   @Nullable Mark mark(int group);
 

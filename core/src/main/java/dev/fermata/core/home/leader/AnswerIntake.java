@@ -23,8 +23,8 @@ final class AnswerIntake {
   private final WorkflowScheduler scheduler;
 
   /**
-   * The workflows with an append in the log that cancels calls. An answer to such a workflow may
-   * arrive too late.
+   * The workflows for which an append (a worker's report of progress) that cancels calls has been
+   * proposed but not yet applied. The log may reject a later answer, so it is not forwarded early.
    */
   private final Set<String> cancelling = new HashSet<>();
 
@@ -45,8 +45,9 @@ final class AnswerIntake {
   }
 
   /**
-   * Records an answer. One for an unknown call is refused without a log entry, since anyone can
-   * post a reply with a made-up token.
+   * Records an answer. An answer to an unknown call is refused without a log entry, since anyone
+   * can post a reply with a made-up token. Leadership is confirmed first, since a deposed leader
+   * may not know the call.
    */
   void serve(Input input, Consumer<HomeResponse> reply) {
     if (namesKnownCall(input)) {

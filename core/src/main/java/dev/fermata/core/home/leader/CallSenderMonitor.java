@@ -15,8 +15,9 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Monitors the processes that are sending calls. When the failure detector reports one as gone, a
- * worker is told to reclaim its calls.
+ * Monitors the processes that are sending this home's outside calls. The process to which a call is
+ * assigned is its {@link Owner}. When the failure detector reports an owner as gone, a worker is
+ * told to take over that owner's calls.
  */
 final class CallSenderMonitor implements LeaderTask {
 
@@ -62,7 +63,7 @@ final class CallSenderMonitor implements LeaderTask {
     senders.values().removeIf(sender -> sender.workflows.isEmpty());
     senders.forEach(
         (owner, sender) -> {
-          // An older backup may have after-commit calls whose owner is nobody.
+          // After-commit calls that were restored from an older backup may name no owner.
           boolean gone = owner.getNode().isEmpty() || pinger.isGone(owner, sender.knownAt);
           if (gone && loop.millis() >= sender.nextReclaimAt) {
             sender.nextReclaimAt = loop.millis() + loop.timings().workflow().callResendMillis;
@@ -75,6 +76,10 @@ final class CallSenderMonitor implements LeaderTask {
     return senders.computeIfAbsent(owner, _ -> new Sender(loop.millis()));
   }
 
+  /**
+   * Asks a worker to take over the calls. The count of earlier handovers lets the home ignore a
+   * late duplicate of the worker's request.
+   */
   private void reclaim(String id, Owner lost) {
     int handovers = Objects.requireNonNull(workflows.find(id)).handovers();
     var wake = Wake.newBuilder().setWorkflow(id).setLost(lost).setHandovers(handovers);

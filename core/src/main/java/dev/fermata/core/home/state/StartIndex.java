@@ -69,8 +69,8 @@ public final class StartIndex {
   }
 
   /**
-   * The number of paused workflows, as of each workflow's last write. That is at most one save out
-   * of date.
+   * The number of workflows whose stored record says that they are paused. Records are written at
+   * the latest when the state machine is next saved, so the number may lag until then.
    */
   public long paused() {
     return paused;
@@ -93,16 +93,16 @@ public final class StartIndex {
   }
 
   /**
-   * Adds an entry for a backup that predates this index. A newer backup has the entry too, and
-   * overwrites this one.
+   * Adds a workflow's entry while a backup is restored, since old backups have no index. A newer
+   * backup contains the entry, which then overwrites the one added here.
    */
   void restore(Entry entry) {
     store.put(entry.key(), entry.value.toByteArray());
   }
 
   /**
-   * Packs an ended workflow's start time and outcome. With its id, that is enough to delete its
-   * entry.
+   * Packs an ended workflow's start time and outcome into one number. From that number and the
+   * workflow's id, {@link #deleteEnded} can compute the entry's key.
    */
   static long locatorOf(StatusOrBuilder ended) {
     return timeOf(ended) << 1 | (ended.getEnding().getCommitted() ? 1 : 0);

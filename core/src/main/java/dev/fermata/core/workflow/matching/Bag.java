@@ -67,7 +67,9 @@ final class Bag {
     }
   }
 
-  /** The oldest tuples that match, up to the one that makes {@code enough} copies. */
+  /**
+   * The oldest tuples that match, as many as it takes for their counts to add up to {@code enough}.
+   */
   Candidates gather(Pattern pattern, long enough) {
     var found = new Candidates();
     if (isEmpty()) {
@@ -122,6 +124,7 @@ final class Bag {
     }
   }
 
+  /** Adds a tuple to one field's index, or removes it if {@code present} is false. */
   private static void enter(
       Map<ByteString, Set<ByteString>> index,
       List<String> path,
