@@ -150,6 +150,10 @@ public final class LaneScheduler {
     return waiting;
   }
 
+  public boolean hasWaiting(Priority priority, int flow) {
+    return queues.get(priority.ordinal()).waitingIn(flow) > 0;
+  }
+
   public int limit() {
     return (int) limit.value();
   }

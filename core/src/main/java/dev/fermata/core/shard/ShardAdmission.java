@@ -84,7 +84,9 @@ final class ShardAdmission implements Server {
    */
   private void serve(SpaceRequest space, Request request, Consumer<Response> reply) {
     if (space.hasPrepare()) {
-      queue(Priority.COMMIT, Flows.of(space.getPrepare().getPart()), request, reply);
+      var part = space.getPrepare().getPart();
+      int flow = Flows.isLarge(part.getSerializedSize()) ? Flows.LARGE : Flows.of(part);
+      queue(Priority.COMMIT, flow, request, reply);
     } else if (space.hasCheck()) {
       queue(Priority.COMMIT, Flows.of(space.getCheck().getClaimsList()), request, reply);
     } else if (!space.getFind().getAfter().isEmpty()) {
@@ -99,6 +101,7 @@ final class ShardAdmission implements Server {
     scheduler.submit(
         priority,
         flow,
+        flow == Flows.LARGE ? request.getSerializedSize() : 0,
         permit -> {
           if (closed) {
             permit.release();

@@ -3,6 +3,7 @@ package dev.fermata.core.worker;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.Priority;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
 import dev.fermata.core.schema.Append;
@@ -15,6 +16,7 @@ import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
+import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Verdict;
@@ -114,7 +116,7 @@ final class Run {
 
   void stop() {
     activity = Activity.STOPPED;
-    permit.release();
+    permit.close();
     conflictRetry.leave();
     spaceReads.stop();
     cancelSnapshotRead.run();
@@ -279,6 +281,11 @@ final class Run {
       return;
     }
     var parts = conflictRetry.parts(execution.claims(), returned.deltas());
+    int bytes = parts.stream().mapToInt(Part::getSerializedSize).sum();
+    if (permit.isTooSmallFor(bytes)) {
+      queueAsLarge(bytes);
+      return;
+    }
     var conflict = conflictRetry.takeConflict();
     var verdict = conflict == null ? Verdict.GRANTED : conflict.getVerdict();
     var contested =
@@ -300,6 +307,19 @@ final class Run {
           returned.ending(),
           Append.newBuilder().setContender(contender).addAllParts(parts));
     }
+  }
+
+  /**
+   * Waits among the large requests. If others are waiting too, the execution is dropped and later
+   * replayed, so that the queue holds no staged tuples.
+   */
+  private void queueAsLarge(int bytes) {
+    conflictRetry.leave();
+    if (worker.scheduler.hasWaiting(Priority.START, Flows.LARGE)) {
+      drop();
+    }
+    Consumer<Boolean> admitted = then(_ -> {});
+    permit.acquireLarge(worker.scheduler, bytes, () -> admitted.accept(true));
   }
 
   /**

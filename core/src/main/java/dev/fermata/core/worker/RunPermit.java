@@ -22,7 +22,10 @@ final class RunPermit {
   private static final long MAX_PREFERRED_REVISIONS = 32;
 
   private @Nullable Permit held;
+  private @Nullable Permit heldForCommit;
   private boolean queued;
+  private boolean countsAsLarge;
+  private boolean closed;
 
   /**
    * Calls back when the run has a permit, which may be at once. If a request is already queued,
@@ -41,6 +44,7 @@ final class RunPermit {
           };
       int inputBytes = wake.getStart().getInput().size();
       if (Flows.isLarge(inputBytes)) {
+        countsAsLarge = true;
         scheduler.submit(Priority.START, Flows.LARGE, inputBytes, granted);
       } else if (WorkflowState.revisionCount(wake.getRevision()) > MAX_PREFERRED_REVISIONS) {
         scheduler.submit(Priority.START, Flows.LONG_RUNNING, granted);
@@ -50,7 +54,43 @@ final class RunPermit {
     }
   }
 
+  /** Whether a commit of this size must first wait its turn among the large requests. */
+  boolean isTooSmallFor(int commitBytes) {
+    return Flows.isLarge(commitBytes) && !countsAsLarge;
+  }
+
+  /**
+   * Exchanges the permit for that of a large request, since a small input can lead to a large
+   * commit. A run does this only once, so that it never waits here while it has a reservation from
+   * an earlier large attempt.
+   */
+  void acquireLarge(LaneScheduler scheduler, int commitBytes, Runnable then) {
+    release();
+    countsAsLarge = true;
+    scheduler.submit(
+        Priority.START,
+        Flows.LARGE,
+        commitBytes,
+        permit -> {
+          heldForCommit = permit;
+          if (closed) {
+            release();
+          } else {
+            then.run();
+          }
+        });
+  }
+
+  void close() {
+    closed = true;
+    release();
+  }
+
   void release() {
+    if (heldForCommit != null) {
+      heldForCommit.release();
+      heldForCommit = null;
+    }
     if (held != null) {
       held.release();
       held = null;

@@ -34,7 +34,7 @@ public final class Worker {
   final Supervisor supervisor;
   final Snapshots snapshots;
   final SpeculativeReads speculativeReads;
-  private final LaneScheduler scheduler;
+  final LaneScheduler scheduler;
 
   private final Map<String, Run> runs = new HashMap<>();
 

@@ -49,6 +49,27 @@ class RunPermitTest {
     assertThat(served).containsExactly("purchase", "start");
   }
 
+  @Test
+  void largeCommitsOfSmallInputsGoAFewAtATimeAndKeepNoStartWaiting() {
+    var served = new ArrayList<String>();
+    var permits = new ArrayList<RunPermit>();
+    for (int i = 0; i < 100; i++) {
+      var permit = new RunPermit();
+      assertThat(permit.isTooSmallFor(2 << 20)).isTrue();
+      permit.acquireLarge(scheduler, 2 << 20, () -> served.add("large"));
+      permits.add(permit);
+    }
+    scheduler.submit(Priority.START, 7, 10_000, 0, _ -> served.add("start"), _ -> {});
+    loop.runFor(10);
+    assertThat(served).containsExactly("large", "start");
+    assertThat(permits.getFirst().isTooSmallFor(2 << 20)).isFalse();
+
+    // Runs that were stopped meanwhile give their turns to the last one.
+    permits.subList(0, 99).forEach(RunPermit::close);
+    loop.runFor(500);
+    assertThat(served).containsExactly("large", "start", "large");
+  }
+
   private void spin(RunPermit permit, Wake wake) {
     Runnable again =
         () -> {
