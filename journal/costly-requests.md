@@ -115,3 +115,33 @@ And a counter can be replaced between a leader's look at a prepare and its apply
 Durations and backoffs of `Long.MAX_VALUE`; reasons, messages and names of 20 to 40 MB; counts beyond 2^53; exponents of 9,999; a take of 100,000 tuples;
 15,000 takes that each name another field or value; 25,000 queries in one read; 100 workflows that each wait on 10,000 channels; ten with 9,999 timers each;
 25,000 calls that are retried without backoff against a service that fails; and 300 workflows that poll. No gap was over 0.7 s. Pauses, migration, lists and resharding were not attacked.
+
+## A second attack, on four shards
+
+Somebody who had written none of the above sent floods that nobody had tried, each for 14 s. There were three nodes with four shards on six cores of a
+machine whose load was about 25, so only large differences mean anything. The first rows are of `7242828b`, one run each.
+
+| Flood | Longest gap, and share within 1 s |
+| --- | --- |
+| 300 readers of the change feed from its beginning; 10,000 that wait on a quiet channel; 3,000 on a busy one | 0.3 to 0.7 s, 100% |
+| 2,000 filtered lists; 3,000 scrapes of the metrics; 10,000 requests for the cluster's state; 300 journals | 0.2 to 1.0 s, 100% |
+| 30,000 long polls for one workflow; as many polls and cancellations of absent ones | 0.3 to 0.5 s, 100% |
+| 300 inspections; 500 reads of 10,000 rows | 1.0 s, 99% |
+| 500 reads of every key that match none of 200,000 tuples | 1.0 s, **94%** |
+| 200 replies of 1 MiB, with a token that names no call | **1.7 s, 96%** |
+| 200 clients that start workflows, each of which puts 10,000 tuples at one key | **14 s, 2%** |
+
+The last row stopped everybody. Its inputs are small, so nothing counted as large. Their commits filled the log, and a full log refuses every start.
+The earlier floods had also had only one shard, so the lane that gave the permits was the one that did the work. With four homes it is not.
+
+So a commit over 32 KiB now joins the large requests at its worker, and its prepare joins them at its shard. A run that waits there drops its
+staged tuples, and is replayed in its turn. The two builds then ran side by side, and the new one had also run once before, on a busier machine.
+
+| | Before | After | After, earlier |
+| --- | --- | --- | --- |
+| The workflows of 10,000 puts | 12.6 s, 9% | **1.0 s, 71%** | **4.9 s, 30%** |
+| 32 clients with transactions of 15,000 equal puts at one key | 12.0 s, 17% | **5.9 s, 40%** | **1.2 s, 73%** |
+
+**That is better, and still misses.** A large prepare is one task of some tenths of a second, and a small transaction needs several turns of the same lane.
+And each start is a flow of its own, so starts that prove costly are refused no sooner than cheap ones. A flow for each type of workflow would tell them
+apart, but one flow gets only a quarter of a lane's limit, which would also cap the purchases.
