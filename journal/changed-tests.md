@@ -141,3 +141,4 @@ version was never committed, the one that stands was judged against the design a
 | `RunawayIT.aTransactionWhoseTakesAllCompete…` | It is as it was before it got a 503: one request, which must be answered within its 20 s. The verdict above was wrong, since the system was at fault ([bugs](bugs.md#found-in-a-sandbox)). | Not yet checked. |
 | `SleepersTest`, `SpaceHarness` | Their waits are indexed by channel, and their view has the newest format. No check changed. | Not yet checked. |
 | `bench takeover` | The time until the last sleeper wakes was only reported. It must now be within 2 s. | Not yet checked. |
+| `RandomTimingsTest` | It expected every timing to be drawn above its production value too. `busyCounterPerSecond` was added since, and is drawn only from 0 to 30 on purpose, so that simulated runs cross it. It is now a named exception. | Not yet checked. |

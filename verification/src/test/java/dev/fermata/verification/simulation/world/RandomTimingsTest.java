@@ -23,7 +23,9 @@ class RandomTimingsTest {
       neverAbove.removeIf(name -> drawn.getOrDefault(name, 0L) > production.getOrDefault(name, 0L));
     }
     assertThat(neverBelow).containsExactly("raft.emptyAppendGapMillis"); // Derived from ticks.
-    assertThat(neverAbove).containsExactly("raft.emptyAppendGapMillis");
+    // A threshold of load is only drawn low, since no simulated run reaches its production value.
+    assertThat(neverAbove)
+        .containsExactly("control.busyCounterPerSecond", "raft.emptyAppendGapMillis");
   }
 
   @Test
