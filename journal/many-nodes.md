@@ -79,6 +79,9 @@ Such a machine stops for some milliseconds at a time. One that lost 20% had a me
 Linux reports this time as steal, so it is now a fifth indicator, with a tolerance of 20%. Lower tolerances for lag and round trips would have blamed nodes for every collection and burst.
 A node that is set aside has less to do and so loses less, and returns. The doubling cool-down bounds that.
 
+**The first form did harm.** In the scaling runs (`d129c86f`) it set aside one of 9 busy nodes for 82 s, and three of 27. Their neighbours then led half as much again, and the one of 9 came back half cold, at 7,000 a second, with waits of up to 9 s.
+A machine that loses 30% still does 70% of its work. So steal now counts only while that machine, and most others, are at most 40% busy.
+
 ## Deaths that come close together
 
 `bench reshard` once had a p99 of 9.6 s, and was then made to wait for recovery between deaths. The first form is back as `--variant hasty-deaths`: it kills a node, starts it 3 s later, and kills the next after 3 s more. Three nodes shared one machine (`416049bc`, before its last rebase).

@@ -159,6 +159,9 @@ final class OutlierDetector {
           it ->
               values.computeIfAbsent(it.getIndicator(), _ -> new ArrayList<>()).add(it.getValue()));
     }
+    // Only machines with time to spare report steal. If most are busy, every machine is needed.
+    values.computeIfPresent(
+        Indicator.STEAL, (_, all) -> 2 * all.size() > reports.size() ? all : null);
     values.values().forEach(Collections::sort);
     return values;
   }

@@ -77,7 +77,9 @@ public final class Measurements {
 
   private int stealPermille = -1;
 
-  /** Records how much of its time this machine loses to its host. Not every system can tell. */
+  /**
+   * Records how much of its time this machine loses to its host. A negative value reports nothing.
+   */
   public synchronized void onSteal(int permille) {
     stealPermille = permille;
   }

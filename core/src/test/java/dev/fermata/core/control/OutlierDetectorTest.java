@@ -14,15 +14,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OutlierDetectorTest {
   @ParameterizedTest
-  @CsvSource({"410, 20, true", "150, 0, false", "410, 130, false"})
-  void aMachineIsSetAsideOnlyIfItLosesFarMoreTimeToItsHostThanTheOthers(
-      int permille, int others, boolean setAside) {
+  @CsvSource({"410, 20, 0, true", "150, 0, 0, false", "410, 130, 0, false", "410, 20, 5, false"})
+  void aMachineIsSetAsideOnlyIfItLosesFarMoreTimeThanTheOthersAndTheyHaveRoom(
+      int permille, int others, int busyNodes, boolean setAside) {
     var view = View.newBuilder();
     var reports = new HashMap<String, List<Measurement>>();
     for (var id : List.of("a", "b", "c", "d", "e")) {
       view.addNodes(NodeInfo.newBuilder().setId(id).setUp(true));
       var steal = Measurement.newBuilder().setIndicator(Indicator.STEAL);
       reports.put(id, List.of(steal.setValue(id.equals("a") ? permille : others).build()));
+    }
+    for (int n = 0; n < busyNodes; n++) {
+      view.addNodes(NodeInfo.newBuilder().setId("busy" + n).setUp(true));
+      reports.put("busy" + n, List.of());
     }
     var detector = new OutlierDetector(view.build(), Timings.DEFAULT);
     for (int round = 0; round < 20; round++) {

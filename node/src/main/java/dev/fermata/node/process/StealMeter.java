@@ -20,12 +20,25 @@ final class StealMeter {
   /** The columns that add up to all time. Steal is the last of them. */
   private static final int COLUMNS = 8;
 
+  private static final int IDLE = 3;
+  private static final int IO_WAIT = 4;
+
+  /**
+   * A busier machine reports nothing. It still does most of its work, and two peers that are as
+   * busy have no room for half of that each.
+   */
+  private static final double MAX_BUSY_SHARE = 0.4;
+
+  static final int NONE = -1;
+
   /** How much the latest period counts in the moving average, so that a burst moves no lead. */
   private static final double WEIGHT = 0.125;
 
   private long total;
   private long stolen;
-  private double share;
+  private long busy;
+  private double stolenShare;
+  private double busyShare;
 
   /**
    * Reports thousandths from a thread of its own. Reports nothing where Linux's file is missing.
@@ -47,7 +60,9 @@ final class StealMeter {
     }
   }
 
-  /** Takes the file's first line, and returns the moving average in thousandths. */
+  /**
+   * Takes the file's first line, and returns the moving average in thousandths, or {@link #NONE}.
+   */
   int add(String line) {
     long[] times =
         Arrays.stream(line.split(" +")).skip(1).limit(COLUMNS).mapToLong(Long::parseLong).toArray();
@@ -56,12 +71,15 @@ final class StealMeter {
     }
     long newTotal = Arrays.stream(times).sum();
     long newStolen = times[COLUMNS - 1];
+    long newBusy = newTotal - newStolen - times[IDLE] - times[IO_WAIT];
     if (total > 0 && newTotal > total) {
-      share +=
-          WEIGHT * (Math.clamp((double) (newStolen - stolen) / (newTotal - total), 0, 1) - share);
+      double period = newTotal - total;
+      stolenShare += WEIGHT * (Math.clamp((newStolen - stolen) / period, 0, 1) - stolenShare);
+      busyShare += WEIGHT * (Math.clamp((newBusy - busy) / period, 0, 1) - busyShare);
     }
     total = newTotal;
     stolen = newStolen;
-    return (int) Math.round(1_000 * share);
+    busy = newBusy;
+    return busyShare > MAX_BUSY_SHARE ? NONE : (int) Math.round(1_000 * stolenShare);
   }
 }

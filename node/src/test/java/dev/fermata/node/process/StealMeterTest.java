@@ -18,6 +18,15 @@ class StealMeterTest {
   }
 
   @Test
+  void aBusyMachineReportsNothing() {
+    int report = 0;
+    for (int n = 1; n < 30; n++) {
+      report = meter.add("cpu  %d 0 0 %d 0 0 0 %d".formatted(50 * n, 10 * n, 40 * n));
+    }
+    assertThat(report).isEqualTo(StealMeter.NONE);
+  }
+
+  @Test
   void aKernelWithoutTheColumnReportsNone() {
     assertThat(meter.add("cpu  1 2 3 4")).isZero();
   }
