@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Judges a restored cluster. Its history is joined to the old one's below the backup's position,
  * and the whole must have one serial order.
  */
-record RestoreCheck(World world, String position) {
+record RestoreCheck(World world, String position, long positionAskedAt) {
   /**
    * The outside services were not restored, so both clusters may rightly have sent the same call.
    */
@@ -44,12 +44,11 @@ record RestoreCheck(World world, String position) {
             .filter(it -> it.submission().isPresent())
             .map(WorkflowHistory::id)
             .collect(toSet());
-    long lastReadBelow =
+    long completeUntil =
         old.all(Event.Read.class).stream()
             .filter(read -> isBelow(read.position()))
             .mapToLong(Event.Read::beganAt)
-            .max()
-            .orElse(Long.MIN_VALUE);
+            .reduce(positionAskedAt, Math::max);
     var endedBelow =
         before.values().stream()
             .filter(outcome -> outcome.position() != null && isBelow(outcome.position()))
@@ -62,7 +61,7 @@ record RestoreCheck(World world, String position) {
               story.calls().forEach(joined::add);
               for (var reply : story.replies()) {
                 boolean inBackup =
-                    endedBelow.contains(story.id()) || reply.endedAt() < lastReadBelow;
+                    endedBelow.contains(story.id()) || reply.endedAt() < completeUntil;
                 joined.add(inBackup ? reply : unconfirmed(reply));
               }
             });

@@ -125,7 +125,7 @@ public final class Simulation {
       newCheck.check(false);
     }
     if (!world.hasFailed()) {
-      new RestoreCheck(world, SerialOrder.text(origin.getPosition()))
+      new RestoreCheck(world, SerialOrder.text(origin.getPosition()), backup.positionAskedAt())
           .judge(history, clientLoad.outcomes(), moved.outcomes());
     }
   }

@@ -42,6 +42,11 @@ public final class BackupClient {
     return Objects.requireNonNull(whole).manifest;
   }
 
+  /** When the backup's position was asked for. The backup has all that was confirmed by then. */
+  public long positionAskedAt() {
+    return Objects.requireNonNull(whole).positionAskedAt;
+  }
+
   /** Loads the backup into a cluster that was founded for it, and lets that serve. */
   public void restoreThrough(Clients target) {
     var backup = Objects.requireNonNull(whole);
@@ -77,6 +82,7 @@ public final class BackupClient {
     private final Map<Integer, BackupResponse> images = new TreeMap<>();
     private final List<List<Piece>> pieces = new ArrayList<>();
     private Manifest manifest = Manifest.getDefaultInstance();
+    private long positionAskedAt;
     private int shards;
     private boolean failed;
 
@@ -112,7 +118,10 @@ public final class BackupClient {
                   done.run();
                 });
           },
-          () -> describe(this::seal));
+          () -> {
+            positionAskedAt = fleet.world.micros();
+            describe(this::seal);
+          });
     }
 
     private void describe(Consumer<Manifest> then) {
