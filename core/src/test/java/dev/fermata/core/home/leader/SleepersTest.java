@@ -70,6 +70,21 @@ class SleepersTest {
   }
 
   @Test
+  void waitsFromBeforeTheIndexByChannelAreSentByTheScan() {
+    sleep(
+        i -> {
+          var append = waitFor("payments/p" + i);
+          append.getBlockedBuilder().clearIndexed();
+          return append;
+        });
+    failOverHome();
+    pay(9_999);
+    run(2_000);
+    pay(7);
+    assertThat(woken).containsExactly("w9999", "w7");
+  }
+
+  @Test
   void aWakeDoesNotWaitForTheScanOfAllWaiters() {
     sleep(i -> waitFor("payments/p" + i));
     // These two ids come last in the scan. One is paid before the failover, and one after it.
