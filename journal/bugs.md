@@ -116,14 +116,10 @@ give that outcome to a long poll for a later workflow of the same id. It is [fix
 
 | Bug | Found by | Fix |
 | --- | --- | --- |
-| A migration that began before a deploy, on a node that then froze, moved a workflow of the new program back to the old one. | Seed 5194859 | The view is refreshed after each workflow is read, and no longer once before the batch. It has no test of its own. |
-| Once in about 75 starts of a sandbox, the watchdog's self-test stopped its thread inside the initializer of `LockSupport`, which then stayed broken in that JVM. | The audit, in a log | The self-test waits until the thread has parked. It has no test of its own. |
 | **A shard with a live majority stopped committing.** With one follower long down, an entry reached the other by pipelining alone. MicroRaft counts the leader's own sync only after sending entries itself, so that entry never committed. A pending change of members then held back the entry that would have freed it. | Seeds 5089815, 5128474, 5195810, 5066982, 5118598 and 5143181 | Every append asks for the leader's flush. Those six seeds pass with it. `PipelineTest` has the case. |
 | Clients' starts waited for ever after a machine was replaced. In both seeds a group of five had dropped a voter that was down, and then lost two of the other four disks: three faults at once. In the first it dropped the voter 0.5 s *after* another had died. | Seeds 5096813 and 5049775 | [The drop needs fresh answers, and a group that still gets there says which node it needs](old-disks.md#four-voters-and-two-lost-disks) (`ReplacementTest`). That case needs an operator. |
 | A migration that began before a deploy, on a node that then froze, moved a workflow of the new program back to the old one. | Seed 5194859 | The view is refreshed after each workflow is read, and no longer once before the batch (`MigrationFaultsTest`). |
 | Once in about 75 starts of a sandbox, the watchdog's self-test stopped its thread inside the initializer of `LockSupport`, which then stayed broken in that JVM. | The audit, in a log | The self-test waits until the thread has parked (`WatchdogTest`). |
-| **A shard with a live majority stopped committing.** With one follower long down, an entry reached the other by pipelining alone. MicroRaft counts the leader's own sync only after sending entries itself, so that entry never committed. A pending change of members then held back the entry that would have freed it. | Seeds 5089815, 5128474, 5195810, 5066982, 5118598 and 5143181 | Every append asks for the leader's flush. Those six seeds pass with it. A scripted test did not reach the bug, so it has no test of its own. |
-| **Still open.** Clients' starts wait for ever after a machine is replaced. In the first seed the control group was changing its members, with one lost and one on an old disk. The second was not examined. | Seeds 5096813 and 5049775 | None yet. |
 | A consumer's read of every key was refused for ever, with many shards on one lane and the simulation's shrunken queues. | Seed 5008295 at `6fb4eb99` | Its first query is sent again for up to a second (`SnapshotsTest`). |
 | A flood of refused reads starved the shards' scans, so that ever fewer reads were served. | `bench stall` | [Scans get time, and equal reads share a snapshot](scheduler.md#the-collapse-with-reads). |
 | A flood of clients' starts left child starts almost no turn. | `bench stall-requests` | They take turns (`LaneSchedulerTest`). |
@@ -136,6 +132,12 @@ Of these 200,000 seeds 23 failed. The other 11 are the resharding that never end
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | A node that was drained while cut off was removed from the view. When its link came back it joined as a new node and was given replicas, though the operator had been told that it could be switched off. With one replica a shard, that could have lost data. | Seed 7049575 at `fdff8bb`, the only failure in 60,000 | A data folder remembers that it was a member, and such a node returns as draining (`DrainTest`). A drain is not reported as done by a view in which the node is not draining. |
+| All the requests that waited for one index were served in one task, however many they were. | Reading, after a wrong guess about the next row's seed | Each gets a slice of its own (`IndexerTest`). |
+| A find read 32 entries of each index to choose between them, however small its slice was. Only the simulation's slices are that small. | Seeds 7071392 at `bae3a0a` and 7234765 at `a2a127e`, `BOUNDS` | It reads no more of each than the slice allows (`StoreWorkTest`). |
+| `unsafe-trust-disk` skipped a new shard's replica that had been created but did not run yet. After a power cut and a lost machine, the resharding waited for a second such command. | Seed 7097945 at `bae3a0a` | The trust is applied when the replica opens (`SplitTest`). |
+| **A shard stopped for good.** A replica without a state won every election, since it ended each term before a tick could see that it had led. Its copy never finished either: without another leader, a source that the rate limit held back for a moment was given up for the next. | Seeds 7212688 and 7218173 at `a2a127e` | After leading without a state it leaves the next elections to the others, and a source that has answered gets the full timeout (`StateRepairTest`). |
+| **A workflow never ended.** A new leader refused an early append for lack of the workflow, logged the same start at the same shard time, and then accepted a duplicate of the append. Its calls went to a worker that no longer listened. | Seed 7252605 at `a2a127e` | An early append names one proposal of its start, so its refusal is final. |
+
 ## The bugs that were left open
 
 Each test below was seen to fail without its fix.
@@ -158,19 +160,36 @@ The benchmark's driver once had not exited when a limit of 800 s ended a run of 
 run of the same length at 700 purchases a second, the verdict came 78 s after the load, and the exit 3.8 s later. After the verdict the driver only closes its connections, kills
 the nodes, deletes their folder (4.4 GB there) and calls `System.exit`, so no other thread can keep it. The first run had four times as much to check and to delete, and
 the limit probably fell in that work.
-| All the requests that waited for one index were served in one task, however many they were. | Reading, after a wrong guess about the next row's seed | Each gets a slice of its own (`IndexerTest`). |
-| A find read 32 entries of each index to choose between them, however small its slice was. Only the simulation's slices are that small. | Seeds 7071392 at `bae3a0a` and 7234765 at `a2a127e`, `BOUNDS` | It reads no more of each than the slice allows (`StoreWorkTest`). |
-| `unsafe-trust-disk` skipped a new shard's replica that had been created but did not run yet. After a power cut and a lost machine, the resharding waited for a second such command. | Seed 7097945 at `bae3a0a` | The trust is applied when the replica opens (`SplitTest`). |
 
 ## On many nodes
 
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | The response to a long poll could be lost with the leader's relay or connection, unnoticed by the asker, which then waited for the poll's end: up to a minute. | Reading, after [a purchase had waited 34 s](many-nodes.md#the-purchase-that-waited-34-s). That this was its cause is not proven | Responses and pongs carry a count of lost links (`LostResponseTest`). |
-| **A shard stopped for good.** A replica without a state won every election, since it ended each term before a tick could see that it had led. Its copy never finished either: without another leader, a source that the rate limit held back for a moment was given up for the next. | Seeds 7212688 and 7218173 at `a2a127e` | After leading without a state it leaves the next elections to the others, and a source that has answered gets the full timeout (`StateRepairTest`). |
 
 ## Found in a sandbox
 
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | A sandbox whose heap filled slowly collected garbage until it was killed, since that time counts for no thread. The kill was taken for a crash, so the workflow ran twice more. A transaction got 503 for over a minute before it ended as `too-costly`. | `RunawayIT` on two cores, whose 503 had been blamed on a busy machine | The watchdog stops a workflow once a full collection leaves the heap 85% full. A kill for CPU time is an overrun, and is not tried again. |
+
+## Found by a review of format 6
+
+Someone who wrote none of it read the changes since `5d74040`, and asked what the tests do not model. Each test below was seen to fail without its fix.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A backup named the format from before its seal. If the next format was switched on just then, an older build would have accepted a file with commands that it cannot read. | Reading; then `BackupTest` | The format is read again after the seal. |
+| During an upgrade, a busy lane asked an older voter to be its proxy for positions, which that build cannot be. By reading, each request then waited for a timeout that grew to 200 ms. | Reading; then `PositionsTest` | Proxies are used only from format 6. |
+
+These runs covered what the simulation leaves out, and found nothing:
+
+| What the simulation leaves out | The run |
+| --- | --- |
+| Two builds in one cluster | Twice, three real nodes went from a build of `5d74040` to the new one and partly back, by ten kills, under purchases and commits of 5,000 puts. An old control leader ordered one resharding, and another followed at format 6. The checker passed 10,024 and 9,090 commits. |
+| Switching a format on | 17,500 seeds at `fc469d0`, with a patch: those that do not reshard and are no multiple of 4 began at format 5, and could switch during their faults. |
+| Different requests under one id | Three clients raced for each of 5,796 ids on real nodes, beside 204 commits of 9,000 puts, 16 kills and pauses, and a resharding. Each id had one winner, and no read saw part of a commit. Four backups from that run were restored and checked. |
+| Commits that queue at their worker as large | `QueuedCommitsTest` |
+
+In a first such run, a resharding did not finish its first split in 45 s, while one of the three nodes was killed or paused about every 4 s. A split needs all of its new
+replicas, and its copy begins again each time. Backups are refused meanwhile.

@@ -91,44 +91,10 @@ version was never committed, the one that stands was judged against the design a
 | The replication simulation (6a36fa5) | In runs that drop absent voters, a replica is deleted only once the move has ended. A superseded replica counts as damaged only in runs that change machines. | **Right,** judged by reading. A real node deletes a replica only when the view no longer lists it, after the move is reported. The first change narrows only the runs that were added in 1f259fb, and the second restores what the older runs did. |
 | `DamageTest`, the size of its values (c997fd6) | They are as large as a blob must be. | **The same.** Without that there would be no blob file to damage. |
 | Audit, when it gained retries and upgrades (4e0ee91) | A repeated call is allowed after a refusal that earns a retry, or if it outlasted a rolling restart's 4 s of grace. | **Right,** judged by reading the rules. Both apply only to events of the new parts. Fetching a recorded answer again still fails, and an election during a rolling restart excuses nothing. |
-| `TestClusterTest.aProgramThatDragsInLibrariesIsRefusedBriefly` | It expected a refusal of JUnit's old class files. Code that no workflow reaches is now ignored, so it expects the workflow to run. | Not yet checked |
-| `RefusalTest`, static arrays and collections | Three samples only declared one, which is now a lookup table. They now change it, and four more samples leak or change one. | Not yet checked |
-| `HttpCallTransportTest`, an oversized answer | It expected a made-up 502, which was then retried. It now expects the real status, marked as truncated; `AwkwardServicesTest` checks what the program is told. | Not yet checked |
-| `OddServicesTest`, headers that are too large | They have 70,000 bytes, not 9,000, since the limit rose from 8 to 64 KiB. A new test sends 20,000. | Not yet checked |
-| `WireMockIT`, the payment | One 401 now earns a keyed call another attempt. The authorization gets one and succeeds; the capture gets two, and is kept as failed as before. | Not yet checked |
-| `RetryTest.newCallsWaitWhileTheirServiceIsDown` | It allows 30 probes in 5 s, not 25, since new calls now probe as well as those that wait. | Not yet checked |
-| `HomesTest` (no test had failed) | The map of homes moved from the stubs to the client. It gives URLs in place of indexes, takes parsed JSON, and is also compared with `ShardMap` at every step of resharding. | Not yet checked |
-| The simulation's `MeteredStore` | It passes `freeze` on to the replica's store. Before, it used the default for memory, which copies the whole store in one task and so broke the bound on reads (seed 101) where a real node does not. Backups in the simulation now use the real image. | Not yet checked |
-| The simulation's `BOUNDS` | A segment of recent deltas may hold 1 MiB, which is the fixed size at which the code cuts it. It was held to the shrunken budget of the run, which no replicated state can follow (seeds 734 and 2418). | Not yet checked |
-| The simulation's `EXACT_BACKUP` | `plead` joins the programs that change no tuple, and so may come back from a backup as running. | Not yet checked |
-| `InspectionIT.anInspectionHoldsNothingThatMakesAReplyToken` | It failed once inspections showed each call's `Idempotency-Key`, a one-way hash that `resend` and `discard` take. It allows that key now. It also forbids the call's own id, in three encodings, and posts replies that are forged from the key. | Not yet checked |
-| Chaos, the full disk, after `ChaosIT` gave up waiting (seed 178936249713482) | The node may run out of space by itself, before the cluster is calm. A node is now ready only after its warm-up, and the load filled the small disk in 8 s. The node stopped as it should, and the test waited for it for ever. | Not yet checked. |
-| `WritingAheadTest` | A save has 4 puts, not 2: it also writes the index of due times and the count of workflows. | Not yet checked. |
-| The story `wake.txt` and `StoryRunner` | They follow the subscriptions that replaced single watches ([takeover.md](takeover.md)). | Not yet checked. |
-| `PositionsTest`, `WitnessesTest`, and the planted `unconfirmed-sequencer` and `unconfirmed-fallback` | The sequencer is gone. The first was rewritten for the counter, the second deleted, and `counter-*` replace the planted bugs. | Not yet checked. |
-| The simulation's `Placement` events, and `PacketValidator` | No placement is recorded for a key that resharding has moved. A packet for an unknown shard is dropped without an error. | Not yet checked. |
-| `bench reshard`, with deaths | It waits for every shard to have a leader before it kills the next node. | Not yet checked. |
-| `FullDiskTest`, `StorageTest` (`NO_CURRENT`), `DamageTest`; the simulation's `Models.judgeAnswer` | They follow the log's own files, and the new kind of failed call (`REJECTED`). | Not yet checked. |
-| `RunawayIT`, `ProgramLinterTest`, `ReplayTest` | They expect the new names of the source files that their messages cite. | Not yet checked. |
-| `SpaceModelTest` | It asks for a counter on every indexed channel, where it used to ask for one if a pattern had over one candidate. | Not yet checked. |
-| `ReplicasTest`, where most disks are lost | It expects the message to name the command `unsafe-trust-disk`, in place of the word "vouch". | Not yet checked. |
-| Simulation, the service that takes cancellation notices (seeds 3048767 and 3086394 at `f5c4bf8`, `NOTHING_LEFT`) | It fails at most 15 times for one key. It used to fail two times in three for ever, and in those seeds did so 22 times running, while the node retried as it should. | Not yet checked. |
-| Simulation, "the same code is never refused" (seed 3046356 at `f5c4bf8`) | A migration may be refused if the code fails at a recorded failed call, as the guide says. The workflow must then really end as `failed` or `cancelled`. | Not yet checked. |
-| `FoundBugsTest.aSeedThatOnceFailedPasses` | Deleted. Its 16 seeds no longer draw the runs that failed: those that were tried passed with their bugs put back. [Each of their bugs has a direct test](timings-and-invariants.md#the-regression-seeds). | Not yet checked. |
-| `SimulationTest`, `fermata simulate` | Half of the seeds now run with other protocol timings. The checks and their limits are the same. | Not yet checked. |
-| `RunawayIT.aTransactionWhoseTakesAllCompete…`, which got a 503 on a busy machine | It sends the transaction again after a 503, as the contract says. Using up 15 s of CPU time took longer than the request's 20 s. The outcome must still be `too-costly`, and no node may exit. | Not yet checked. |
-| The space's stories on reservations | The answer that was printed as `no turn` is printed as `no reservation`. The cases and their answers are the same. | Not yet checked. |
-| The audit's rule for rolling restarts, before it was first committed | It excuses the repeat of a keyed call that stayed unanswered for over 4 s after SIGTERM. Its first run flagged two such calls, of 8 and 6 s, but `operating.md` has always made that exception. | Not yet checked. |
-| The audit's rule for the feed's `limit` | A page may pass its limit with commits at the very next positions, and with no others. The rule was right when it failed: the documents were changed to say this (e90ceee3), and the code was not. | Not yet checked. |
-| The audit's check of `/health/ready`, which got a 503 at a load average of 80 | It first waits up to 25 s, and only while a node says that it is warming up. `operating.md` allows that, and `up` promises only leaders. | Not yet checked. |
-| The audit's evidence that a `Retry-After` was recorded | An inspection must show that very response as `lastError`. The rule had counted `failedAttempts`, which includes broken connections, and so flagged a call whose node was killed 1 ms after the response. | Not yet checked. |
-| The audit's rule that no after-commit call is pending at the end | It applies only if every status was asked for again. In a run that had no time for that, it cited statuses from minutes earlier. Such a run still fails. | Not yet checked. |
-| The audit's forgery "a refused workflow ends on the new code", which once went uncaught | It picks a workflow that was accepted before the deploy began. It had picked by the first send, and one that is accepted later may rightly run the new code. No rule changed. | Not yet checked. |
-| The audit's four new parts | They get 240 s more for judging, and key placements are asked for at the end of a run. | Not yet checked. |
-| The simulation's operator, in seeds 5096813 and 5049775, where a group of five had dropped a voter and then lost two more disks | Its code is unchanged, but it acts in one more case: it starts a blank node wherever a replica's report asks for one, and a group of four voters now does if its silent and lost voters are half of it. Before, such a seed failed as a wedge. It still acts only 30 s after the storm, and only for a machine that is gone for good. | Not yet checked. |
-| `LaneSchedulerTest.refusesReadsAndNoStartWhileTheStartsAloneFit` | Its load lasts 8 s in place of 5, since a read now waits for 5 s in place of 2 before it is refused. Its checks are the same. | Not yet checked. |
-| `PlacementTest.assertEven`, with more nodes than shards | Replicas are no longer spread over all nodes, by design. It now requires that no node has more replicas than a shard has, and that only one shard's nodes have fewer. With fewer nodes it is as before. | Not yet checked |
-| The load driver and the stubs, with `--direct` (no test had failed) | If a home's leader does not answer, they ask that home's other replicas before any other node, as the Java client now does. Like it, they ask the first ready node for the layout, and no longer each node in turn. | Not yet checked |
+| The simulation's operator, in seeds 5096813 and 5049775, where a group of five had dropped a voter and then lost two more disks | Its code is unchanged, but it acts in one more case: it starts a blank node wherever a replica's report asks for one, and a group of four voters now does if its silent and lost voters are half of it. Before, such a seed failed as a wedge. It still acts only 30 s after the storm, and only for a machine that is gone for good. | **Right, but weaker than before.** Two of four voters are no majority, so no promise covers the wait, and the checker still judges the data afterwards. But the code under test now decides when the operator helps: a group that dropped a voter too eagerly would pass. Only `ReplacementTest` would catch that. |
+| `LaneSchedulerTest.refusesReadsAndNoStartWhileTheStartsAloneFit` | Its load lasts 8 s in place of 5, since a read now waits for 5 s in place of 2 before it is refused. Its checks are the same. | **As strict.** The load outlasts the wait by 3 s, as before, and no start may be refused in a longer run. |
+| `PlacementTest.assertEven`, with more nodes than shards | Replicas are no longer spread over all nodes, by design. It now requires that no node has more replicas than a shard has, and that only one shard's nodes have fewer. With fewer nodes it is as before. | **Right for the new layout, and about as strict.** It bounds every node from above, and the number of partly filled ones. The control group's replicas are no longer counted, and a new case checks that its voters lead no shard. |
+| The load driver and the stubs, with `--direct` (no test had failed) | If a home's leader does not answer, they ask that home's other replicas before any other node, as the Java client now does. Like it, they ask the first ready node for the layout, and no longer each node in turn. | **Right.** No check or limit changed, and a request still goes to every node from its third try on. Figures with a dead leader are not comparable with earlier ones, since the driver now finds the new leader sooner. Only one node's answer to `/v1/cluster` is seen while it is ready. |
 | The audit's rule for rolling restarts, before it was first committed | It excuses the repeat of a keyed call that stayed unanswered for over 4 s after SIGTERM. Its first run flagged two such calls, of 8 and 6 s, but `operating.md` has always made that exception. | **Right, but it was wider than the documents, and is now narrower.** It also excused a slow call that arrived long after the stopped process had gone, until its successor was ready. The load now records the exit, and such a call is not excused. |
 | The audit's rule for the feed's `limit` | A page may pass its limit with commits at the very next positions, and with no others. The rule was right when it failed: the documents were changed to say this (e90ceee3), and the code was not. | **Weaker than before, and exactly as strict as the documents.** It still fails a page that goes on over a gap in the positions, and a forgery shows that. The contract sets no limit. The old rule cannot be restored unless the feed changes. |
 | The audit's check of `/health/ready`, which got a 503 at a load average of 80 | It first waits up to 25 s, and only while a node says that it is warming up. `operating.md` allows that, and `up` promises only leaders. | **Right, but it was looser than the documents, and is now tighter.** The 25 s ran from the check, so a much longer warm-up passed. They now run from the return of `up`. |
@@ -136,9 +102,11 @@ version was never committed, the one that stands was judged against the design a
 | The audit's rule that no after-commit call is pending at the end | It applies only if every status was asked for again. In a run that had no time for that, it cited statuses from minutes earlier. Such a run still fails. | **As strict.** A run that is not complete fails by the rule `finishes`, and a call that never got a 2xx fails in any run. |
 | The audit's forgery "a refused workflow ends on the new code", which once went uncaught | It picks a workflow that was accepted before the deploy began. It had picked by the first send, and one that is accepted later may rightly run the new code. No rule changed. | **Right, and as strict.** Only the forgery changed. It now picks a workflow for which the new code is certainly wrong, and must still be caught. |
 | The audit's four new parts | They get 240 s more for judging, and key placements are asked for at the end of a run. | **As strict.** The cluster's deadline is unchanged, and the extra time is the judge's alone. Placements were asked for only once before, too. The resharding comes before every outage, so the last placements are those that the rules need. |
-| The audit's rules for rolling restarts and for `/health/ready` (no test had failed) | Both were narrowed, as their rows above say. | Not yet checked. |
-| The simulation's check of a restored cluster, in seed 7207482 | A reply that the *old* cluster confirmed now counts as confirmed only if it is known to be in the backup: its workflow ended below the backup's position, or it was confirmed before a read below that position began. The seed's purchase began after the backup and ran again with other quotes. The check took the old run's quote of 10 as sure to have been seen, and so rejected `no-funds` for 13. | Not yet checked. |
-| `RunawayIT.aTransactionWhoseTakesAllCompete…` | It is as it was before it got a 503: one request, which must be answered within its 20 s. The verdict above was wrong, since the system was at fault ([bugs](bugs.md#found-in-a-sandbox)). | Not yet checked. |
-| `SleepersTest`, `SpaceHarness` | Their waits are indexed by channel, and their view has the newest format. No check changed. | Not yet checked. |
-| `bench takeover` | The time until the last sleeper wakes was only reported. It must now be within 2 s. | Not yet checked. |
-| `RandomTimingsTest` | It expected every timing to be drawn above its production value too. `busyCounterPerSecond` was added since, and is drawn only from 0 to 30 on purpose, so that simulated runs cross it. It is now a named exception. | Not yet checked. |
+| The audit's rules for rolling restarts and for `/health/ready` (no test had failed) | Both were narrowed, as their rows above say. | **Stricter.** Each change only adds a condition to an excuse, or moves a deadline earlier. A record without exits is judged as before. |
+| The simulation's check of a restored cluster, in seed 7207482 | A reply that the *old* cluster confirmed now counts as confirmed only if it is known to be in the backup: its workflow ended below the backup's position, or it was confirmed before a read below that position began. The seed's purchase began after the backup and ran again with other quotes. The check took the old run's quote of 10 as sure to have been seen, and so rejected `no-funds` for 13. | **Right, but it was wider than it need be, and is now narrower.** It also excused replies between the last such read and the backup's position. Every reply that was confirmed before that position was asked for now counts. 1,000 new seeds pass with that. |
+| `RunawayIT.aTransactionWhoseTakesAllCompete…` | It is as it was before it got a 503: one request, which must be answered within its 20 s. The verdict above was wrong, since the system was at fault ([bugs](bugs.md#found-in-a-sandbox)). | **Stricter.** It is the first version again, with no repeat after a 503. |
+| `SleepersTest`, `SpaceHarness` | Their waits are indexed by channel, and their view has the newest format. No check changed. | **As strict, but it had become narrower.** No case was left with waits from before format 6, which an upgraded cluster still has. One is added. |
+| `bench takeover` | The time until the last sleeper wakes was only reported. It must now be within 2 s. | **Stricter.** A figure became a limit. |
+| `RandomTimingsTest` | It expected every timing to be drawn above its production value too. `busyCounterPerSecond` was added since, and is drawn only from 0 to 30 on purpose, so that simulated runs cross it. It is now a named exception. | **Right.** The exception is one name, and the list must match exactly. Half of the seeds keep the production value, so both ways of getting positions are run. |
+| The simulation's check of a restored cluster, again (no test had failed) | It was narrowed, as its row above says. | Not yet checked. |
+| `PositionsTest`, the cases with a proxy (no test had failed) | Their view has the newest format, which proxies now need. No check changed. | Not yet checked. |
