@@ -434,15 +434,29 @@ final class Run {
     pendingAppend = new PendingAppend();
     parkNow = false;
     worker.appending(this);
-    worker.caller.appendAndSend(append, trace, then(appended -> onAppended(append, appended)));
+    Consumer<Appended> goOn = then(appended -> onAppended(append, appended));
+    worker.caller.appendAndSend(
+        append,
+        trace,
+        appended -> {
+          // Log even if the run has stopped. When an append ends or pauses the workflow, the home's
+          // order to forget the run arrives before this response.
+          if (appended.getAccepted()) {
+            writeProgramLog(append);
+          }
+          goOn.accept(appended);
+        });
+  }
+
+  private void writeProgramLog(Append append) {
+    for (var line : append.getProgress().getLogList()) {
+      PROGRAM_LOG.atLevel(Level.valueOf(line.getLevel())).log("{}: {}", id, line.getText());
+    }
   }
 
   private void onAppended(Append append, Appended appended) {
     if (appended.getAccepted()) {
       startNonce = 0;
-      for (var line : append.getProgress().getLogList()) {
-        PROGRAM_LOG.atLevel(Level.valueOf(line.getLevel())).log("{}: {}", id, line.getText());
-      }
     }
     if (!appended.getAccepted()) {
       drop();
