@@ -110,3 +110,4 @@ version was never committed, the one that stands was judged against the design a
 | `RandomTimingsTest` | It expected every timing to be drawn above its production value too. `busyCounterPerSecond` was added since, and is drawn only from 0 to 30 on purpose, so that simulated runs cross it. It is now a named exception. | **Right.** The exception is one name, and the list must match exactly. Half of the seeds keep the production value, so both ways of getting positions are run. |
 | The simulation's check of a restored cluster, again (no test had failed) | It was narrowed, as its row above says. | Not yet checked. |
 | `PositionsTest`, the cases with a proxy (no test had failed) | Their view has the newest format, which proxies now need. No check changed. | Not yet checked. |
+| `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | Not yet checked. |

@@ -6,7 +6,9 @@ machines of 4 cores, with a round trip of 1 to 3 ms and a sync of 1 to 2 ms, and
 
 ## A new leader that had never led
 
-**Decision: where there are more nodes than shards, fill a node with three replicas before the next gets any.** Every follower then leads another shard.
+**Decision: where there are more nodes than replicas, fill a node with three replicas before the next gets any.** Every follower then leads another shard.
+At first we did so from more nodes than *shards*. `ChaosIT` then waited in vain for a fifth node to get its share of four shards (seed 271465571575928).
+Between the two limits a follower may still lead nothing, and a cluster that crosses the limit moves up to two thirds of its replicas.
 
 Three shards on 12 nodes also leave six followers that lead nothing. We froze the hottest shard's leader at 700 purchases a second, and counted each thread's CPU on its successor.
 

@@ -16,9 +16,10 @@ import java.util.stream.Stream;
 /**
  * How a draft view's replicas are spread over nodes and zones, and where to place another.
  *
- * <p>Where there are more nodes than shards, a node is <i>filled</i> with as many replicas as a
- * shard has before an empty one gets any. Every follower then leads another shard. So when it is
- * elected, its JVM has compiled a leader's code, and it has connections to the other leaders.
+ * <p>Every node gets its share of the replicas. But where there are more nodes than replicas, some
+ * stay empty in any case. There a node is <i>filled</i> with as many replicas as a shard has before
+ * an empty one gets any. Every follower then leads another shard. So when it is elected, its JVM
+ * has compiled a leader's code, and it has connections to the other leaders.
  */
 final class ReplicaLayout {
   /** How many equally light nodes of a zone are compared by their lanes. */
@@ -38,8 +39,11 @@ final class ReplicaLayout {
 
   ReplicaLayout(ViewBuilder draft) {
     this.draft = draft;
+    int shards = draft.groups().size() - 1;
+    int replicas = draft.replicasPerShard();
     // With fewer shards than replicas, some followers lead nothing wherever they are.
-    this.full = draft.groups().size() > draft.replicasPerShard() ? draft.replicasPerShard() : 1;
+    boolean fills = shards >= replicas && draft.nodesThatTakeReplicas() > shards * replicas;
+    this.full = fills ? replicas : 1;
     for (int group = 0; group < draft.groups().size(); group++) {
       count(group, 1);
     }

@@ -167,11 +167,20 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   @Test
   void manyNewNodesAreFilledOneAfterAnother() {
     bootstrap(3, 3, 9, 3);
-    edit(draft -> IntStream.range(3, 27).forEach(i -> draft.enter("n" + i, node(i, 3), true)));
+    edit(draft -> IntStream.range(3, 30).forEach(i -> draft.enter("n" + i, node(i, 3), true)));
     rebalance();
 
     assertEven();
     assertThat(Groups.nodesWithShards(view)).hasSize(9);
+  }
+
+  @Test
+  void aFifthNodeGetsItsShareOfFourShards() {
+    bootstrap(4, 1, 4, 3);
+    edit(draft -> draft.enter("n4", node(4, 1), true));
+    rebalance();
+
+    assertThat(Groups.nodesWithShards(view)).hasSize(5);
   }
 
   @Test
@@ -351,7 +360,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   private void assertEven() {
     var replicas = perNode((group, node) -> group.getReplicasList().contains(node));
     var leads = perNode((group, node) -> group.getPreferredLeader().equals(node));
-    if (view.getNodesCount() < view.getGroupsCount()) {
+    if (view.getNodesCount() <= (view.getGroupsCount() - 1) * view.getReplicasPerShard()) {
       assertThat(replicas.getMax() - replicas.getMin()).as("replicas").isLessThanOrEqualTo(1);
     } else {
       assertFilled();
@@ -360,7 +369,8 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   }
 
   /**
-   * With more nodes than shards: no node has more than its fill, and at most one shard's have less.
+   * With more nodes than replicas: no node has more than its fill, and at most one shard's have
+   * less.
    */
   private void assertFilled() {
     int fill = view.getReplicasPerShard();
