@@ -93,7 +93,7 @@ version was never committed, the one that stands was judged against the design a
 | Audit, when it gained retries and upgrades (4e0ee91) | A repeated call is allowed after a refusal that earns a retry, or if it outlasted a rolling restart's 4 s of grace. | **Right,** judged by reading the rules. Both apply only to events of the new parts. Fetching a recorded answer again still fails, and an election during a rolling restart excuses nothing. |
 | The simulation's operator, in seeds 5096813 and 5049775, where a group of five had dropped a voter and then lost two more disks | Its code is unchanged, but it acts in one more case: it starts a blank node wherever a replica's report asks for one, and a group of four voters now does if its silent and lost voters are half of it. Before, such a seed failed as a wedge. It still acts only 30 s after the storm, and only for a machine that is gone for good. | **Right, but weaker than before.** Two of four voters are no majority, so no promise covers the wait, and the checker still judges the data afterwards. But the code under test now decides when the operator helps: a group that dropped a voter too eagerly would pass. Only `ReplacementTest` would catch that. |
 | `LaneSchedulerTest.refusesReadsAndNoStartWhileTheStartsAloneFit` | Its load lasts 8 s in place of 5, since a read now waits for 5 s in place of 2 before it is refused. Its checks are the same. | **As strict.** The load outlasts the wait by 3 s, as before, and no start may be refused in a longer run. |
-| `PlacementTest.assertEven`, with more nodes than shards | Replicas are no longer spread over all nodes, by design. It now requires that no node has more replicas than a shard has, and that only one shard's nodes have fewer. With fewer nodes it is as before. | **Right for the new layout, and about as strict.** It bounds every node from above, and the number of partly filled ones. The control group's replicas are no longer counted, and a new case checks that its voters lead no shard. |
+| `PlacementTest.assertEven`, with more nodes than shards | Replicas are no longer spread over all nodes, by design. It now requires that no node has more replicas than a shard has, and that only one shard's nodes have fewer. With fewer nodes it is as before. | **It was weaker, and the first opinion missed that:** it let a fifth node go without any replica of four shards, which `ChaosIT` then found. The old check is back up to as many nodes as replicas (below). Beyond that it bounds every node from above, and the number of partly filled ones. The control group's replicas are no longer counted, and a new case checks that its voters lead no shard. |
 | The load driver and the stubs, with `--direct` (no test had failed) | If a home's leader does not answer, they ask that home's other replicas before any other node, as the Java client now does. Like it, they ask the first ready node for the layout, and no longer each node in turn. | **Right.** No check or limit changed, and a request still goes to every node from its third try on. Figures with a dead leader are not comparable with earlier ones, since the driver now finds the new leader sooner. Only one node's answer to `/v1/cluster` is seen while it is ready. |
 | The audit's rule for rolling restarts, before it was first committed | It excuses the repeat of a keyed call that stayed unanswered for over 4 s after SIGTERM. Its first run flagged two such calls, of 8 and 6 s, but `operating.md` has always made that exception. | **Right, but it was wider than the documents, and is now narrower.** It also excused a slow call that arrived long after the stopped process had gone, until its successor was ready. The load now records the exit, and such a call is not excused. |
 | The audit's rule for the feed's `limit` | A page may pass its limit with commits at the very next positions, and with no others. The rule was right when it failed: the documents were changed to say this (e90ceee3), and the code was not. | **Weaker than before, and exactly as strict as the documents.** It still fails a page that goes on over a gap in the positions, and a forgery shows that. The contract sets no limit. The old rule cannot be restored unless the feed changes. |
@@ -110,4 +110,4 @@ version was never committed, the one that stands was judged against the design a
 | `RandomTimingsTest` | It expected every timing to be drawn above its production value too. `busyCounterPerSecond` was added since, and is drawn only from 0 to 30 on purpose, so that simulated runs cross it. It is now a named exception. | **Right.** The exception is one name, and the list must match exactly. Half of the seeds keep the production value, so both ways of getting positions are run. |
 | The simulation's check of a restored cluster, again (no test had failed) | It was narrowed, as its row above says. | Not yet checked. |
 | `PositionsTest`, the cases with a proxy (no test had failed) | Their view has the newest format, which proxies now need. No check changed. | Not yet checked. |
-| `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | Not yet checked. |
+| `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | **Stricter.** The old check applies to more layouts again, and a new case has the fifth node. The case that got 30 nodes makes the same checks. |
