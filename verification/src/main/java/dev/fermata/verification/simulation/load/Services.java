@@ -147,6 +147,15 @@ public final class Services {
         && now < outageEnds.computeIfAbsent(operation, _ -> now + random.scale(1, 20_000));
   }
 
+  /**
+   * A few requests for quotes fail at every attempt. Independent failures would almost never use up
+   * a call's attempts.
+   */
+  private boolean alwaysFails(CallTransport.Post post) {
+    return post.operation().equals("quote")
+        && Math.floorMod(post.idempotencyKey().hashCode(), 1_000) < 100 * faultRate;
+  }
+
   private Event.Handling handling(CallTransport.Post post, String subject) {
     var operation = post.operation();
     if (subject.equals(MUTE)) {
@@ -159,6 +168,9 @@ public final class Services {
               List.of(Event.Handling.ANSWERED, Event.Handling.FAILED, Event.Handling.DROPPED));
       int attempt = noticeAttempts.merge(post.idempotencyKey(), 1, Integer::sum);
       return attempt > MAX_NOTICE_FAILURES ? Event.Handling.ANSWERED : drawn;
+    }
+    if (alwaysFails(post)) {
+      return Event.Handling.FAILED;
     }
     if (isOut(operation)) {
       return random.chance(0.8) ? Event.Handling.FAILED : random.pick(FAILURES);
