@@ -93,7 +93,8 @@ public final class RelayNetwork implements Network, Network.Receiver {
   private @Nullable String relayFor(String node, Packet packet) {
     boolean wantsAnswer =
         switch (packet.getBodyCase()) {
-          case REPLICATION, PING, SEEK, ROUTE_PROBE, INCREMENT -> !node.equals(self);
+          case REPLICATION, PING, SEEK, ROUTE_PROBE, INCREMENT, PROBE, IMAGE_REQUEST ->
+              !node.equals(self);
           default -> false;
         };
     var route = wantsAnswer ? routeTo(node) : routes.get(node);

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.RelayNetwork;
+import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Ping;
+import dev.fermata.core.schema.Probe;
 import dev.fermata.core.schema.View;
 import dev.fermata.memory.MemoryNetwork;
 import dev.fermata.memory.Scheduler;
@@ -17,6 +19,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a pings b ten times a second, and c and d stand by. A link is named by its two ends. */
@@ -35,6 +38,7 @@ class RelayNetworkTest {
   private final class Node implements RelayNetwork.User {
     final RelayNetwork relayNetwork;
     int pongs;
+    int received;
     int lostLinks;
     int reroutings;
 
@@ -49,6 +53,7 @@ class RelayNetworkTest {
 
     @Override
     public void receive(String node, Packet packet) {
+      received++;
       if (packet.hasPing()) {
         relayNetwork.send(node, Packet.newBuilder().setPong(packet.getPing()).build());
       } else if (node.equals("b")) {
@@ -95,6 +100,22 @@ class RelayNetworkTest {
     assertThat(pongsIn(500)).isPositive();
     assertThat(pongsIn(60_000)).isEqualTo(600);
     assertThat(a.reroutings).isOne();
+  }
+
+  /** Node c has nothing else to send to d, so no ping finds the relay for it. */
+  @ParameterizedTest
+  @MethodSource("questionsForOneNode")
+  void aQuestionForOneNodeFindsARelayByItself(Packet question) {
+    broken.add("cd");
+    scheduler.newLoop().every(100, () -> nodes.get(2).relayNetwork.send("d", question));
+    scheduler.runFor(1_000);
+    assertThat(nodes.get(3).received).isPositive();
+  }
+
+  static List<Packet> questionsForOneNode() {
+    return List.of(
+        Packet.newBuilder().setProbe(Probe.getDefaultInstance()).build(),
+        Packet.newBuilder().setImageRequest(BackupRequest.getDefaultInstance()).build());
   }
 
   @Test
