@@ -36,6 +36,7 @@ public final class GroupReconciler {
     long nextOfferAt;
     int offers;
     boolean keepsLead;
+    @Nullable String offeredWhileStopping;
   }
 
   private final int group;
@@ -106,6 +107,10 @@ public final class GroupReconciler {
   private void end() {
     if (term != null && term.pending != null) {
       term.pending.cancel();
+    }
+    // The successor may hand the lead back before this node's next tick could see it lead.
+    if (term != null && term.offeredWhileStopping != null) {
+      leadersWhileStopping.add(term.offeredWhileStopping);
     }
     term = null;
   }
@@ -200,7 +205,9 @@ public final class GroupReconciler {
     }
     if (!successors.isEmpty()) {
       int first = Views.leadsFrom(router.view(), router.self().getNode(), group + 1);
-      log.handOver(successors.get((first + now.offers++) % successors.size()));
+      var successor = successors.get((first + now.offers++) % successors.size());
+      now.offeredWhileStopping = stopping ? successor : null;
+      log.handOver(successor);
     }
   }
 
