@@ -65,6 +65,7 @@ that was busy with other work; the pages say which.
 | [Peers](peers.md) | Restate and DBOS under our own driver |
 | [Earlier runs of the benchmark](earlier-performance-runs.md) | The peers, the baseline, TLS and other traffic, before the scheduler and the present storage |
 | [Growing on real machines](growing.md) | Homes by a declared key, which gained nothing; the ceiling; mistakes of the rig |
+| [The first runs with resharding](first-runs-with-resharding.md) | 3 to 300 machines, before the second attempts |
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
 | [Flow control](flow-control.md) | A burst that closed its own connection for ever |

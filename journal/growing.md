@@ -1,6 +1,6 @@
 # Growing on real machines
 
-[docs/scale.md](../docs/scale.md) has the results. This page has what was tried on the way, and what went wrong.
+[Another page](first-runs-with-resharding.md) has the results, and [a later one](many-nodes.md) the second attempts. This page has what was tried on the way, and what went wrong.
 The machines are those described there.
 
 ## Homes picked by a declared key
@@ -55,7 +55,7 @@ On 300 nodes and 64 shards (`8587ca9`), freezing the hottest shard's leader cost
 | 14 s | The lanes did more, 0.7 cores, and the process needed only 1.1. |
 
 So most of a core went to something that was not a lane, and then stopped. We think that it was the JIT compiling the leader's code, but we took no profile. New connections to hundreds of
-peers, and relaying for them, came on top. **Not fixed.** The options are to keep a shard's replicas on nodes that lead other shards, or to let a follower's links to the busiest askers stay open.
+peers, and relaying for them, came on top. [It was fixed later](many-nodes.md). The options were to keep a shard's replicas on nodes that lead other shards, or to let a follower's links to the busiest askers stay open.
 
 The earlier build lost 2 s here, with one lane. We did not run the two side by side, so we cannot say whether this is a regression. The same holds for the peak on 300 nodes, whose p99 was 38 ms then and is 82 now.
 
@@ -77,7 +77,7 @@ of 183, and `8587ca9` 54 and 112. On the first set, `fdc610b` had had a median o
 
 - **Stalls of 1 to 6 s that were the stubs'.** In the first scaling pass, 9 and 27 nodes had steps with a p99 of seconds, between steps that were fine. No node's lag, sync or round trip
   showed them. The stubs' heaps had grown from 5 to 8 GB in that minute, and touching fresh memory is slow on these machines. A second pass, on the grown heaps, had none over 0.6 s. The heaps are now fixed.
-- **Shares out of step.** A load process that started seconds late held each rate at another time than the others, which split the measured windows. `load --start-at` aligns them, if its time is late enough. With 13 s it was not always, so some rows of [steps.csv](../docs/scale/steps.csv) lie between two rates.
+- **Shares out of step.** A load process that started seconds late held each rate at another time than the others, which split the measured windows. `load --start-at` aligns them, if its time is late enough. With 13 s it was not always, so some rows of [steps.csv](experiments/earlier-scale/steps-growing.csv) lie between two rates.
 - **The first growing run could not be checked.** Our script began to keep one stubs' history 40 s late, so the checker saw answers that nobody had sent, and only 45,687 were parked. The run was repeated.
 
 ## 100,000 seeds

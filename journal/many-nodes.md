@@ -1,6 +1,6 @@
 # What breaks on many nodes, and the second attempts
 
-The [first runs on 300 nodes](earlier-scale-runs.md) missed the targets for a lost leader, a lost zone, the peak and the ceiling, and named a suspect for each.
+The [first runs on 300 nodes](first-runs-with-resharding.md) missed the targets for a lost leader, a lost zone, the peak and the ceiling, and named a suspect for each.
 This page has what was done about each. [docs/scale.md](../docs/scale.md) has the results. Unless a line says otherwise, the figures here are from one run on 12 virtual
 machines of 4 cores, with a round trip of 1 to 3 ms and a sync of 1 to 2 ms, and every result was checked.
 
