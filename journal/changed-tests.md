@@ -113,4 +113,4 @@ version was never committed, the one that stands was judged against the design a
 | `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | **Stricter.** The old check applies to more layouts again, and a new case has the fifth node. The case that got 30 nodes makes the same checks. |
 | The simulation's check of a restored cluster, again (no test had failed) | It was narrowed, as its row above says. | **Stricter.** It only moves the limit later, so more replies must be in the backup. |
 | `PositionsTest`, the cases with a proxy (no test had failed) | Their view has the newest format, which proxies now need. No check changed. | **As strict**, and a new case covers format 5. |
-| `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | Not yet checked. |
+| `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | **Right**, by the author of the rule that it narrows. No test now shows that every follower leads between the two limits, and that is no longer so. |

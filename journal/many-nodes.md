@@ -38,6 +38,8 @@ Three smaller changes keep the successor's peers few.
 - **An election is not announced to spare nodes** that have not been in touch. It had made the winner open a connection to every node.
 - **Clients fall back on a home's other replicas.** The load driver had sent a lost leader's requests to all 300 nodes in turn, each of which then connected to the successor.
 
+On 300 nodes (`4ab5ebf7`) the same fault then cost an affected p99 of 0.65 s, where it had cost 8.8. The successor's compilers took 0.1 to 0.25 of a core. A zone cost 1.4 s, where it had cost 3.7.
+
 ## The purchase that waited 34 s
 
 Its logs are gone, so **we cannot prove the cause**. `LongFreezeTest` freezes a third of 18 simulated nodes for 28 s. In 40 seeds no purchase waited over 3.3 s.
@@ -45,7 +47,7 @@ Its logs are gone, so **we cannot prove the cause**. `LongFreezeTest` freezes a 
 Reading then found a bug that fits. A response can be lost on the leader's side alone: with a relay that freezes, or with a connection that never opened. The asker sends by another path, so it
 notices nothing. An ordinary request is repeated after a second, but a long poll only after its whole hold, which was 60 s, or when the lead moves, as it does some seconds after a zone returns. That run had hundreds of relays, a third of them
 frozen. Responses and pongs now carry the sender's count of lost links, and an asker repeats its long polls when that changes (`LostResponseTest`). Repeating every long poll each few seconds would
-have been simpler, but costs 10,000 requests a second with 50,000 waiting.
+have been simpler, but costs 10,000 requests a second with 50,000 waiting. In the next run on 300 nodes, no ack took over 2.4 s.
 
 ## Positions
 
@@ -70,7 +72,8 @@ Placement gives voters no weight. Where there are spare nodes, the voters are on
 
 A purchase sends its item's shard a check, a prepare and a settle. With hundreds of peers no two of them share a packet. Only the prepare is waited for by an ack. So a leader that serves over 3,000 requests a second advises
 its askers to hold the other two for up to 32 ms, until a packet to that node leaves anyway, and their responses wait likewise. Between nodes that talk all the time this delays nothing. Where it does, a read of a hot channel waits that much longer for its holds.
-It was not compared alone: the case needs hundreds of machines.
+It was not compared alone: the case needs hundreds of machines. With it and the proxies, 300 nodes had a p99 of 80 ms at 20,000 a second, and not 173, and 160 ms at 30,000, and not 6.8 s at 32,000.
+At 43,000 the hottest leader sent 2.2 packets with each write. [It is still the limit](../docs/scale.md#the-ceiling).
 
 `GET /v1/cluster` asks every replica, and each client fetches it every 5 s. The load driver asked each node in turn, which made every node connect to all others. It now keeps to one node, as the Java client does.
 **With thousands of clients on hundreds of shards, the map should come from the view instead.** That was not built.
@@ -83,6 +86,8 @@ A node that is set aside has less to do and so loses less, and returns. The doub
 
 **The first form did harm.** In the scaling runs (`d129c86f`) it set aside one of 9 busy nodes for 82 s, and three of 27. Their neighbours then led half as much again, and the one of 9 came back half cold, at 7,000 a second, with waits of up to 9 s.
 A machine that loses 30% still does 70% of its work. So steal now counts only while that machine, and most others, are at most 40% busy.
+
+One run of the peak on 12 nodes was stopped during its ramp, unchecked, to take this correction.
 
 ## Deaths that come close together
 
