@@ -134,6 +134,7 @@ final class ControlLeader implements Server {
     tickedAtMillis = now;
     if (now - judgedAtMillis >= loop.timings().control().heartbeatMillis) {
       judgedAtMillis = now;
+      heartbeats.starts().forEach(outliers::onProcess);
       planIsDue |= outliers.judge(heartbeats.measurements(), view);
       weightsAreDue |= loads.observe(heartbeats.requestRates(view.getGroupsCount()));
       planIsDue |= weightsAreDue;

@@ -46,6 +46,9 @@ final class OutlierDetector {
     int points;
     int relapses;
 
+    /** The start of the process that was last heard from, or 0. */
+    long start;
+
     /** How long the node has been healthy, since the verdict last changed. */
     long healthyMillis;
   }
@@ -89,6 +92,18 @@ final class OutlierDetector {
     var status = statusOf(node.getId());
     var judged = node.toBuilder().setRelapses(status.relapses);
     return (status.verdict == null ? judged.clearSlow() : judged.setSlow(status.verdict)).build();
+  }
+
+  /**
+   * Notes which process a node runs, and forgets the relapses of an earlier one. A new process is
+   * often slow at first, so each restart would otherwise double the cool-down.
+   */
+  void onProcess(String node, long start) {
+    var status = statusOf(node);
+    if (status.start != 0 && status.start != start) {
+      status.relapses = 0;
+    }
+    status.start = start;
   }
 
   /**

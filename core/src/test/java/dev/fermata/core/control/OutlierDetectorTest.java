@@ -9,10 +9,24 @@ import dev.fermata.core.schema.Slowness.Indicator;
 import dev.fermata.core.schema.View;
 import java.util.HashMap;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OutlierDetectorTest {
+  @Test
+  void aRestartForgetsTheRelapses() {
+    var node = NodeInfo.newBuilder().setId("a").setRelapses(4).build();
+    var detector = new OutlierDetector(View.newBuilder().addNodes(node).build(), Timings.DEFAULT);
+
+    detector.onProcess("a", 7);
+    detector.onProcess("a", 7);
+    assertThat(detector.judged(node).getRelapses()).isEqualTo(4);
+
+    detector.onProcess("a", 8);
+    assertThat(detector.judged(node).getRelapses()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"410, 20, 0, true", "150, 0, 0, false", "410, 130, 0, false", "410, 20, 5, false"})
   void aMachineIsSetAsideOnlyIfItLosesFarMoreTimeThanTheOthersAndTheyHaveRoom(
