@@ -584,7 +584,6 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (closed) {
       return;
     }
-    host.disk.writeState(List.of(applier.store.erasure()), () -> {});
     if (inLog) {
       while (committed.index() < copy.getApplied().getIndex()) {
         passNextEntry();
@@ -595,6 +594,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
     repair.onCopyInstalled();
     applier = appliers.apply(copy);
+    // A damaged copy may have lost the write of its head. The disk's head then names an older
+    // state.
+    if (applier.store.checkForDamage() == null) {
+      applier.store.sweep();
+    }
     applier.store.onFailedRead(this::resume);
     unapplied = new UnappliedEntries(host, applier, log, this::resume);
     lastCommandAtMillis = host.loop.millis();

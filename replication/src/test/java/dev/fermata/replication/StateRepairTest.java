@@ -204,6 +204,29 @@ class StateRepairTest {
     expectRepaired();
   }
 
+  /** The copy drops its writes, so the head on the disk still names the old state. */
+  @Test
+  void theOldStateIsKeptIfItsCopyIsDamagedOnTheWay() {
+    s.keepWriting(10);
+    rotAll(s.c);
+    s.c.disk.scrub(true);
+    s.links =
+        (from, to, sent) -> {
+          if (from == s.c && sent.getFetch().getNumber() > 0) {
+            rotAll(s.c);
+            s.c.disk.scrub(true);
+          }
+          return to != s.c || !sent.hasChunk() || s.figure("COPY_FINISHED") == 0;
+        };
+    assertThat(s.runUntil(() -> s.figure("COPY_FINISHED") > 0, 30_000)).isTrue();
+    s.runFor(1000);
+    s.c.restart(MemoryDisk::crash);
+    s.runFor(1000);
+    s.connectAll();
+    s.c.disk.scrub(false);
+    expectRepaired();
+  }
+
   @Test
   void aLogThatLostRecordsIsWholeAgainBeforeTheNextRestart() {
     s.write(s.a);

@@ -243,15 +243,11 @@ public final class StateStore implements Store {
     closed = true;
   }
 
-  /** Deletes what a crash in the middle of a copy has left under other generations. */
+  /** Deletes the other generations: replaced states, and copies that a crash has cut short. */
   public void sweep() {
     var below = Keys.delete(group, 1, generation);
     var above = Keys.delete(group, generation + 1, Long.MAX_VALUE);
     host.disk.writeState(List.of(below, above), () -> {});
-  }
-
-  public Change erasure() {
-    return Keys.delete(group, generation, generation + 1);
   }
 
   public byte[] diskKeyOf(byte[] key) {
