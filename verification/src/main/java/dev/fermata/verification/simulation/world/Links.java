@@ -48,9 +48,10 @@ public final class Links implements MemoryNetwork.Conditions {
     for (var fault : faults) {
       delays = fault.alter(from, to, packet, delays);
     }
-    if (packet.getRequest().getHome().hasStart()) {
-      purges.onStartSent(
-          packet.getRequest().getHome().getStart().getWorkflow(), Math.max(1, delays.length));
+    var home = packet.getRequest().getHome();
+    if (home.hasStart() || home.hasChild()) {
+      var start = home.hasChild() ? home.getChild() : home.getStart();
+      purges.onStartSent(start.getWorkflow(), Math.max(1, delays.length));
     }
     if (world.isTraced() && !packet.hasReplication() && !packet.hasPing() && !packet.hasPong()) {
       var fate = Arrays.toString(delays);
