@@ -196,8 +196,9 @@ These runs covered what the simulation leaves out, and found nothing:
 In a first such run, a resharding did not finish its first split in 45 s, while one of the three nodes was killed or paused about every 4 s. A split needs all of its new
 replicas, and its copy begins again each time. Backups are refused meanwhile.
 
-## Found by the fault tests on two cores
+## Found by the last fault tests
 
 | Bug | Found by | Fix |
 | --- | --- | --- |
 | A node stayed out of service for over three minutes. It had been set aside as slow five times, three of them just after a restart, and each time had doubled its cool-down. The logs show that; the probe's own answer was not kept. | `ChaosIT` with five replicas, seed 225058567861248 at `1e12d688` | A restart forgets a node's relapses (`OutlierDetectorTest`). |
+| A stopping node gave a call in flight only 3.8 s of the promised 4, so the call was sent again. It counted from its last first send, which came before the signal. | The independent check, on real machines, at `ffe18162` | It also counts from the beginning of the stop (`CallerTest`). |

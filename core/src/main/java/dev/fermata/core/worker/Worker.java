@@ -102,10 +102,14 @@ public final class Worker {
   public void leave(Runnable then) {
     leaving = true;
     runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
-    if (caller.isDrained(loop.timings().workflow().callDrainMillis)) {
+    awaitCalls(loop.millis(), then);
+  }
+
+  private void awaitCalls(long sinceMillis, Runnable then) {
+    if (caller.isDrained(sinceMillis, loop.timings().workflow().callDrainMillis)) {
       then.run();
     } else {
-      loop.after(loop.timings().rpc().localPollMillis, () -> leave(then));
+      loop.after(loop.timings().rpc().localPollMillis, () -> awaitCalls(sinceMillis, then));
     }
   }
 

@@ -54,7 +54,8 @@ public final class WorkflowTimings extends TimingGroup {
   public final long callTimeoutSlackMillis = vary(5_000);
 
   /**
-   * A worker that is shutting down waits for responses for at most this long after its last send.
+   * A worker that is shutting down waits for responses for this long after it began to, and after
+   * its last send.
    */
   public final long callDrainMillis = vary(4_000);
 

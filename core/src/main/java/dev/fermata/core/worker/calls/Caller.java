@@ -230,13 +230,12 @@ public final class Caller {
   }
 
   /**
-   * Whether this process could stop without losing a call. Calls in flight are ignored once the
-   * last was sent over {@code slowMillis} ago.
+   * Whether this process could stop without losing a call. Calls in flight are ignored once {@code
+   * slowMillis} have passed since both the last first send and the beginning of the stop.
    */
-  public boolean isDrained(long slowMillis) {
-    return openRequests == 0
-        && arrived.isEmpty()
-        && (inFlight == 0 || loop.millis() - lastFirstSendAt > slowMillis);
+  public boolean isDrained(long stopBeganAtMillis, long slowMillis) {
+    long waitedMillis = loop.millis() - Math.max(lastFirstSendAt, stopBeganAtMillis);
+    return openRequests == 0 && arrived.isEmpty() && (inFlight == 0 || waitedMillis > slowMillis);
   }
 
   private void post(Grant grant, String baseUrl) {

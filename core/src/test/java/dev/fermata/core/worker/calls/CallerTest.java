@@ -47,10 +47,21 @@ class CallerTest {
   void itWaitsOnlyBrieflyAndAStoppingProcessWaitsForIt() {
     sendWithAQuote(keyed("approver"));
     respond("approver", 202);
-    assertThat(caller.isDrained(0)).isFalse();
+    assertThat(caller.isDrained(0, 0)).isFalse();
     harness.loop.runFor(100);
     assertThat(reports).containsExactly(List.of(ACCEPTED));
-    assertThat(caller.isDrained(0)).isTrue();
+    assertThat(caller.isDrained(0, 0)).isTrue();
+  }
+
+  @Test
+  void aStoppingProcessGivesAnOldCallTheWholeWait() {
+    sendWithAQuote(keyed("approver"));
+    harness.loop.runFor(3_000);
+    long stopBeganAt = harness.loop.millis();
+    harness.loop.runFor(3_900);
+    assertThat(caller.isDrained(stopBeganAt, 4_000)).isFalse();
+    harness.loop.runFor(200);
+    assertThat(caller.isDrained(stopBeganAt, 4_000)).isTrue();
   }
 
   static Stream<Intent.Builder> urgentCalls() {
