@@ -4,12 +4,12 @@ A check that has never failed may be unable to. Each patch in [verification/plan
 one real mistake. `verification/planted/run` applies it to a scratch copy of the files that it touches,
 compiles those, and runs seeds from 1 upward until one fails.
 
-**The simulation of the whole cluster catches 61 of 65.** It missed the other four in 5,000 seeds each. They are all in
-`replication`, whose own `RulesTest` catches them.
+**The simulation of the whole cluster catches 60 of 65.** A scripted test catches each of the other five.
+All 65 were run at commit `ffe18162`.
 
 ## Caught
 
-The seed is the first that failed at commit `6fb4eb99`, and it passes without the patch. It says roughly how many seeds
+The seed is the first that failed at that commit, and it passes without the patch. It says roughly how many seeds
 a mistake takes, since a change to the code can change what every seed does. A run ends at its first failure, and the table names that check.
 `world.Check` explains the simulation's own checks. `checker.Rule` explains those of the checker, which sees only what clients and services saw.
 A rule in brackets is the one that a restored cluster broke.
@@ -18,51 +18,50 @@ A rule in brackets is the one that a restored cluster broke.
 
 | Patch | The mistake | Caught by | Seed |
 | --- | --- | --- | --- |
-| `abort-on-unchecked-view` | A workflow aborts on what it observed, though that is no longer so. | `SERIAL_ORDER` | 8 |
-| `check-skips-timestamp-cache` | A commit may take a position below an abort that has missed it. | `SERIAL_ORDER` | 4 |
-| `commit-skips-timestamp-cache` | A commit may take a position below one whose effects it has used. | `SERIAL_ORDER` | 2,063 |
-| `counter-restarts-in-old-epoch` | A restarted replica of the counter answers at once, from zero. | `HONEST_ANSWERS` | 20 |
-| `counter-without-write-back` | A position is used although no majority of the counter's replicas has reached it. | `HONEST_ANSWERS` | 4 |
-| `grant-ignores-other-claims` | A hold is granted though it could make the claims of an earlier one false. | `SERIAL_ORDER` | 59 |
-| `last-decision-stands` | A later decision replaces an earlier one. | `INVARIANT` | 2 |
-| `new-leader-forgets-reads` | A new leader forgets that earlier ones have answered reads. | `SERIAL_ORDER` | 109 |
-| `no-inquiries` | A shard never asks about a hold whose home has given up on it. | `FINISHES` | 558 |
-| `old-leader-answers-inquiry` | A deposed home says "aborted" of an attempt from a later term. | `SERIAL_ORDER` | 2,252 |
+| `abort-on-unchecked-view` | A workflow aborts on what it observed, though that is no longer so. | `SERIAL_ORDER` | 2 |
+| `check-skips-timestamp-cache` | A commit may take a position below an abort that has missed it. | `SERIAL_ORDER` | 6 |
+| `commit-skips-timestamp-cache` | A commit may take a position below one whose effects it has used. | `SERIAL_ORDER` | 1,346 |
+| `counter-restarts-in-old-epoch` | A restarted replica of the counter answers at once, from zero. | `REAL_TIME` | 6 |
+| `counter-without-write-back` | A position is used although no majority of the counter's replicas has reached it. | `REAL_TIME` | 2 |
+| `grant-ignores-other-claims` | A hold is granted though it could make the claims of an earlier one false. | `INVARIANT` | 183 |
+| `last-decision-stands` | A later decision replaces an earlier one. | `INVARIANT` | 7 |
+| `new-leader-forgets-reads` | A new leader forgets that earlier ones have answered reads. | `SERIAL_ORDER` | 112 |
+| `no-inquiries` | A shard never asks about a hold whose home has given up on it. | `FINISHES` | 82 |
 | `position-before-prepare` | A commit keeps the position that it took before it had its holds, whatever the shards say. | `EXACT_BACKUP` (`SERIAL_ORDER`) | 2 |
 | `prepare-after-settlement` | A shard does not remember the attempts that it has settled. | `SERIAL_ORDER` | 170 |
 | `read-sees-later-commits` | A read forgets to undo the commits above its position. | `SERIAL_ORDER` | 1 |
 | `read-skips-holds` | A read does not wait for the holds that overlap it. | `SERIAL_ORDER` | 1 |
-| `read-skips-timestamp-cache` | A commit may take a position below a read that has missed it. | `SERIAL_ORDER` | 3 |
-| `unconfirmed-shard-leader` | A shard answers a read without confirming that it still leads. | `SERIAL_ORDER` | 104 |
+| `read-skips-timestamp-cache` | A commit may take a position below a read that has missed it. | `SERIAL_ORDER` | 1 |
+| `unconfirmed-shard-leader` | A shard answers a read without confirming that it still leads. | `SERIAL_ORDER` | 106 |
 
 ### Replication
 
 | Patch | The mistake | Caught by | Seed |
 | --- | --- | --- | --- |
-| `ack-before-fsync` | A follower acknowledges entries that its disk does not have yet. | `ONE_LOG` | 58 |
+| `ack-before-fsync` | A follower acknowledges entries that its disk does not have yet. | `ONE_LOG` | 2 |
 | `diff-on-later-base` | A follower takes a diff although it has saved a state in the middle of it. | `ONE_STATE` | 1 |
-| `log-trimmed-before-flush` | The log is trimmed up to what is applied, though the state has not been flushed. | `FINISHES` | 27 |
-| `no-relays` | A broken link is waited for. | `NOTHING_LEFT` | 24 |
+| `log-trimmed-before-flush` | The log is trimmed up to what is applied, though the state has not been flushed. | `FINISHES` | 11 |
+| `no-relays` | A broken link is waited for. | `NOTHING_LEFT` | 23 |
 | `saves-differ` | A save ends the segment of recent deltas, so the stored bytes depend on when it came. | `ONE_STATE` | 1 |
-| `trusted-old-disk` | A replica believes whatever disk it starts on. | `ONE_LOG` | 2 |
-| `unproven-votes-count` | A replica that may have forgotten votes like any other. | `ONE_LOG` | 9 |
+| `trusted-old-disk` | A replica believes whatever disk it starts on. | `ONE_LEADER` | 2 |
+| `unproven-votes-count` | A replica that may have forgotten votes like any other. | `ONE_LOG` | 2 |
 
 ### Incarnations and stop tokens
 
 | Patch | The mistake | Caught by | Seed |
 | --- | --- | --- | --- |
-| `candidate-keeps-incarnation` | An unproven candidate wins without fencing the older machines of its node. | `ONE_LOG` | 101 |
+| `candidate-keeps-incarnation` | An unproven candidate wins without fencing the older machines of its node. | `HONEST_ANSWERS` | 197 |
 | `old-machine-counts` | A machine that has been replaced is heard like any other. | `ONE_LOG` | 15 |
-| `token-keeps-mark` | A replica that leaves a token is still proven by the mark of its machine. | `ONE_LOG` | 253 |
-| `token-not-spent` | A token proves every disk that shows it. | `ONE_LEADER` | 2 |
+| `token-keeps-mark` | A replica that leaves a token is still proven by the mark of its machine. | `ONE_LOG` | 33 |
+| `token-not-spent` | A token proves every disk that shows it. | `ONE_LOG` | 112 |
 
 ### Damage, backups and purging
 
 | Patch | The mistake | Caught by | Seed |
 | --- | --- | --- | --- |
-| `backup-keeps-whole-tail` | A backup keeps the commits above its position that a shard applied before its seal. | `EXACT_BACKUP` | 34 |
-| `backup-seals-early` | A shard seals its part of a backup without waiting for the commits that are open. | `EXACT_BACKUP` (`SERIAL_ORDER`) | 55 |
-| `damage-reads-as-missing` | A damaged value of the state reads as if it were not there. | `ONE_LOG` | 3 |
+| `backup-keeps-whole-tail` | A backup keeps the commits above its position that a shard applied before its seal. | `EXACT_BACKUP` | 15 |
+| `backup-seals-early` | A shard seals its part of a backup without waiting for the commits that are open. | `EXACT_BACKUP` (`SERIAL_ORDER`) | 17 |
+| `damage-reads-as-missing` | A damaged value of the state reads as if it were not there. | `ONE_LOG` | 11 |
 | `outcome-purged-with-journal` | An outcome is purged as soon as its journal is, while its client may still ask again. | `HONEST_ANSWERS` | 8 |
 | `purged-outcome-stays-cached` | A purged outcome stays in memory, and so still answers for its id. | `FINISHES` | 8 |
 | `purged-with-undelivered-calls` | A workflow counts as finished, and is purged, while its after-commit calls wait. | `NOTHING_LEFT` | 2 |
@@ -72,11 +71,11 @@ A rule in brackets is the one that a restored cluster broke.
 
 | Patch | The mistake | Caught by | Seed |
 | --- | --- | --- | --- |
-| `call-on-unchecked-view` | A workflow makes a call on what it has seen or guessed, without checking that first. | `TRUE_VIEW` | 6 |
-| `dropped-after-commit-call` | An after-commit call that is refused is closed like any other, and so dropped. | `DELIVERED` | 1 |
-| `forgotten-attempts` | Failed attempts are not counted, so a policy has no limit. | `FETCHED_ONCE` | 1,834 |
-| `ignored-retry-after` | A retry waits for its backoff alone. | `RETRY_AFTER` | 11 |
-| `resent-once-call` | A once call whose owner was lost is sent again. | `SENT_ONCE` | 1 |
+| `call-on-unchecked-view` | A workflow makes a call on what it has seen or guessed, without checking that first. | `TRUE_VIEW` | 10 |
+| `dropped-after-commit-call` | An after-commit call that is refused is closed like any other, and so dropped. | `DELIVERED` | 4 |
+| `forgotten-attempts` | Failed attempts are not counted, so a policy has no limit. | `FINISHES` | 256 |
+| `ignored-retry-after` | A retry waits for its backoff alone. | `RETRY_AFTER` | 19 |
+| `resent-once-call` | A once call whose owner was lost is sent again. | `SENT_ONCE` | 32 |
 | `unsent-cancellation-notice` | A service is not told that a call which it accepted has timed out. | `DELIVERED` | 209 |
 
 ### Workflows, timers and triggers
@@ -84,40 +83,45 @@ A rule in brackets is the one that a restored cluster broke.
 | Patch | The mistake | Caught by | Seed |
 | --- | --- | --- | --- |
 | `consumer-takes-nothing` | A consumer's workflow does not take its tuple. | `HONEST_ANSWERS` | 3 |
-| `lost-watches-not-resent` | A home does not send its watches again when the watched shard has lost them. | `FINISHES` | 17 |
+| `lost-watches-not-resent` | A home does not send its watches again when the watched shard has lost them. | `FINISHES` | 70 |
 | `new-leader-forgets-timers` | A new leader does not set the timers of the workflows that sleep. | `FINISHES` | 2 |
-| `timers-by-wall-clock` | Shard time follows the wall clock. | `HONEST_ANSWERS` | 50 |
+| `timers-by-wall-clock` | Shard time follows the wall clock. | `HONEST_ANSWERS` | 61 |
 | `timers-fire-early` | A new leader counts the time since its replica started as not yet logged. | `TRUE_RESULT` | 2 |
 | `unconfirmed-status` | A home tells a workflow's status without confirming the lead. | `HONEST_ANSWERS` | 1 |
-| `unfenced-append` | An append is accepted from a worker that has been replaced. | `SENT_ONCE` | 1 |
+| `unfenced-append` | An append is accepted from a worker that has been replaced. | `FETCHED_ONCE` | 2 |
 
 ### Pausing and migration
 
 | Patch | The mistake | Caught by | Seed |
 | --- | --- | --- | --- |
-| `migration-fences-nobody` | A worker that still has the old program may append after a migration. | `FINISHES` | 15 |
-| `migration-forgets-rewinds` | A rewind keeps no copy of the journal, so a migration cannot account for its calls. | `HONEST_ANSWERS` | 136 |
+| `migration-fences-nobody` | A worker that still has the old program may append after a migration. | `FETCHED_ONCE` | 4 |
+| `migration-forgets-rewinds` | A rewind keeps no copy of the journal, so a migration cannot account for its calls. | `HONEST_ANSWERS` | 703 |
 | `migration-ignores-open-calls` | A migration checks the journal, but not the keys of calls that the journal has not used. | `FETCHED_ONCE` | 1 |
-| `migration-ignores-revision` | A migration counts although the workflow has appended since its journal was checked. | `FETCHED_ONCE` | 41 |
-| `paused-workflow-runs` | A paused workflow is still given to workers. | `HONEST_ANSWERS` | 4 |
-| `resume-does-not-wake` | A workflow that was parked when it was paused no longer watches the space once it is resumed. | `FINISHES` | 16 |
+| `migration-ignores-revision` | A migration counts although the workflow has appended since its journal was checked. | `FETCHED_ONCE` | 1 |
+| `paused-workflow-runs` | A paused workflow is still given to workers. | `HONEST_ANSWERS` | 7 |
+| `resume-does-not-wake` | A workflow that was parked when it was paused no longer watches the space once it is resumed. | `FINISHES` | 13 |
 
 ### The change feed, read-only workflows and resharding
 
 | Patch | The mistake | Caught by | Seed |
 | --- | --- | --- | --- |
-| `feed-continues-lost-history` | A restored cluster accepts a position that the old one gave out after the backup. | `EXACT_BACKUP` | 34 |
+| `feed-continues-lost-history` | A restored cluster accepts a position that the old one gave out after the backup. | `EXACT_BACKUP` | 40 |
 | `feed-outruns-a-shard` | A page of the change feed goes beyond where one shard's answer ends. | `CHANGE_FEED` | 1 |
 | `feed-repeats-both-halves` | After a split, both halves report the changes from before it. | `CHANGE_FEED` | 8 |
-| `feed-skips-timestamp-cache` | A commit may take a position below a page of the change feed that has missed it. | `CHANGE_FEED` | 8 |
-| `report-forgets-its-snapshot` | A read-only workflow takes a new snapshot after a wait. | `EXACT_BACKUP` (`SERIAL_ORDER`) | 2 |
-| `report-skips-the-archive` | An old snapshot does not undo the changes that have been archived. | `EXACT_BACKUP` (`SERIAL_ORDER`) | 2 |
+| `feed-skips-timestamp-cache` | A commit may take a position below a page of the change feed that has missed it. | `CHANGE_FEED` | 7 |
+| `report-forgets-its-snapshot` | A read-only workflow takes a new snapshot after a wait. | `SERIAL_ORDER` | 1 |
+| `report-skips-the-archive` | An old snapshot does not undo the changes that have been archived. | `SERIAL_ORDER` | 9 |
 | `split-before-last-writes` | A shard logs its split without sending the writes since its last save. | `INVARIANT` | 8 |
-| `split-serves-old-map` | A shard that has split still takes prepares for the keys that it gave away. | `SERIAL_ORDER` | 19 |
+| `split-serves-old-map` | A shard that has split still takes prepares for the keys that it gave away. | `EXACT_BACKUP` (`SERIAL_ORDER`) | 53 |
 
 ## Missed
 
-These patches are in `verification/planted/missed`. Each passed seeds 1 to 5,000 at commit `e90ceee3`. They need five or six
+These patches are in `verification/planted/missed`.
+
+`old-leader-answers-inquiry` lets a deposed home say "aborted" of an attempt from a later term. It passed seeds 1 to 10,000 at `ffe18162`, though
+seed 2,252 caught it at `6fb4eb99` and seed 7,530 at `d129c86f`. `FoundBugsTest.aDeposedHomeSaysNothingOfItsSuccessorsAttempts` fails with it.
+
+The other four are in `replication`. Each passed seeds 1 to 5,000 at commit `e90ceee3`, and no seeds have been run with them since. They need five or six
 particular steps in a row, and the simulation's faults are short (see [identity](identity.md)). `RulesTest` has a scripted history
 for each, which loses a write with the patch applied, and `run` runs that test instead of seeds.
 `MachineWalk` is the random walk in `replication`'s own tests; it was run at `e90ceee3` too.
@@ -136,13 +140,15 @@ So three of these rules are guarded only by a history that we wrote by hand. The
 - **A miss can mean that a fault is lacking.** `unconfirmed-shard-leader` passed 600 seeds at first, and `unconfirmed-status` took 525.
   The simulation had no good way to make a leader that is out of date and does not know it. With a fault for just that, they failed at seeds 30 and 8.
 - **A miss can also mean too few seeds.** `old-leader-answers-inquiry` was long listed as missed, after 1,500 seeds. It needs an old hold
-  that still commits, on a shard that asks a frozen former leader of its home just as that wakes. It and two others take about 2,000 seeds,
-  so `run` now tries 10,000 before it gives up. A few hundred seeds before a commit would not find these three.
-- **First seeds vary widely.** `no-inquiries` has been caught at seeds 16, 976 and 558, and `commit-skips-timestamp-cache` at 276 and 2,063.
+  that still commits, on a shard that asks a frozen former leader of its home just as that wakes. It takes thousands of seeds, as does
+  `commit-skips-timestamp-cache`, so `run` tries 10,000 before it gives up. A few hundred seeds before a commit would not find them.
+- **A bug that was caught by luck is missed later.** `forgotten-attempts` fell at seed 1,834, and then passed 10,000 seeds at `d129c86f`. The simulated services failed each
+  request independently, so a call almost never used up its attempts. Now a few calls fail every time. `RetryTest` catches it too.
+- **First seeds vary widely.** `no-inquiries` has been caught at seeds 16, 976, 558 and 82, and `commit-skips-timestamp-cache` at 276, 2,063 and 1,346.
   Nobody has looked into whether that is chance.
-- **A cluster that stops is weaker evidence than a wrong answer.** About 3 seeds in 100,000 fail without any patch, with a resharding that never ends.
-  The first failures of `no-inquiries` and `no-relays` look somewhat like that, so we looked for the next ones: seeds 1,903 and 45, which also pass without the patch.
-- **Some mistakes that threaten safety show first as something else.** `migration-fences-nobody` and `log-trimmed-before-flush` stop the cluster's work,
-  `migration-forgets-rewinds` refuses a sound migration, and `last-decision-stands` trips an invariant. The table does not show that the checker would have caught those too.
+- **A cluster that stops is weaker evidence than a wrong answer.** A few seeds in 100,000 [fail without any patch](bugs.md), some of them in that way.
+  So each seed in the tables was also run without its patch.
+- **Some mistakes that threaten safety show first as something else.** `forgotten-attempts` and `log-trimmed-before-flush` stop the cluster's work,
+  `migration-forgets-rewinds` and `candidate-keeps-incarnation` refuse a sound request, and `last-decision-stands` and `grant-ignores-other-claims` trip an invariant. The table does not show that the checker would have caught those too.
 - **A patch that applies may not compile.** `abort-on-unchecked-view` did not after a refactoring, so `run` stopped before it tried any bug. Run it after changing
   code that a patch touches.
