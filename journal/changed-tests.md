@@ -114,6 +114,5 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's check of a restored cluster, again (no test had failed) | It was narrowed, as its row above says. | **Stricter.** It only moves the limit later, so more replies must be in the backup. |
 | `PositionsTest`, the cases with a proxy (no test had failed) | Their view has the newest format, which proxies now need. No check changed. | **As strict**, and a new case covers format 5. |
 | `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | **Right**, by the author of the rule that it narrows. No test now shows that every follower leads between the two limits, and that is no longer so. |
-| `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | Not yet checked. |
-| The simulation's `PurgeLimit`, through `Links` (seeds 9058719, 9078189 and 9144848 had failed) | An outcome was already kept while a repeat of a client's start was on its way. The same now holds for a child's start. A repeat that arrives after the purge rightly runs again, and the simulated retention is 1 s. | Not yet checked. |
+| The simulation's `PurgeLimit`, through `Links` (seeds 9058719, 9078189 and 9144848 had failed) | An outcome was already kept while a repeat of a client's start was on its way. The same now holds for a child's start. A repeat that arrives after the purge rightly runs again, and the simulated retention is 1 s. | **Right.** It only postpones a purge while a packet is in flight, as for clients' starts. |
 | The planted `old-leader-answers-inquiry` | It passed 10,000 seeds, so it is listed as missed, and `run` demands that `FoundBugsTest` fails with it. | Not yet checked. |

@@ -69,7 +69,9 @@ The bugs are in [bugs.md](bugs.md). Each batch ran on the fixes of the one befor
 | 100,000 (from 2,000,001, at 9f16197) | 1 | Seed 2096122: a reclaim that had waited 12 s took calls from a worker that had just sent them again |
 | 95,000 (from 2,100,001, at 35821a4) | 1 | Seed 2153688: a worker with an old view knew no address for a service |
 
-So seeds 200,001 to 300,000 have all passed, with 6.8 million commits: the first 20,000 before the last mend, and the
+Later batches, up to those on the final code, are in [bugs.md](bugs.md#found-by-seeds-from-8000000-on).
+
+Seeds 200,001 to 300,000 have all passed, with 6.8 million commits: the first 20,000 before the last mend, and the
 rest after it.
 
 **Seeds 716247 and 748435** failed on `NOTHING_LEFT`; the other 99,998 had 6.8 million commits. In both, a new node's link to
