@@ -108,11 +108,9 @@ version was never committed, the one that stands was judged against the design a
 | `SleepersTest`, `SpaceHarness` | Their waits are indexed by channel, and their view has the newest format. No check changed. | **As strict, but it had become narrower.** No case was left with waits from before format 6, which an upgraded cluster still has. One is added. |
 | `bench takeover` | The time until the last sleeper wakes was only reported. It must now be within 2 s. | **Stricter.** A figure became a limit. |
 | `RandomTimingsTest` | It expected every timing to be drawn above its production value too. `busyCounterPerSecond` was added since, and is drawn only from 0 to 30 on purpose, so that simulated runs cross it. It is now a named exception. | **Right.** The exception is one name, and the list must match exactly. Half of the seeds keep the production value, so both ways of getting positions are run. |
-| The simulation's check of a restored cluster, again (no test had failed) | It was narrowed, as its row above says. | Not yet checked. |
-| `PositionsTest`, the cases with a proxy (no test had failed) | Their view has the newest format, which proxies now need. No check changed. | Not yet checked. |
 | `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | **Stricter.** The old check applies to more layouts again, and a new case has the fifth node. The case that got 30 nodes makes the same checks. |
 | The simulation's check of a restored cluster, again (no test had failed) | It was narrowed, as its row above says. | **Stricter.** It only moves the limit later, so more replies must be in the backup. |
 | `PositionsTest`, the cases with a proxy (no test had failed) | Their view has the newest format, which proxies now need. No check changed. | **As strict**, and a new case covers format 5. |
 | `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | **Right**, by the author of the rule that it narrows. No test now shows that every follower leads between the two limits, and that is no longer so. |
 | The simulation's `PurgeLimit`, through `Links` (seeds 9058719, 9078189 and 9144848 had failed) | An outcome was already kept while a repeat of a client's start was on its way. The same now holds for a child's start. A repeat that arrives after the purge rightly runs again, and the simulated retention is 1 s. | **Right.** It only postpones a purge while a packet is in flight, as for clients' starts. |
-| The planted `old-leader-answers-inquiry` | It passed 10,000 seeds, so it is listed as missed, and `run` demands that `FoundBugsTest` fails with it. | Not yet checked. |
+| The planted `old-leader-answers-inquiry` | It passed 10,000 seeds, so it is listed as missed, and `run` demands that `FoundBugsTest` fails with it. | **Weaker, and says so.** The simulation has lost its reach for this bug. A scripted test must still catch it. |
