@@ -44,6 +44,8 @@ that was busy with other work; the pages say which.
 | [Triggers](triggers.md) | Schedules, consumers and expiry as one reconciliation loop |
 | [Renaming](renaming.md) | Replacing a private language with the field's words |
 | [Earlier scenario runs](earlier-scenario-runs.md) | The scenarios before this design |
+| [The scenarios while this design was built](earlier-scenario-runs-mixed.md) | Crowds, stalls, retries and large shards, mostly on 12 cores, each at its own commit |
+| [Slow and dead nodes on six machines](earlier-slow-node-runs.md) | Delay, loss, slow disks, deaths and zones, over a real network |
 | [Resharding](resharding.md) | Splitting a shard while it serves |
 | [Where programs run](where-programs-run.md) | On the home's leader, or elsewhere |
 | [Runaway programs](runaway-programs.md) | Stopping a user's code: a pool, hand-off, or the JVM's tool interface |
@@ -66,6 +68,7 @@ that was busy with other work; the pages say which.
 | [Earlier runs of the benchmark](earlier-performance-runs.md) | The peers, the baseline, TLS and other traffic, before the scheduler and the present storage |
 | [Growing on real machines](growing.md) | Homes by a declared key, which gained nothing; the ceiling; mistakes of the rig |
 | [The first runs with resharding](first-runs-with-resharding.md) | 3 to 300 machines, before the second attempts |
+| [The benchmark at `e4285b24`](earlier-performance-e4285b24.md) | The peers, ten minutes, and the bytes of a purchase, before the work on the light load |
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
 | [Flow control](flow-control.md) | A burst that closed its own connection for ever |

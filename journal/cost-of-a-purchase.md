@@ -147,7 +147,7 @@ The light loads are from the comparison that found the bug, so `1bf6892` had it,
 | 25 a second | 20.0, 24.8, 19.4 | 6.4, 6.5, 5.6 | 24.1, 30.8, 27.8 | 6.1, 8.1, 8.3 |
 
 The driver and the stubs used at most 3.5 of their 20 cores, so the nodes were the limit. We did not time the steps one by one,
-or compare with the baseline again. The runs beside the peers and [for ten minutes](../docs/performance.md#ten-minutes) came later.
+or compare with the baseline again. The runs beside the peers and [for ten minutes](earlier-performance-e4285b24.md#ten-minutes) came later.
 
 ## What is left
 

@@ -1,7 +1,6 @@
 # The scenarios at `9f16197`
 
-These runs are from before the scheduler, the failure detector and the leaderless counter. [Scenarios](../docs/scenarios.md) has later ones.
-`sleepers` and `soak` have not been run on one machine since.
+These runs are from before the scheduler, the failure detector and the leaderless counter. [Scenarios](../docs/scenarios.md) has the present ones.
 
 | Scenario | Target | Measured |
 | --- | --- | --- |

@@ -27,7 +27,7 @@ one that is not read for a minute is dropped.
 ## Evidence
 
 `LargeCopyTest` and `BackupCutTest` check this in virtual time. `./fermata bench large-shard` fills one shard with 20 GB, and then
-rebuilds it and backs it up at once, under load. It counts bytes on disk, of which the tuples were under half: [its run](../docs/scenarios.md#stalls-crowds-and-size) had 20.1 GB on disk, and 8.5 GB of tuples.
+rebuilds it and backs it up at once, under load. It counts bytes on disk, of which the tuples were under half: [its run](earlier-scenario-runs-mixed.md#stalls-crowds-and-size) had 20.1 GB on disk, and 8.5 GB of tuples.
 
 **The first try at that size never stopped filling.** The Java client had the headers of a response and waited four minutes for its body, since the JDK's timeout
 ends with the headers. The client now gives up such a response. Of 2,733 new JDK clients, one lost the body of the response that follows its upgrade

@@ -21,7 +21,7 @@ work outside it: the worker's queue for programs that have used up a slice, and 
 
 ## Where it missed at first
 
-[docs/scenarios.md](../docs/scenarios.md#stalls-crowds-and-size) has the figures.
+[The runs of that time](earlier-scenario-runs-mixed.md#stalls-crowds-and-size) have the figures.
 
 **A cold start with four reads for each purchase collapsed**, until [the fix below](#the-collapse-with-reads). That is 2,500 purchases and 10,000 reads a second among 20 keys, on 12 cores, and each refused read is sent again after a second.
 We had guessed that the driver was the bottleneck. It is not the cause: with 8 cores for 4 it resends more, and the collapse is deeper. The nodes' metrics showed three loops, of which two are fixed.

@@ -1,7 +1,7 @@
 # Slow nodes on real machines
 
 [The design](sick-nodes.md) was run against every one of its targets, and then against faults that the targets do not name.
-[docs/slow-nodes.md](../docs/slow-nodes.md) has the set-up and today's figures. This page has what went wrong, and all the runs.
+[A summary](earlier-slow-node-runs.md) has the set-up and the results. This page has what went wrong, and all the runs.
 
 ## What was fixed
 
