@@ -224,3 +224,10 @@ Each failure is in one of these rows.
 | --- | --- | --- |
 | A node stayed out of service for over three minutes. It had been set aside as slow five times, three of them just after a restart, and each time had doubled its cool-down. The logs show that; the probe's own answer was not kept. | `ChaosIT` with five replicas, seed 225058567861248 at `1e12d688` | A restart forgets a node's relapses (`OutlierDetectorTest`). |
 | A stopping node gave a call in flight only 3.8 s of the promised 4, so the call was sent again. It counted from its last first send, which came before the signal. | The independent check, on real machines, at `ffe18162` | It also counts from the beginning of the stop (`CallerTest`). |
+
+## Slow runs at `ffe18162` that nobody has explained
+
+No result was wrong in these. The nodes had 6 cores.
+
+- `bench reshard --variant hasty-deaths`, which kills a second node before the first is back, had a p99 of 63 s. Another run had 2.4 s.
+- `bench soak` had a p99 of 445 ms at only 250 purchases a second.
