@@ -2,6 +2,7 @@
 import fs from 'node:fs';
 import { checkContract } from './contract/contract.mjs';
 import { verdictOn } from './judge/verdict.mjs';
+import { Backups } from './load/backups.mjs';
 import { Faults } from './load/faults.mjs';
 import { Operations } from './load/operations.mjs';
 import { trial } from './load/trial.mjs';
@@ -23,20 +24,24 @@ async function underFaults(nodes, replicas, perSecond = 0) {
 }
 
 /** `planOf` may work on the cluster before it returns the faults. */
-async function underOperations(nodes, replicas, planOf) {
+async function underOperations(nodes, replicas, planOf, backups) {
   await cluster.up(nodes, replicas);
   const disturb = async ({ record, dice, workload, lastStart, lastEnd }) => {
     const operations = new Operations(cluster, record, dice, workload);
     await operations.inflict(await planOf(operations), lastStart, lastEnd);
   };
-  return recordAndJudge({ disturb, withFeatures: true });
+  return recordAndJudge({ disturb, withFeatures: true }, backups);
 }
 
 const only = (plan, ...names) => Object.fromEntries(names.map((name) => [name, plan[name]]));
 
-async function recordAndJudge(options) {
+async function recordAndJudge(options, backups) {
   const lines = await trial(cluster, { seed: Number(seed), deadline: Number(deadline), ...options });
   await cluster.kill(cluster.nodes);
+  if (backups) {
+    const ids = new Set(lines.map((line) => JSON.parse(line).id).filter(Boolean));
+    lines.push(...(await backups.restoreAll(ids)).map((event) => JSON.stringify(event)));
+  }
   writeLines(`${dir}/${name}.jsonl`, lines);
   return verdictOn(lines);
 }
@@ -56,6 +61,12 @@ const PARTS = {
       await operations.upgrade();
       return { ...operations.resharding, ...only(operations.plan, 'cut off the sequencer', 'freeze a minority', 'old-disk trap', 'kill all') };
     }),
+  backups: () => {
+    const backups = new Backups(cluster);
+    const faults = ['kill a minority', 'cut off the sequencer', 'freeze a minority', 'old-disk trap', 'wipe a minority', 'kill all'];
+    const planOf = (operations) => ({ ...operations.resharding, ...backups.during(only(operations.plan, ...faults), operations) });
+    return underOperations(5, 3, planOf, backups);
+  },
   contract: () => checkContract(cluster),
 };
 

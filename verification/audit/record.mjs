@@ -8,7 +8,7 @@ import { RemoteCluster } from './rig/remote.mjs';
 
 const USAGE =
   'node record.mjs --nodes ID=URL,… --listen HOST:PORT --fermata COMMAND --jar TIDEWELL ' +
-  '--seed N --rush PER_SECOND --seconds N --shards N --reshard-after SECONDS --out FILE.jsonl';
+  '--seed N --rush PER_SECOND --seconds N --shards N --out FILE.jsonl';
 // For the last purchases to end, and for every outcome to be asked for again.
 const CLOSING_MILLIS = 180_000;
 
@@ -33,7 +33,7 @@ const lines = await trial(cluster, {
   withFeatures: true,
   disturb({ record, workload: { client } }) {
     const reshard = () => client.insist({ op: 'reshard' }, 'PUT', '/v1/admin/shards', { shards: Number(values.shards) });
-    sleep(1000 * values['reshard-after']).then(reshard);
+    process.on('SIGUSR2', reshard);
     watchRecovery(cluster, record);
     console.log('The load is on: the faults may begin.');
     return sleep(lastPurchase - now());

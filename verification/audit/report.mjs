@@ -19,6 +19,8 @@ const PROMISES = {
   delivery: 'Calls and starts after the commit happen if and only if it commits',
   feed: 'The change feed has exactly the commits',
   consumers: 'Each copy of a tuple is consumed once',
+  triggers: 'Each scheduled time runs once, and each tuple expires once and not early',
+  backups: 'A backup restores to the whole cluster at one position',
   operations: 'Resharding, upgrades and reboots need no operator',
   contract: 'The contract, to the letter',
   judge: 'The judge can fail',

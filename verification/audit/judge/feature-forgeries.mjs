@@ -1,4 +1,5 @@
 // Forgeries for the records that have the load of load/features.mjs, in the form of those in forgeries.mjs.
+import { backups } from './backups.mjs';
 import { calls } from './calls.mjs';
 import { amend, repeat, retell, rewrite, swap } from './doctoring.mjs';
 import { feed } from './feed.mjs';
@@ -8,6 +9,7 @@ import { purchases } from './purchases.mjs';
 import { replay } from './replay.mjs';
 import { retries, waits } from './retries.mjs';
 import { deliveries, migrations, migrationsOf, shipments } from './shipments.mjs';
+import { expiry, schedule } from './triggers.mjs';
 
 const AN_HOUR = 3_600_000;
 
@@ -18,6 +20,8 @@ const reship = (record, shipment, change) => retell(record, shipment, { result: 
 const fullPage = ({ feedPages }) => feedPages.find(({ answer }) => new Set(answer.changes.map(({ position }) => position)).size > 2);
 
 const lastTally = (history) => history.tallies.find(({ first, pages, rows }) => first.last && pages.length === 1 && rows(2)[0] && rows(3)[0]).first;
+
+const lastTicks = ({ tallies: all }) => all.find(({ first, queries }) => first.last && queries[0].key === 'a0').pages.at(-1);
 
 const inList = (wanted, change) => (rows, index) => (index === wanted ? change(rows) : rows);
 
@@ -88,6 +92,19 @@ export const FEATURE_FORGERIES = {
   'a job is done twice': ['consumers', tallies, (record, history) =>
     rewrite(record, lastTally(history), inList(2, ([row, ...rest]) => [{ ...row, count: row.count + 1 }, ...rest]))],
   'a job is lost': ['consumers', tallies, (record, history) => rewrite(record, lastTally(history), inList(2, (rows) => rows.slice(1)))],
+  'a scheduled time runs twice': ['triggers', schedule, (record, history) =>
+    rewrite(record, lastTicks(history), inList(6, ([row, ...rest]) => [{ ...row, count: 2 }, ...rest]))],
+  'scheduled times never run': ['triggers', schedule, (record, history) => rewrite(record, lastTicks(history), inList(6, (rows) => rows.slice(5)))],
+  'an expired tuple is lost': ['triggers', expiry, (record, history) => rewrite(record, lastTally(history), inList(5, (rows) => rows.slice(1)))],
+  'a tuple expires early': ['triggers', expiry, (record, history) => swap(record, lastTally(history), { endedByWallClock: 0 })],
+  'a backup lacks a tuple': ['backups', replay, (record, history) => {
+    const [restore] = history.all('restore');
+    return swap(record, restore, { channels: restore.channels.map((each) => ({ ...each, rows: each.rows.slice(1) })) });
+  }, { needs: 'backup' }],
+  'a restore forgets a commit': ['backups', backups, (record, history) => {
+    const [restore] = history.all('restore');
+    return swap(record, restore, { statuses: { ...restore.statuses, opening: { state: 'running' } } });
+  }, { needs: 'backup' }],
   'a read-only workflow leaves its snapshot': ['2', replay, (record, history) => {
     const last = history.censuses[0].at(-1);
     return amend(record, last, { result: { counts: last.answer.result.counts.with(5, last.answer.result.counts[5] + 1) } });

@@ -1,5 +1,5 @@
 // The record, arranged for the rules: workflows with their outcomes and calls, snapshots, and faults.
-import { clock, groupBy } from '../rig/basics.mjs';
+import { canonical, clock, groupBy, sum } from '../rig/basics.mjs';
 
 const STATUS_OPS = new Set(['start', 'transact', 'await', 'cancel']);
 
@@ -31,7 +31,7 @@ export class History {
     const answered = (wanted) => this.requests.filter(({ op, status }) => op === wanted && status === 200);
     const snapshots = (op) => [...groupBy(answered(op), ({ snapshot }) => snapshot).values()].map(snapshot);
     this.censuses = [...groupBy(this.requests.filter(({ census }) => census), ({ census }) => census).values()];
-    this.snapshots = [...snapshots('read'), ...this.censuses.flatMap(censusAsSnapshot)];
+    this.snapshots = [...snapshots('read'), ...this.all('restore').flatMap(backupAsSnapshot), ...this.censuses.flatMap(censusAsSnapshot)];
     this.tallies = snapshots('tally').filter(({ isWhole }) => isWhole);
     this.feedPages = answered('changes');
     // A rolling restart moves leads too, but may lose nothing.
@@ -91,6 +91,18 @@ function censusAsSnapshot(requests) {
   const rows = (index) => (result.counts[index] > 0 ? [{ key: keys[index], tuple: {}, count: result.counts[index] }] : []);
   const queries = keys.map((key) => ({ channel: 'coins', key }));
   return [{ first: { ...last, sent, node: 'its home' }, pages: [], position, queries, isWhole: true, rows }];
+}
+
+/** A backup is a read too. Its rows are those of the restored cluster, less what has changed there since. */
+function backupAsSnapshot({ position, from, until, channels }) {
+  if (!channels) return [];
+  const rows = (index) => {
+    const undone = channels[index].changes.map((change) => ({ ...change, count: -change.count }));
+    const groups = groupBy([...channels[index].rows, ...undone], ({ key, tuple }) => `${key} ${canonical(tuple)}`);
+    return [...groups.values()].map((group) => ({ ...group[0], count: sum(group.map(({ count }) => count)) })).filter(({ count }) => count !== 0);
+  };
+  const first = { op: 'backup', path: position, node: 'any node', sent: from, ended: until, status: 200 };
+  return [{ first, pages: [], position, queries: channels.map(({ channel }) => ({ channel })), isWhole: true, rows, promise: 'backups' }];
 }
 
 /** What a workflow takes and puts if it commits, in the words of a transaction. */

@@ -1,5 +1,6 @@
 // Holds a record against the promises. A rule yields `[promise, evidence]` for each thing that is wrong.
 import { groupBy, sum } from '../rig/basics.mjs';
+import { backups } from './backups.mjs';
 import { calls } from './calls.mjs';
 import { feed } from './feed.mjs';
 import { History, notBefore } from './history.mjs';
@@ -11,10 +12,11 @@ import { purchases } from './purchases.mjs';
 import { replay } from './replay.mjs';
 import { retries, waits } from './retries.mjs';
 import { deliveries, migrations, migrationsOf, shipments } from './shipments.mjs';
+import { expiry, offersOf, schedule, ticksOf } from './triggers.mjs';
 import { views } from './views.mjs';
 
 const RULES = [outcomes, answers, ending, replay, views, realTime, majorities, calls, purchases];
-const FEATURE_RULES = [retries, shipments, migrations, deliveries, feed, tallies, censuses, operations];
+const FEATURE_RULES = [retries, shipments, migrations, deliveries, feed, tallies, censuses, schedule, expiry, operations, backups];
 const REASONS = ['sold-out', 'no-funds', 'too-few-quotes', 'no-credit', 'rejected', 'approval-expired', 'cancelled', 'no-match'];
 
 export function judge(record, rules = [...RULES, ...FEATURE_RULES]) {
@@ -73,6 +75,8 @@ function coverageOfFeatures(history) {
       'last tallies': history.tallies.filter(({ first }) => first.last).length,
       'read-only workflows': history.censuses.length,
     },
+    triggers: { offers: offersOf(history).length, 'scheduled runs': sum(history.tallies.filter(({ first }) => first.last).map((tally) => ticksOf(tally).length)) },
+    ...(history.all('backup').length > 0 && { backups: { begun: history.all('backup').length, restored: history.all('restore').length } }),
     operations: Object.fromEntries(Object.entries(done).filter(([what, times]) => times > 0 || what === 'reshardings')),
   };
 }

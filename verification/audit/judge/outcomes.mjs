@@ -19,6 +19,7 @@ const EXPECTED_STATUSES = {
   resend: [200, 404],
   reshard: [200],
   define: [200],
+  pause: [200],
   changes: [200],
   tally: [200, 410],
   peek: [200],

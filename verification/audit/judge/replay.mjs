@@ -44,7 +44,7 @@ function* abort(space, workflow) {
 }
 
 function* read(space, snapshot, history) {
-  const promise = snapshot.first.last ? '1' : '2';
+  const promise = snapshot.promise ?? (snapshot.first.last ? '1' : '2');
   for (const [index, query] of snapshot.queries.entries()) {
     const expected = new Map(space.rows(query).map(({ name, count }) => [name, count]));
     const wrong = [];

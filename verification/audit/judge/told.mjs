@@ -14,6 +14,7 @@ export function toldFaults(lines, record) {
     }),
     freeze: () => ({}),
     rolling: ([node]) => ({ node }),
+    exit: ([node], { from }) => ({ node, at: from }),
     service: () => ({}),
     isolation: ([node]) => ({ node }),
     outage: (absent, span) => ({ absent, shards: withoutMajority(absent, span, surveys) }),

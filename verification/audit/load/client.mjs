@@ -17,7 +17,7 @@ export class Client {
     const options = isJar ? { timeout: 90_000, headers: { 'content-type': 'application/java-archive' } } : {};
     const { status, headers, answer } = await exchange(node.http, method, path, body, { version, ...options });
     const { 'content-type': type, 'retry-after': retryAfter } = headers;
-    return Object.assign(event, { ended: now(), status, type, retryAfter, answer });
+    return Object.assign(event, { ended: now(), endedByWallClock: Date.now(), status, type, retryAfter, answer });
   }
 
   /** Repeats a request on any node until its outcome is known, as the contract tells a client to. */

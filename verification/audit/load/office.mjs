@@ -1,11 +1,14 @@
-// Readers of the change feed, jobs for a consumer, and read-only workflows (programs/Office.java).
+// Readers of the change feed, jobs for a consumer, a schedule, offers that expire, and read-only workflows (programs/Office.java).
 import { sleep, until } from '../rig/basics.mjs';
 import { compile } from '../rig/programs.mjs';
 import { ACCOUNTS, put } from './orders.mjs';
 
 const FOLLOWED = ['coins', 'receipts', 'stock', 'orders'];
-const TALLIED = ['jobs', 'jobs.dead', 'done', 'follow-ups'];
+const TALLIED = ['jobs', 'jobs.dead', 'done', 'follow-ups', 'offers', 'lapsed', 'ticks'];
 const CONSUMER = { kind: 'consumer', type: 'work', channel: 'jobs', keyField: 'queue', attempts: 2, limit: 64 };
+const SCHEDULE = { kind: 'schedule', type: 'tick', input: {}, cron: '* * * * * *', overlap: 'allow', missed: 'all', timeField: 'at' };
+const EXPIRY = { kind: 'expiry', channel: 'offers', field: 'until', moveTo: 'lapsed' };
+const OFFERS_PER_SECOND = 3;
 
 export class Office {
   #firstPosition;
@@ -19,24 +22,45 @@ export class Office {
     const jar = await compile(command, 'Office');
     await this.client.insist({ op: 'deploy', program: 'office' }, 'POST', '/v1/admin/programs', jar);
     await this.client.insist({ op: 'define' }, 'PUT', '/v1/admin/triggers/worker', CONSUMER);
+    await this.client.insist({ op: 'define' }, 'PUT', '/v1/admin/triggers/ticker', SCHEDULE);
+    await this.client.insist({ op: 'define' }, 'PUT', '/v1/admin/triggers/sweeper', EXPIRY);
     const about = { op: 'read', snapshot: 'before-the-feed', page: 0 };
     const { answer } = await this.client.insist(about, 'POST', '/v1/reads', { queries: [{ channel: 'coins' }], limit: 1000 });
     this.#firstPosition = answer.position;
     FOLLOWED.forEach((channel) => this.#follow(channel));
     this.workload.every(jobsPerSecond, (number) => this.#submit(`job-${number}`));
+    this.workload.every(OFFERS_PER_SECOND, (number) => this.#offer(`offer-${number}`));
     this.workload.every(2, () => this.#tally(this.dice.pick(ACCOUNTS)));
     this.workload.every(1, (number) => this.#census(`census-${number}`));
   }
 
-  /** Waits for the last jobs, counts them all, and reads two channels' feeds again from the start. */
+  /** Waits for the last jobs, runs and expiries, counts them all, and reads two channels' feeds again from the start. */
   async takeStock(deadline) {
     if (!this.#firstPosition) return;
     await until(deadline, async () => {
       const { answer } = await this.client.insist({ op: 'peek' }, 'POST', '/v1/reads', { queries: [{ channel: 'jobs' }], limit: 1 });
       return answer.results?.[0].length === 0 && answer.next === null;
     });
+    await this.#closeTriggers(deadline);
     const tallies = ACCOUNTS.map((key) => until(Infinity, () => this.#tally(key, { last: true })));
     await Promise.all([...tallies, this.#reread('coins'), this.#reread('receipts')]);
+  }
+
+  /** Waits until all that was due by now has happened, and then pauses the schedule. */
+  async #closeTriggers(deadline) {
+    const at = Date.now();
+    this.client.record.push({ kind: 'closing', at });
+    await until(deadline, async () => {
+      const queries = [{ channel: 'offers' }, { channel: 'ticks', key: 'a0' }];
+      const { answer } = await this.client.insist({ op: 'peek' }, 'POST', '/v1/reads', { queries, limit: 10_000 });
+      const [offers = [], ticks = []] = answer.results ?? [];
+      return !offers.some(({ tuple }) => tuple.until < at) && ticks.some(({ tuple }) => Date.parse(tuple.at) > at);
+    });
+    await this.client.insist({ op: 'pause' }, 'PUT', '/v1/admin/trigger-pauses/ticker');
+    await until(deadline, async () => {
+      const { answer } = await this.client.insist({ op: 'list' }, 'GET', '/v1/triggers');
+      return !answer.triggers.find(({ name }) => name === 'ticker').running;
+    });
   }
 
   async #follow(channel) {
@@ -61,6 +85,13 @@ export class Office {
     const key = this.dice.pick(ACCOUNTS);
     const job = { id, fails: this.dice.chance(0.08), millis: this.dice.pick([0, 0, 50, 2000]) };
     return this.workload.transact(id, { put: [put('receipts', key, 1, { id }), put('jobs', key, this.dice.pick([1, 1, 3]), job)] });
+  }
+
+  /** One in ten has no time, and must stay. */
+  #offer(id) {
+    const key = this.dice.pick(ACCOUNTS);
+    const offer = this.dice.chance(0.1) ? { id } : { id, until: Date.now() + this.dice.pick([-5000, 0, 3000, 20_000]) };
+    return this.workload.transact(id, { put: [put('receipts', key, 1, { id }), put('offers', key, this.dice.pick([1, 1, 3]), offer)] });
   }
 
   #tally(key, about) {

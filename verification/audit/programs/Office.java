@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A consumer's workflow and a read-only workflow. */
+/** A consumer's workflow, a schedule's workflow and a read-only workflow. */
 public final class Office {
   public record Job(String id, boolean fails, int millis, String queue) {}
 
@@ -15,12 +15,15 @@ public final class Office {
 
   public record Coin() {}
 
+  public record Tick(String at) {}
+
   public record Accounts(List<String> keys, int pauseMs) {}
 
   public record Counts(List<Long> counts) {}
 
   static final Channels<Done> DONE = Channels.named("done", Done.class);
   static final Channels<Coin> COINS = Channels.named("coins", Coin.class);
+  static final Channels<Tick> TICKS = Channels.named("ticks", Tick.class);
 
   @Workflow
   public static void work(Flow flow, Job job) {
@@ -29,6 +32,11 @@ public final class Office {
     if (job.fails()) {
       throw flow.abort("fails");
     }
+  }
+
+  @Workflow
+  public static void tick(Flow flow, Tick tick) {
+    flow.put(TICKS.at("a0"), tick);
   }
 
   @Workflow(readOnly = true)
