@@ -114,3 +114,5 @@ version was never committed, the one that stands was judged against the design a
 | `PlacementTest`, with more nodes than shards but no more than replicas | The layout there is even again, so `assertEven` has its old check for it. `manyNewNodesAreFilledOneAfterAnother` has 30 nodes for 27, to be over the new limit. | **Right**, by the author of the rule that it narrows. No test now shows that every follower leads between the two limits, and that is no longer so. |
 | The simulation's `PurgeLimit`, through `Links` (seeds 9058719, 9078189 and 9144848 had failed) | An outcome was already kept while a repeat of a client's start was on its way. The same now holds for a child's start. A repeat that arrives after the purge rightly runs again, and the simulated retention is 1 s. | **Right.** It only postpones a purge while a packet is in flight, as for clients' starts. |
 | The planted `old-leader-answers-inquiry` | It passed 10,000 seeds, so it is listed as missed, and `run` demands that `FoundBugsTest` fails with it. | **Weaker, and says so.** The simulation has lost its reach for this bug. A scripted test must still catch it. |
+| The audit's rules for rolling restarts and for `/health/ready` (no test had failed) | Both were narrowed, as their rows above say. | **Right, and stricter.** Each new bound is the old one or an earlier time, so nothing that failed before passes now. Neither can fail a correct system: a node starts before `up` returns, and a call still gets 2 s to arrive after its sender's exit. The first did not reach records from other machines, whose lists of faults could not name an exit. They now can. |
+| The audit's rules for schedules and expiry, before they were first committed | They compare with the wall clock, as triggers do. The first version used the record's monotonic clock, and called runs early after the machine's wall clock had jumped ahead by 11.5 s. The margin is the same 200 ms. | Not yet checked. |
