@@ -116,3 +116,4 @@ version was never committed, the one that stands was judged against the design a
 | The planted `old-leader-answers-inquiry` | It passed 10,000 seeds, so it is listed as missed, and `run` demands that `FoundBugsTest` fails with it. | **Weaker, and says so.** The simulation has lost its reach for this bug. A scripted test must still catch it. |
 | The audit's rules for rolling restarts and for `/health/ready` (no test had failed) | Both were narrowed, as their rows above say. | **Right, and stricter.** Each new bound is the old one or an earlier time, so nothing that failed before passes now. Neither can fail a correct system: a node starts before `up` returns, and a call still gets 2 s to arrive after its sender's exit. The first did not reach records from other machines, whose lists of faults could not name an exit. They now can. |
 | The audit's rules for schedules and expiry, before they were first committed | They compare with the wall clock, as triggers do. The first version used the record's monotonic clock, and called runs early after the machine's wall clock had jumped ahead by 11.5 s. The margin is the same 200 ms. | Not yet checked. |
+| The audit's two rushed parts, after the judge of one was killed while it read a finished record | They get 240 s more for judging, as the later parts do. The cluster's deadline is unchanged. | Not yet checked. |
