@@ -3,7 +3,7 @@
 The project's own checker was written by people who knew the code, and may share its blind spots. So someone who had not
 written or read any of it listed the promises from the documents, and built [`verification/audit/`](../verification/audit) to test them through
 `./fermata` and HTTP alone. `verification/audit/run` repeats the check in two rounds of at most four minutes.
-[The latest check](#the-frozen-code-6fb4eb99) is at the end.
+[The latest check](#the-frozen-code-ffe18162) is at the end.
 
 ## What is promised, and how it is judged
 
@@ -376,12 +376,89 @@ There was time for two parts only, on the shared machine, with their earlier see
 | upgrade | 6 | 9,795 | 3,500 | 59,336 | Two workflows started on an older program. Both went through the node that had just stepped back to 0800ced, which lacks the fix of finding 2. The rest kept |
 | 5-operated | 11 of 16 | 11,703 | 5,550 | 68,786 | No time to ask for every outcome again. One after-commit call was undelivered: the record ended during its `Retry-After`. The rest kept, migrations too |
 
+## After format 6
+
+A sixth checker, who read no Java source or test, compared the documents with those of 5d74040b. The five promises read as before. One limit is new: a keyed call's 202
+may wait up to 100 ms to be recorded. Resharding now needs format 6. No rule was eased for either. Three promises that had never been checked got rules, and six forgeries:
+
+| Promise | The record must show |
+| --- | --- |
+| Schedules | A schedule that fires every second, with `--missed all`, runs each of its times exactly once through all faults, and none early. |
+| Expiry | At every position, each copy of a tuple is on its channel or has been moved, and not both. None is moved early, none without a time is moved, and none that is due stays. |
+| Backups | A backup that begins just before a fault either fails and says so, or verifies and restores. Its tuples equal the replay at its position, which is above all that was acknowledged before it began. Earlier commits keep their positions and results, and no accepted workflow is missing. |
+
+### The plan for real machines
+
+Four clusters of 12 shards ran side by side. Each node had a virtual machine of 4 cores and its default flags (but `--insecure`), and each cluster had a spare machine and one for its clients.
+For 490 s the clients sent about 155 workflows and transactions and 80 reads a second. Every power loss drops unsynced writes, and every return from one was without the marks, as after a reboot.
+"The witnesses" are one node of three, or two of five.
+
+1. A rolling restart of three nodes, with a power loss of the witnesses before the third. One cluster began on a real build of 5d74040b, with format 5, and was upgraded by these restarts.
+2. A power loss of one node, 2 s into a resharding to 24 shards.
+3. A cut-off, 50 to 70 ms of delay with 5% loss, and a pause of the witnesses.
+4. A power loss of all, while one or two disks were held to 100 operations a second.
+5. The old-disk trap, with power losses in place of kills.
+6. A machine hangs for 32 s, and a blank node takes its id on the spare machine. The old one wakes and runs beside it, and clients go on asking the old one. Then the replacement and the witnesses
+   lose power, and the old machine meets only replicas that missed the last commits. They must acknowledge nothing.
+7. The replacement is killed, and the old machine takes its place with an empty disk.
+
+### Runs before the freeze
+
+| Commit | Runs | Verdict |
+| --- | --- | --- |
+| 7f093059 | `upgrade`; real machines, 5 of 5 | Kept |
+| 7f093059 | `backups` | **Failed: 97 complaints of early triggers.** The machine's wall clock had jumped ahead by 11.5 s, as its files' times show, and the new rules used the monotonic one. [They were changed](changed-tests.md). The rest kept |
+| 7f093059 | Real machines, upgrade | **Failed: 2,918 complaints under promise 5.** The plan started the spare machine on the old build, which rightly refused to join. So the old machine was never replaced, and its vote was valid. The rest kept |
+| b3c44580 | The same 14 runs as below, with 336,950 commits | No complaint. The judge of 5-rushed ran out of time, so its record was judged afterwards. Three records from real machines were judged without the forgeries |
+
+### The frozen code: ffe18162
+
+**Thirteen of fourteen runs passed. In one, a rolling restart repeated a call.** No run lost a commit or gave a wrong read or result. Each was run once.
+The parts of `verification/audit/run` each had an idle virtual machine of 8 cores, and 5 minutes, or 9 for the last five; `contract` shared the machine of 3-replicas.
+
+| Run | Seed | Faults | Commits | Reads | Calls | Migrated | Forgeries caught | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Real machines, 3 of 3 | 7403 | 9, and 3 restarts | 54,337 | 35,383 | 221,109 | 1,527 | 43 | Kept |
+| Real machines, 3 of 5 | 7402 | The same | 57,660 | 44,008 | 227,388 | 1,731 | 43 | **Failed: one keyed call came again in a rolling restart.** The rest kept |
+| Real machines, 5 of 5 | 7401 | The same | 53,905 | 40,923 | 217,438 | 1,524 | 43 | Kept |
+| Real machines, upgrade of 3 of 3 | 7400 | The same | 53,003 | 36,401 | 217,833 | 1,280 | 43 | Kept |
+| contract | | | | | | | | All 48 checks |
+| 3-replicas | 7410 | 11 | 3,129 | 2,004 | 18,056 | | 15 | Kept |
+| 5-replicas | 7411 | 11 | 4,810 | 2,942 | 28,598 | | 15 | Kept |
+| 3-rushed | 7412 | 11 | 12,744 | 10,765 | 49,307 | | 15 | Kept |
+| 5-rushed | 7413 | 8 of 11 | 17,798 | 17,202 | 71,950 | | 15 | Kept |
+| 3-operated | 7414 | 15 of 16 | 21,203 | 11,380 | 114,591 | 2,193 | 42 | Kept |
+| 5-operated | 7415 | 16 | 18,118 | 9,151 | 99,019 | 1,788 | 42 | Kept |
+| reboots | 7416 | 10 | 13,996 | 4,810 | 75,939 | 1,443 | 43 | Kept |
+| backups | 7417 | 7 | 6,264 | 3,344 | 33,772 | 619 | 44 | Kept |
+| upgrade, from 5d74040b | 7418 | 6, and 6 restarts | 9,427 | 3,416 | 52,006 | 794 | 44 | Kept |
+
+Five of the six backups were restored. The other met a deploy, and failed with the documented message. No node stopped by itself, and no log has a stack trace.
+A fault begins only when every node is ready, and restarted nodes were often set aside as slow, so two parts did not reach their last faults.
+
+**The repeated call.** At ffe18162 [the promises](../docs/promises.md#restarts-and-backups) say that a rolling restart neither loses nor repeats a call, unless that "takes over 4 s more".
+This call had been in flight for 4.0 s when its node got SIGTERM, and was answered 3.83 s later. The node had stopped after 3.80 s. Another node sent the call again with the same key, token and bytes.
+
+It looked like a matter of 0.2 s, but it was not. On a quiet cluster of three, 160 purchases each had one call in flight, and one node got SIGTERM. The answers came 1.5 to 3.5 s after the signal:
+
+| Age of the calls at SIGTERM | The node stopped after | Of the 160 calls |
+| --- | --- | --- |
+| 0.2 s | 3.7 s | None came again |
+| 1 s | 3.0 s | 16 came again |
+| 2 s | 2.0 s | 52 came again |
+| 3 s | 1.1 s | 66 came again |
+| 5 s | 0.3 s | 80 came again |
+| 3 s, once calls | 1.1 s | None came again, but 72 purchases aborted |
+
+So **the 4 s run from a call's send, and not from SIGTERM**. The build of 5d74040b gave the same figures. The audit had missed this, since few of its direct answers take over 4 s, and
+under load some younger call keeps the node up. The rule was not eased, and the run stands as failed.
+
 ### What this check cannot see
 
-- Faults that hit once in 10,000 runs. The seeds found stuck shards that no run of the audit met.
-- On real machines: five replicas, an upgrade, and a replaced machine's return. Those ran only as processes on one machine, which lose no unsynced writes.
-- An early retry whose refusal no inspection had shown, if a fault was within 3 s. About two thirds of the waits were both shown and during a fault.
+- Faults that hit once in 10,000 runs. The simulation's seeds have found bugs that no run of the audit met.
+- An early retry whose refusal no inspection had shown, if a fault was within 3 s.
 - A call that comes again without cause within 3 s of a fault or an election, which is still most of a run.
-- Upgrades from format 3, `--max-format`, draining and adding nodes, backups and read-only mode, `--trust-disk-after`, TLS, clocks, and full or damaged disks.
-- Schedules and expiry, cancellation notices, `--limit`, OAuth, discarding calls, `--allow-repeats`, and anything that needs a retention to pass, such as the feed's 410.
-- Rates near the peak, and more than five nodes.
+- Whether a restored cluster finishes its running workflows: its services are unreachable. Backups and restores ran only on one machine.
+- Upgrades of five replicas or from format 3, `--max-format`, draining and adding nodes, read-only mode, `--trust-disk-after`, TLS, clocks, and full or damaged disks.
+- The other `--overlap` and `--missed` policies, cancellation notices, `--limit`, OAuth, discarding calls, `--allow-repeats`, and anything that needs a retention to pass, such as the feed's 410.
+- Rates near the peak, very large commits, and more than five nodes.
