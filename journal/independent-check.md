@@ -3,7 +3,7 @@
 The project's own checker was written by people who knew the code, and may share its blind spots. So someone who had not
 written or read any of it listed the promises from the documents, and built [`verification/audit/`](../verification/audit) to test them through
 `./fermata` and HTTP alone. `verification/audit/run` repeats the check in two rounds of at most four minutes.
-[The latest check](#the-frozen-code-ffe18162) is at the end.
+[The latest check](#the-final-code-9f71a4b2) is at the end.
 
 ## What is promised, and how it is judged
 
@@ -452,6 +452,39 @@ It looked like a matter of 0.2 s, but it was not. On a quiet cluster of three, 1
 
 So **the 4 s run from a call's send, and not from SIGTERM**. The build of 5d74040b gave the same figures. The audit had missed this, since few of its direct answers take over 4 s, and
 under load some younger call keeps the node up. The rule was not eased, and the run stands as failed.
+
+### The final code: 9f71a4b2
+
+Three fixes followed, one of them for the repeated call. A seventh checker, who read none of Fermata's Java, repeated the runs below once each, with the same seeds, lengths and rules.
+**The repeated call is fixed, and the run on real machines that had failed now passes. Eight of the ten parts failed, by not finishing in time on an overloaded machine.** No run lost a commit or gave a wrong read or result.
+
+In the six cases of the table above, run beside the parts, no call came again and no purchase aborted. The node stopped 3.7 to 3.8 s after SIGTERM, once 5.2 s, whatever the calls' age.
+
+| Run | Seed | Faults | Commits | Reads | Calls | Forgeries caught | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Real machines, 3 of 5 | 7402 | 9, and 3 restarts | 54,534 | 40,439 | 224,959 | Not finished | Kept, with the same plan on machines of the same size |
+| contract | | | | | | | All 48 checks |
+| backups | 7417 | 7 | 17,101 | 9,017 | 95,914 | 44 | Kept. Four of six backups were restored; the other two failed and said so |
+| 3-replicas | 7410 | 4 of 11 | 3,970 | 2,873 | 22,599 | 15 | **Failed: out of time** |
+| 5-replicas | 7411 | 3 of 11 | 5,939 | 4,376 | 35,385 | 14 of 15 | **Failed: out of time.** So was its judge, and the record was judged afterwards |
+| 3-rushed | 7412 | 3 of 11 | 12,797 | 10,765 | 43,625 | 14 of 15 | **Failed: out of time** |
+| 5-rushed | 7413 | 2 of 11 | 10,348 | 8,967 | 34,872 | 14 of 15 | **Failed: out of time** |
+| 3-operated | 7414 | 9 of 16 | 19,929 | 10,126 | 111,259 | 42 | **Failed: out of time** |
+| 5-operated | 7415 | 5 of 16 | 19,464 | 9,537 | 111,283 | 42 | **Failed: out of time** |
+| reboots | 7416 | 5 of 10 | 17,966 | 6,305 | 101,128 | 43 | **Failed: out of time, with 14 workflows running and 3 after-commit calls undelivered** |
+| upgrade, from 5d74040b | 7418 | 2 of 6, and 6 restarts | 19,092 | 5,535 | 106,099 | 43 of 44 | **Failed: out of time, with 2 jobs waiting** |
+
+"Out of time" means that the closing questions, which ask for every outcome again, were not all answered by the deadline. So promise 1 was checked there by the last reads, and only partly by those questions.
+Running all ten parts on one machine of 32 cores was a mistake: before, they had 72 idle ones. The load average reached 228, and restarted nodes needed up to minutes to be ready.
+The evidence points to that overload, but no run on idle machines confirms it:
+
+- All but `reboots` ended with nothing running, held or committing.
+- The last fault of `reboots` lasted until 10 s before the deadline. Its 14 workflows had been resumed under 14 s before the deadline, and each then sleeps for 15 s. The one call that was traced had waited out two `Retry-After`s of 8 s, and its third attempt came at the deadline.
+- The consumer in `upgrade` was still moving that key's failed jobs to the dead letters, a second after the read that found the two waiting.
+- The four parts that missed a forgery never reached a fault that takes a majority away. That forgery needs one, and promise 5 is untested in them.
+
+One log has a stack trace: a sandbox process wrote "Broken pipe" when its node was killed.
+**Left out:** the other three runs on real machines, the forgeries of this one, the faults that the parts did not reach, and any run of the parts on idle machines. For those the evidence is that of ffe18162.
 
 ### What this check cannot see
 
