@@ -113,3 +113,9 @@ There the p99 comes later in the rush, and neither attempt lowered it. On the qu
 
 We met one, 10 to 15 s into the load: no node received anything, and then all got a burst. In the next run it came as the driver's heap first grew from 0.5 to 2.4 GB. Runs whose driver had touched
 its heap beforehand showed no such gap. So [fresh memory](jvm.md#fresh-memory) is the likely cause, and a node's heap grows in the same way. We have not shown it for the nodes.
+
+## The collapse with reads, on the last code
+
+`bench stall --variant given --rate 2500 --reads 4 --keys 20 --shards 12 --loops 4` ran once at `9f71a4b2`, on 12 quiet cores, and met every target.
+It recovered 18 s after its cold start, with 14,674 refusals meanwhile, and within 2 s of each freeze. The p99 was then 39, 35 and 33 ms, and memory grew 1.11 times.
+At half the rate on 6 slower cores it [had not recovered](../docs/scenarios.md#stalls) from its cold start in time.
