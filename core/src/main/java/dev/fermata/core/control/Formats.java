@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.workflow.binding.Encoding;
 import java.util.Collection;
 import java.util.Optional;
 
@@ -66,12 +67,20 @@ public final class Formats {
   /** A lane may ask one voter to get its positions from the others. */
   public static final int POSITION_PROXIES = 6;
 
-  public static final int NEWEST = 6;
+  /** A workflow may be started with the third encoding, whose patterns carry outlines. */
+  public static final int THIRD_ENCODING = 7;
+
+  public static final int NEWEST = 7;
 
   private Formats() {}
 
   public static boolean isOn(int format, View view) {
     return view.getFormat() >= format;
+  }
+
+  /** The newest encoding that every node of the cluster can run. */
+  public static Encoding encodingOfNewWorkflows(View view) {
+    return isOn(THIRD_ENCODING, view) ? Encoding.V2 : Encoding.V1;
   }
 
   /** Why a node that reads up to this format must not run in this cluster, for an operator. */

@@ -8,6 +8,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RequestTimings;
@@ -31,7 +32,6 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.binding.Encoding;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -457,7 +457,7 @@ public final class ClientService {
         .setWorkflow(id)
         .setType(type)
         .setInput(input)
-        .setEncoding(Encoding.LATEST.number())
+        .setEncoding(Formats.encodingOfNewWorkflows(router.view()).number())
         .setSecret(ByteString.copyFrom(secret))
         .setWallMillis(loop.wallMillis());
   }

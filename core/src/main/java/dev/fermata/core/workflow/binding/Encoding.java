@@ -13,20 +13,27 @@ public enum Encoding {
    */
   V0,
   /** Every supported value is decoded as a value equal to itself. */
-  V1;
+  V1,
+  /** Writes the same JSON. Its matches see a tuple as the program would read it. */
+  V2;
 
-  public static final Encoding LATEST = V1;
+  public static final Encoding LATEST = V2;
 
   public static Encoding of(Start start) {
     return switch (start.getEncoding()) {
       case 0 -> V0;
       case 1 -> V1;
+      case 2 -> V2;
       default -> throw new IllegalStateException("the workflow was started by a newer version");
     };
   }
 
   /** What a {@link Start} records. */
   public int number() {
-    return this == V0 ? 0 : 1;
+    return ordinal();
+  }
+
+  public boolean isAtLeast(Encoding other) {
+    return compareTo(other) >= 0;
   }
 }
