@@ -1,0 +1,255 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.port.Timings;
+import dev.fermata.core.port.timing.RpcTimings;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.AwaitChange;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.memory.MemoryNode;
+import dev.fermata.verification.known.KnownBug;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The README's known issues that need several nodes, in virtual time. */
+class KnownClusterBugsTest {
+  private static final int SHARDS = 6;
+
+  /** Three quarters of what a cluster sustains whose tasks take a millisecond each. */
+  private static final int PER_SECOND = 90;
+
+  private static final String UNREADABLE = "an acknowledged put can be read within a minute";
+  private static final List<Query> NOTES =
+      List.of(Query.newBuilder().setPattern(Patterns.any(Limits.channel("notes", "k"))).build());
+
+  @Test
+  @KnownBug(number = 60, failsWith = UNREADABLE)
+  void fourOfFiveReplicasServeAfterOnePowerCutAtATime() {
+    var fleet = Fleet.founded(1, 5, 1, 5);
+    put(fleet, "saved");
+    fleet.kill("n5");
+    fleet.scheduler.runFor(40_000);
+    cutPower(fleet, "n4");
+    fleet.scheduler.runFor(30_000);
+    put(fleet, "between");
+
+    cutPower(fleet, "n3");
+    assertReadable(fleet, "n1");
+  }
+
+  @Test
+  @KnownBug(number = 61, failsWith = UNREADABLE)
+  void aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed() {
+    var fleet = Fleet.founded(1, 3, 1, 3);
+    put(fleet, "saved");
+    fleet.kill("n3");
+    fleet.scheduler.runFor(35_000);
+    put(fleet, "between");
+
+    fleet.kill("n2");
+    fleet.start("n3");
+    assertReadable(fleet, "n1");
+  }
+
+  @Test
+  @KnownBug(number = 62, failsWith = UNREADABLE)
+  void aShardThatKeepsItsMajorityCanBeReadWithoutMostOfTheControlGroup() {
+    var fleet = Fleet.founded(1, 7, 1, 3);
+    put(fleet, "saved");
+    var shard = fleet.view().getGroups(Groups.ofShard(0)).getReplicasList();
+    var control = new ArrayList<>(fleet.view().getGroups(Groups.CONTROL).getReplicasList());
+    control.sort((a, b) -> Boolean.compare(shard.contains(a), shard.contains(b)));
+    var lost = control.subList(0, control.size() / 2 + 1);
+    assertThat(lost).filteredOn(shard::contains).hasSizeLessThan(2);
+
+    lost.forEach(fleet::kill);
+    assertReadable(fleet, fleet.witness());
+  }
+
+  /** Routes are forgotten after 4 s here, in place of 20 s, which is less than a poll waits. */
+  @Test
+  @KnownBug(number = 70, failsWith = "idle poll has not returned")
+  void anIdlePollOfTheFeedReturnsBehindABrokenLink() {
+    var fleet = new Fleet(1, 0);
+    fleet.scheduler.setTimings(withRpc(new RpcTimings(ticks -> ticks == 400 ? 80 : ticks)));
+    List.of("n1", "n2", "n3").forEach(fleet::add);
+    assertThat(fleet.found("n1", SHARDS, 3)).isInstanceOf(Outcome.Done.class);
+    fleet.awaitRest();
+    fleet.add(MemoryNode.info("n4").toBuilder().setStorage(false).build(), Fleet.peers("n1"));
+    fleet.awaitThat("n4 has joined", () -> Views.node(fleet.view(), "n4").isPresent());
+    fleet.awaitRest();
+    var overview = fleet.overview();
+    var shard =
+        overview.shards().stream()
+            .filter(it -> !it.leader().equals(overview.sequencer().leader()))
+            .findFirst()
+            .orElseThrow();
+    var page = page(fleet, Position.getDefaultInstance());
+
+    fleet.holes.add(Set.of(shard.leader(), "n4"));
+    long wait = Timings.DEFAULT.shard().changePollMillis;
+    var poll = AwaitChange.newBuilder().setChannel("notes").setAfter(page.next());
+    var request =
+        Request.newBuilder()
+            .setSpace(SpaceRequest.newBuilder().setAwaitChange(poll.setWaitMillis(wait)))
+            .setShards(SHARDS)
+            .build();
+    var open = new HashSet<Integer>();
+    for (var each : overview.shards()) {
+      open.add(each.id());
+      var router = fleet.node("n4").lane(1).router();
+      router.ask(Groups.ofShard(each.id()), request, wait, _ -> open.remove(each.id()));
+    }
+    fleet.scheduler.runFor(120_000);
+    assertThat(open).as("shards whose idle poll has not returned").isEmpty();
+  }
+
+  @Test
+  @KnownBug(number = 71, failsWith = "the new node is admitted")
+  void aNewNodeJoinsThoughTheOnlyMemberThatItKnewHasLeft() {
+    var fleet = Fleet.founded(1, 1, 1, 1);
+    fleet.dropped = (_, packet) -> packet.getRequest().getControl().hasHeartbeat();
+    fleet.add(MemoryNode.info("n3"), Fleet.peers("n1"));
+    assertThat(fleet.scheduler.runUntil(() -> fleet.node("n3").view().getVersion() > 0, 10_000))
+        .isTrue();
+    fleet.holes.add(Set.of("n1", "n3"));
+    fleet.dropped = (_, _) -> false;
+
+    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
+    fleet.awaitThat("n2 has joined", () -> Views.node(fleet.view(), "n2").isPresent());
+    fleet.awaitThat("n1 is drained", () -> fleet.drain("n1").equals(new Outcome.Done<>(0)));
+    fleet.kill("n1");
+    fleet.scheduler.runFor(120_000);
+    assertThat(Views.node(fleet.node("n2").view(), "n3").filter(node -> node.getUp()))
+        .as("the new node is admitted")
+        .isPresent();
+  }
+
+  /** A cold cluster is five times slower here. Clients repeat each refusal after a second. */
+  @Test
+  @KnownBug(number = 73, failsWith = "requests that still wait")
+  void aClusterRecoversFromAColdStartThoughItsClientsNeverBackOff() {
+    assertThat(backlog(0)).as("the backlog of a cluster that is warm").isLessThan(2 * PER_SECOND);
+    assertThat(backlog(30_000))
+        .as("requests that still wait, 40 s after the cluster became warm")
+        .isLessThan(2 * PER_SECOND);
+  }
+
+  @Test
+  @KnownBug(number = 74, failsWith = "pages with more than one commit")
+  void aPageOfTheFeedEndsWithTheCommitThatReachesItsLimit() {
+    var fleet = Fleet.founded(1, 3, SHARDS, 3);
+    for (int i = 0; i < 1_500; i++) {
+      var client = fleet.node("n" + (1 + i % 3)).lane(i % 2).clientService();
+      client.transact("t" + i, note("k" + i), _ -> {});
+      fleet.scheduler.runFor(i % 6 == 5 ? 20 : 0);
+    }
+    fleet.scheduler.runFor(5_000);
+
+    int tooLong = 0;
+    var page = page(fleet, Position.getDefaultInstance());
+    for (; !page.commits().isEmpty(); page = page(fleet, page.next())) {
+      tooLong += page.commits().size() > 1 ? 1 : 0;
+    }
+    assertThat(tooLong).as("pages with more than one commit, at a limit of 1").isZero();
+  }
+
+  private static int backlog(long coldMillis) {
+    var fleet = Fleet.founded(1, 3, SHARDS, 3);
+    slowDown(fleet, 5_000);
+    fleet.scheduler.after(coldMillis, () -> slowDown(fleet, 1_000));
+    var waiting = new HashSet<Integer>();
+    for (int i = 0; i < 70 * PER_SECOND; i++) {
+      int number = i;
+      fleet.scheduler.after(1_000L * i / PER_SECOND, () -> insist(fleet, number, waiting));
+    }
+    fleet.scheduler.runFor(70_000);
+    return waiting.size();
+  }
+
+  private static void slowDown(Fleet fleet, long microsPerTask) {
+    for (var id : fleet.machines.keySet()) {
+      fleet.node(id).loops().forEach(loop -> loop.slowDown(microsPerTask));
+    }
+  }
+
+  private static void insist(Fleet fleet, int number, Set<Integer> waiting) {
+    var node = fleet.node("n" + (1 + number % 3));
+    var client = node.lane(number % 2).clientService();
+    Consumer<Outcome<Status>> then =
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Status>(var status) && status.hasEnding()) {
+            waiting.remove(number);
+          } else {
+            fleet.scheduler.after(1_000, () -> insist(fleet, number, waiting));
+          }
+        };
+    waiting.add(number);
+    node.loops()
+        .get(number % 2)
+        .soon(() -> client.transact("t" + number, note("k" + number % 20), then));
+  }
+
+  /** The page after a position, with a limit of 1. */
+  private static ChangeFeed.Page page(Fleet fleet, Position after) {
+    var request = new ChangeFeed.Request("notes", after, 1, 0);
+    var client = fleet.node("n1").lane(1).clientService();
+    Outcome<ChangeFeed.Page> page = fleet.await(then -> client.changes(request, then));
+    return ((Outcome.Done<ChangeFeed.Page>) page).value();
+  }
+
+  private static ByteString note(String key) {
+    return ByteString.copyFromUtf8(
+        "{\"put\":[{\"channel\":\"notes\",\"key\":\"%s\",\"tuple\":{}}]}".formatted(key));
+  }
+
+  private static Timings withRpc(RpcTimings rpc) {
+    var usual = Timings.DEFAULT;
+    return new Timings(
+        usual.raft(),
+        usual.detector(),
+        rpc,
+        usual.control(),
+        usual.admission(),
+        usual.commit(),
+        usual.shard(),
+        usual.workflow(),
+        usual.request());
+  }
+
+  private static void cutPower(Fleet fleet, String node) {
+    fleet.kill(node);
+    fleet.machines.get(node).disk.cutPower();
+    fleet.start(node);
+  }
+
+  private static void put(Fleet fleet, String id) {
+    var client = fleet.node("n1").lane(1).clientService();
+    Outcome<Status> outcome = fleet.await(then -> client.transact(id, note("k"), then));
+    assertThat(outcome.toString()).contains("committed: true");
+  }
+
+  private static void assertReadable(Fleet fleet, String node) {
+    fleet.scheduler.runFor(60_000);
+    var client = fleet.node(node).lane(1).clientService();
+    Outcome<Snapshots.Reading> read = fleet.await(then -> client.read(NOTES, 10, null, then));
+    assertThat(read).as(UNREADABLE).isInstanceOf(Outcome.Done.class);
+    assertThat(((Outcome.Done<Snapshots.Reading>) read).value().results().getFirst()).hasSize(1);
+  }
+}
