@@ -148,6 +148,16 @@ public final class Admin {
     return answer.path("replicas").asInt();
   }
 
+  /**
+   * How many replicas a draining node still has. At 0 it can be stopped for good.
+   *
+   * @throws RefusedException with 409 if it is not draining, and 410 if it is not in the cluster
+   */
+  public int drainProgress(String node) {
+    var path = "/v1/admin/drains/" + encode(node);
+    return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class).required("replicas").asInt();
+  }
+
   /** Stops all writes and returns after the last commit, or lets the cluster take writes again. */
   public void setReadOnly(boolean readOnly) {
     requests.ask(

@@ -1,9 +1,9 @@
 package dev.fermata.cli.cluster;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.client.RefusedException;
+import dev.fermata.client.Client;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
-import dev.fermata.cli.text.ClusterText;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
     footer = {"%nExample:", "  fermata drain n4"})
 public final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int GONE = 410;
 
   record Result(String node, boolean draining, int replicas) {}
 
@@ -44,7 +45,7 @@ public final class DrainCommand implements Callable<Integer> {
     try (var client = cluster.connect()) {
       int left = client.admin().drain(node, !undo);
       // Poll without repeating the request, so that an --undo from elsewhere is not overruled.
-      for (int told = 0; left > 0 && !undo && !noWait; left = replicasLeft(client.cluster())) {
+      for (int told = 0; left > 0 && !undo && !noWait; left = replicasLeft(client)) {
         if (left != told) {
           Output.tell("%s still has %d replicas...", node, left);
           told = left;
@@ -58,10 +59,14 @@ public final class DrainCommand implements Callable<Integer> {
     return 0;
   }
 
-  private int replicasLeft(JsonNode overview) {
-    var replicas =
-        ClusterText.groupsOf(overview).values().stream()
-            .flatMap(group -> group.path("replicas").valueStream());
-    return (int) replicas.filter(replica -> replica.asText().equals(node)).count();
+  private int replicasLeft(Client client) {
+    try {
+      return client.admin().drainProgress(node);
+    } catch (RefusedException e) {
+      if (e.status() == GONE) {
+        return 0; // A node leaves the cluster only once it has no replicas.
+      }
+      throw e;
+    }
   }
 }

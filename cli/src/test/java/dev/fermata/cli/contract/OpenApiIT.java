@@ -57,6 +57,8 @@ class OpenApiIT {
     ask(200, "GET /health/ready", "");
     ask(200, "GET /metrics", "");
     ask(200, "GET /openapi.yaml", "");
+    ask(409, "GET /v1/admin/drains/{node}", "n1");
+    ask(410, "GET /v1/admin/drains/{node}", "n9");
     ask(409, "PUT /v1/admin/drains/{node}", "n9");
     ask(200, "DELETE /v1/admin/drains/{node}", "n1");
     ask(200, "PUT /v1/admin/read-only", "");

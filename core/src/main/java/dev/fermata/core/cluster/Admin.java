@@ -1,5 +1,6 @@
 package dev.fermata.core.cluster;
 
+import dev.fermata.core.schema.View;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.ControlRequests;
@@ -169,6 +170,34 @@ public final class Admin {
         ControlRequests.control(
                 jobs.router, request, response -> job.end(drained(node, draining, response)))
             ::cancel);
+  }
+
+  /**
+   * Returns how many replicas a draining node still has, those of shards without keys included. It
+   * asks the control group, since this node's view may be old. A draining node gets no new replica,
+   * so after an answer of 0 it holds nothing that the cluster needs.
+   */
+  public void drainProgress(String node, Consumer<Outcome<Integer>> then) {
+    var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
+    var job =
+        jobs.begin(
+            jobs.router.timings().request().adminTimeoutMillis,
+            () -> new Outcome.Unknown<>(late),
+            then);
+    job.atEnd(
+        ControlRequests.refresh(jobs.router, () -> job.end(replicasLeft(node, jobs.router.view())))
+            ::cancel);
+  }
+
+  private static Outcome<Integer> replicasLeft(String node, View view) {
+    var info = Views.node(view, node);
+    if (info.isEmpty()) {
+      return new Outcome.Refused<>(Why.GONE, "The cluster has no node '" + node + "'.");
+    }
+    return info.get().getDraining()
+        ? new Outcome.Done<>(Views.groupsOn(view, node).size())
+        : new Outcome.Refused<>(
+            Why.CONFLICT, node + " is not draining, so it must not be stopped for good.");
   }
 
   /** Raises the cluster's number of shards, and returns how many shards serve so far. */

@@ -45,6 +45,7 @@ final class AdminRoutes {
         new Route(ADMIN, POST, "/v1/admin/programs", MAX_JAR_BYTES, this::deploy),
         new Route(ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
         new Route(ADMIN, PUT, "/v1/admin/shards", this::reshard),
+        new Route(ADMIN, GET, "/v1/admin/drains/{node}", this::drainProgress),
         new Route(ADMIN, PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
         new Route(ADMIN, DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
         new Route(ADMIN, PUT, "/v1/admin/read-only", exchange -> setReadOnly(exchange, true)),
@@ -135,10 +136,15 @@ final class AdminRoutes {
   }
 
   private void drain(Exchange exchange, boolean draining) {
-    admin.drain(
-        exchange.subject(),
-        draining,
-        answering(exchange, left -> json -> json.writeNumberField("replicas", left)));
+    admin.drain(exchange.subject(), draining, answering(exchange, AdminRoutes::replicasLeft));
+  }
+
+  private void drainProgress(Exchange exchange) {
+    admin.drainProgress(exchange.subject(), answering(exchange, AdminRoutes::replicasLeft));
+  }
+
+  private static Documents.Fields replicasLeft(int replicas) {
+    return json -> json.writeNumberField("replicas", replicas);
   }
 
   private void setReadOnly(Exchange exchange, boolean readOnly) {

@@ -638,6 +638,15 @@ paths:
   /v1/admin/drains/{node}:
     parameters:
       - { name: node, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: drainProgress
+      summary: Ask the control group how many replicas a draining node still has
+      description: >-
+        At 0 the node can be stopped for good. The answer is 409 if the node is not draining, and 410
+        if the cluster has no such node, as when a drained one has been down for long.
+      responses:
+        '200': { $ref: '#/components/responses/Drain' }
+        default: { $ref: '#/components/responses/Problem' }
     put:
       operationId: drain
       summary: Begin to move all replicas off a node
@@ -1052,6 +1061,9 @@ components:
               peer: { type: string }
               zone: { type: [string, 'null'] }
               draining: { type: boolean }
+              replicas:
+                type: integer
+                description: Its replicas, also of shards that a resharding has yet to fill. It may be out of date, so ask `/v1/admin/drains` before you remove a node.
               slow:
                 type: [string, 'null']
                 description: Why the node is set aside, if it is. It then leads nothing and is not ready.

@@ -48,6 +48,21 @@ class SplitTest {
     assertThat(longestWaitMillis).isLessThanOrEqualTo(MAX_WAIT_MILLIS);
   }
 
+  @Test
+  void aNodeThatIsDrainedMeanwhileIsNotNeededOnceItCountsNoReplicas() {
+    begin(Fleet.founded(1, 3, 2, 1), 50);
+    reshard(12);
+    assertThat(fleet.drain("n3")).isInstanceOf(Outcome.Done.class);
+    fleet.awaitThat("n3 is empty", () -> drainProgress("n3").equals(new Outcome.Done<>(0)));
+    fleet.kill("n3");
+    finish(12);
+    assertThat(drainProgress("n2")).isInstanceOf(Outcome.Refused.class);
+  }
+
+  private Outcome<Integer> drainProgress(String node) {
+    return fleet.await(then -> fleet.admin("client").drainProgress(node, then));
+  }
+
   /** The store is written to many times in each round trip of the copy. */
   @Test
   void aShardThatIsNeverIdleIsSplit() {
