@@ -1,5 +1,7 @@
 package dev.fermata.core.backup;
 
+import java.util.TreeMap;
+import java.util.Map;
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Groups;
@@ -24,6 +26,10 @@ import java.util.function.Consumer;
 public final class Backups {
   public static final String RESTORING =
       "This cluster is being restored, and serves nobody until 'fermata restore' has finished.";
+
+  private static final String ALREADY_RESTORED =
+      "This cluster's restore had already finished, and it has served since. Nothing was loaded or"
+          + " changed. To go back to the backup, restore it on blank nodes.";
 
   private final Router router;
   private final Sequencer positions;
@@ -91,10 +97,13 @@ public final class Backups {
   private void dispatch(BackupRequest step) {
     var view = router.view();
     if (step.hasFinish()) {
-      finish(step.getFinish());
-    } else if (step.hasLoad() && view.hasOrigin() && !view.getRestoring()) {
-      done(BackupResponse.getDefaultInstance());
-    } else if (!step.hasLoad() && view.getRestoring()) {
+      onceAllAreLoaded(() -> finish(step.getFinish()));
+    } else if (step.hasLoad() && step.getLoad().getNumber() == 0) {
+      // This node may not have heard that an earlier restore has finished.
+      await(ControlRequests.refresh(router, () -> load(step)));
+    } else if (step.hasLoad()) {
+      load(step);
+    } else if (view.getRestoring()) {
       refuse(Why.CONFLICT, RESTORING);
     } else if (step.hasDescribe()) {
       describe();
@@ -144,6 +153,58 @@ public final class Backups {
   private void describe(Manifest.Builder manifest, Position position) {
     manifest.getOriginBuilder().setPosition(position);
     done(BackupResponse.newBuilder().setManifest(manifest).build());
+  }
+
+  private void load(BackupRequest step) {
+    if (router.view().hasOrigin() && !router.view().getRestoring()) {
+      refuse(Why.CONFLICT, ALREADY_RESTORED);
+    } else {
+      askShard(step);
+    }
+  }
+
+  /** Asks every shard whether it has its last piece, and refuses the step if one does not. */
+  private void onceAllAreLoaded(Runnable next) {
+    if (!router.view().getRestoring()) {
+      next.run();
+      return;
+    }
+    int shards = Groups.shardCount(router.view());
+    var answers = new TreeMap<Integer, BackupResponse>();
+    var probe = BackupRequest.newBuilder().setLoad(RestoreLeader.AFTER_THE_LAST);
+    for (int shard = 0; shard < shards; shard++) {
+      int asked = shard;
+      await(
+          router.ask(
+              Groups.ofShard(shard),
+              Request.newBuilder().setBackup(probe.setShard(shard)).build(),
+              response -> {
+                answers.put(asked, response.getBackup());
+                if (answers.size() == shards) {
+                  unlessRefused(answers, next);
+                }
+              }));
+    }
+  }
+
+  private void unlessRefused(Map<Integer, BackupResponse> answers, Runnable next) {
+    var refused = answers.keySet().stream().filter(it -> answers.get(it).hasRefusal()).toList();
+    if (refused.isEmpty()) {
+      next.run();
+      return;
+    }
+    // A shard also refuses once it serves, which an earlier try of this step may have caused.
+    var why = "The shards %s are not loaded. Run the restore again.".formatted(refused);
+    await(
+        ControlRequests.refresh(
+            router,
+            () -> {
+              if (router.view().getRestoring()) {
+                refuse(Why.CONFLICT, why);
+              } else {
+                next.run();
+              }
+            }));
   }
 
   private void finish(Manifest manifest) {

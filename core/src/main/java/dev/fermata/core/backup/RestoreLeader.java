@@ -17,10 +17,13 @@ import java.util.function.Consumer;
  * pieces of the backup. Other requests wait, and pass to the ordinary leader when that starts.
  */
 public final class RestoreLeader implements Server {
+  /** An empty piece that only a shard which has all of its pieces acknowledges. */
+  static final Piece AFTER_THE_LAST = Piece.newBuilder().setNumber(RestoreProgress.ALL - 1).build();
 
   private final RestoreProgress progress;
   private final Log<Command, Object> log;
   private final Loop.Timer ticker;
+  private boolean closed;
 
   /** Calls {@code open} once every shard is loaded. */
   public RestoreLeader(
@@ -31,10 +34,28 @@ public final class RestoreLeader implements Server {
         loop.every(
             loop.timings().shard().restorePollMillis,
             () -> {
-              if (!router.view().getRestoring()) {
-                open.run();
+              if (!router.view().getRestoring() && !progress.isLoading()) {
+                end(open);
               }
             });
+  }
+
+  private void end(Runnable open) {
+    ticker.cancel();
+    discardQuietTime(
+        () -> {
+          if (!closed) {
+            open.run();
+          }
+        });
+  }
+
+  /**
+   * Logs an empty command. An ordinary leader adds the time since the last command to shard time,
+   * and timers must not count the time for which the shard has waited for the restore.
+   */
+  private void discardQuietTime(Runnable then) {
+    log.propose(Command.getDefaultInstance(), _ -> then.run());
   }
 
   @Override
@@ -48,14 +69,20 @@ public final class RestoreLeader implements Server {
   }
 
   public void close() {
+    closed = true;
     ticker.cancel();
   }
 
   private void load(Piece piece, Consumer<BackupResponse> reply) {
     long loaded = progress.loaded();
     if (piece.getNumber() < loaded) {
-      reply.accept(BackupResponse.getDefaultInstance());
-    } else if (piece.getNumber() > loaded || loaded == Long.MAX_VALUE) {
+      Runnable done = () -> reply.accept(BackupResponse.getDefaultInstance());
+      if (piece.equals(AFTER_THE_LAST)) {
+        discardQuietTime(done); // Another leader may be the one that opens the shard.
+      } else {
+        done.run();
+      }
+    } else if (piece.getNumber() > loaded || loaded == RestoreProgress.ALL) {
       // A deposed leader has not seen the pieces that its successor took.
       log.confirm(() -> reply.accept(Backups.refusal("it waits for piece " + loaded)));
     } else {

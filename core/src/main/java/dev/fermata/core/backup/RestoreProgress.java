@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 public final class RestoreProgress {
   private static final byte[] LOADED = {0x02};
 
+  /** The count of loaded pieces once the last one is among them. */
+  static final long ALL = Long.MAX_VALUE;
+
   private final Store store;
 
   public RestoreProgress(Store store) {
@@ -32,7 +35,7 @@ public final class RestoreProgress {
         put(entry, written);
       }
       shard.accept(piece);
-      long loaded = piece.getLast() ? Long.MAX_VALUE : piece.getNumber() + 1;
+      long loaded = piece.getLast() ? ALL : piece.getNumber() + 1;
       store.put(LOADED, ByteBuffer.allocate(Long.BYTES).putLong(loaded).array());
     }
   }
@@ -52,6 +55,12 @@ public final class RestoreProgress {
     if (!entry.getPartial()) {
       written.accept(key, bytes);
     }
+  }
+
+  /** Whether the store holds a part of a backup, and so may not be consistent. */
+  public boolean isLoading() {
+    long loaded = loaded();
+    return loaded > 0 && loaded < ALL;
   }
 
   long loaded() {

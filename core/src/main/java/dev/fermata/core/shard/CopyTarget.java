@@ -16,8 +16,8 @@ final class CopyTarget {
   static final byte[] END_OF_KEYS = {(byte) 0xff};
 
   /**
-   * An empty store, on which the space and the home are built during the copy, since a partial copy
-   * is inconsistent.
+   * An empty store, on which the space and the home are built during a copy or a restore, since a
+   * partial copy is inconsistent.
    */
   static final Store EMPTY =
       new Store() {

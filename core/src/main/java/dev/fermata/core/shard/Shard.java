@@ -110,11 +110,10 @@ public final class Shard implements StateMachine<Command, Object> {
     this.images = images;
     this.jarStore = new JarStore(this.store);
     this.progress = new RestoreProgress(store);
-    load();
+    load(copyTarget.isLoading() || progress.isLoading() ? CopyTarget.EMPTY : this.store);
   }
 
-  private void load() {
-    var source = copyTarget.isLoading() ? CopyTarget.EMPTY : store;
+  private void load(Store source) {
     owned = new OwnedKeys(source, number);
     space = new Space(source);
     home = new Home(source, owned::ownsStored);
@@ -140,7 +139,9 @@ public final class Shard implements StateMachine<Command, Object> {
         yield NOTHING;
       }
       case RESTORE -> {
-        progress.load(command.getRestore(), home::restored, this::restore);
+        var indexer = new ImageIndexer(store);
+        progress.load(command.getRestore(), indexer::written, this::restore);
+        indexer.save();
         yield NOTHING;
       }
       case SPLIT -> split(command.getSplit());
@@ -193,7 +194,7 @@ public final class Shard implements StateMachine<Command, Object> {
     }
     copyTarget.finish();
     clock.advanceTo(step.getShardTime());
-    load();
+    load(store);
     owned.split(step.getActivate());
     return CopyProgress.getDefaultInstance();
   }
@@ -205,7 +206,7 @@ public final class Shard implements StateMachine<Command, Object> {
       return;
     }
     save();
-    load();
+    load(store);
     piece
         .getCommandsList()
         .forEach(it -> execute(Stored.parse(Command.parser(), it.toByteArray())));
@@ -234,7 +235,7 @@ public final class Shard implements StateMachine<Command, Object> {
           follow();
           lead(term);
         };
-    if (router.view().getRestoring()) {
+    if (router.view().getRestoring() || progress.isLoading()) {
       var restoreLeader = new RestoreLeader(progress, log, router, loop, open);
       stepDown = restoreLeader::close;
       router.host(Groups.ofShard(number), restoreLeader);

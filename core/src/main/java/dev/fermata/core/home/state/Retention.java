@@ -111,9 +111,13 @@ public final class Retention {
         unwritten = true;
       }
     }
-    if (Table.FINISHED.has(key) || Table.PURGED.has(key)) {
+    if (isOldList(key)) {
       store.delete(key);
     }
+  }
+
+  public static boolean isOldList(byte[] key) {
+    return Table.FINISHED.has(key) || Table.PURGED.has(key);
   }
 
   private void makeRoom(long second) {

@@ -98,6 +98,10 @@ public final class WorkflowTable {
     return Table.RECORDS.end();
   }
 
+  public static boolean isRecord(byte[] key) {
+    return Table.RECORDS.has(key);
+  }
+
   public static String idOfRecord(byte[] key) {
     return Table.workflowOf(key);
   }
@@ -316,7 +320,7 @@ public final class WorkflowTable {
    * backup has the same entries, and its own count is restored later and overwrites this one.
    */
   public void restored(byte[] key, byte[] value) {
-    if (!Table.RECORDS.has(key)) {
+    if (!isRecord(key)) {
       return;
     }
     var record = Stored.parse(WorkflowRecord.parser(), value);

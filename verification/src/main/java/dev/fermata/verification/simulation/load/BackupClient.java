@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation.load;
 
+import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
@@ -50,8 +51,9 @@ public final class BackupClient {
   /** Loads the backup into a cluster that was founded for it, and lets that serve. */
   public void restoreThrough(Clients target) {
     var backup = Objects.requireNonNull(whole);
+    var random = SeededRandom.of(fleet.world);
     backup.onEveryShard(
-        (shard, done) -> load(target, backup.pieces.get(shard), 0, done),
+        (shard, done) -> load(target, SmallPieces.cut(backup.pieces.get(shard), random), 0, done),
         () -> demand(target, BackupRequest.newBuilder().setFinish(backup.manifest), () -> {}));
   }
 
