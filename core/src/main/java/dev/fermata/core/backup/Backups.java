@@ -1,5 +1,6 @@
 package dev.fermata.core.backup;
 
+import dev.fermata.core.rpc.RestoredPositions;
 import java.util.TreeMap;
 import java.util.Map;
 import dev.fermata.core.control.ControlRequests;
@@ -135,7 +136,11 @@ public final class Backups {
 
   private Manifest.Builder manifest() {
     var view = router.view();
-    return Manifest.newBuilder()
+    var manifest = Manifest.newBuilder();
+    if (view.getCounterOffset() != 0) {
+      manifest.setOffset(RestoredPositions.offset(view));
+    }
+    return manifest
         .setOrigin(
             Origin.newBuilder()
                 .setCluster(view.getCluster())
@@ -214,6 +219,9 @@ public final class Backups {
             .putAllServices(manifest.getServicesMap())
             .putAllServiceLimits(manifest.getServiceLimitsMap())
             .putAllServiceUsers(manifest.getServiceUsersMap());
+    if (manifest.hasOffset()) {
+      restored.setBackupOffset(manifest.getOffset());
+    }
     await(
         ControlRequests.control(
             router,

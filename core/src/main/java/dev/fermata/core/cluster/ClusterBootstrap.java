@@ -1,5 +1,6 @@
 package dev.fermata.core.cluster;
 
+import dev.fermata.core.schema.Position;
 import static java.util.Comparator.comparing;
 
 import dev.fermata.core.control.Formats;
@@ -118,10 +119,11 @@ final class ClusterBootstrap {
       var cluster = HexFormat.of().toHexDigits(jobs.loop.random().nextLong());
       initialView = InitialView.of(cluster, nodes, shards, replicas);
       if (origin != null) {
+        var offset = offsetAfter(origin);
         initialView =
             initialView.toBuilder()
                 .setOrigin(origin)
-                .setTermOffset(termOffsetAfter(origin))
+                .setTermOffset(offset.getTerm()).setCounterOffset(offset.getCounter())
                 .setRestoring(true)
                 .setInitialShards(Math.min(origin.getInitialShards(), shards))
                 .build();
@@ -131,14 +133,15 @@ final class ClusterBootstrap {
     }
   }
 
-  /**
-   * The restore's term offset, or 0 if some node would ignore the field, since all must agree on
-   * it.
-   */
-  private long termOffsetAfter(Origin backup) {
+  /** The restore's offset, without the parts that some node would ignore, since all must agree. */
+  private Position offsetAfter(Origin backup) {
+    var offset = RestoredPositions.newOffset(backup.getPosition(), jobs.loop.random());
+    if (Formats.isOn(Formats.POSITION_OFFSETS, initialView)) {
+      return offset;
+    }
     return Formats.isOn(Formats.CHANGE_FEED, initialView)
-        ? RestoredPositions.newTermOffset(backup.getPosition(), jobs.loop.random())
-        : 0;
+        ? offset.toBuilder().clearCounter().build()
+        : Position.getDefaultInstance();
   }
 
   private static NodeInfo initialNode(Gossip answer) {

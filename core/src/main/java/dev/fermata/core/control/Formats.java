@@ -70,6 +70,9 @@ public final class Formats {
   /** A workflow may be started with the third encoding, whose patterns carry outlines. */
   public static final int THIRD_ENCODING = 7;
 
+  /** A restored cluster adds a random offset to both halves of its positions. */
+  public static final int POSITION_OFFSETS = 7;
+
   public static final int NEWEST = 7;
 
   private Formats() {}

@@ -197,6 +197,9 @@ final class ViewBuilder {
   @Nullable String endRestore(Restored restored) {
     if (next.getRestoring()) {
       next.setRestoring(false).setDeployedIn(version);
+      if (restored.hasBackupOffset()) {
+        next.setBackupOffset(restored.getBackupOffset());
+      }
       next.putAllTypes(restored.getTypesMap()).putAllServices(restored.getServicesMap());
       next.putAllServiceLimits(restored.getServiceLimitsMap());
       next.putAllServiceUsers(restored.getServiceUsersMap());

@@ -7,11 +7,9 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
-import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.tuple.SerialOrder;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -72,12 +70,6 @@ public final class ChangeFeed {
           "The change feed needs format %d. Upgrade every node first."
               .formatted(Formats.CHANGE_FEED);
       then.accept(new Outcome.Refused<>(Why.CONFLICT, why));
-    } else if (RestoredPositions.mayBeLost(request.after, view)) {
-      var backup = SerialOrder.text(view.getOrigin().getPosition());
-      then.accept(
-          gone(
-              "This cluster was restored from a backup at %s, and does not continue the history of %s."
-                  .formatted(backup, SerialOrder.text(request.after))));
     } else {
       poll(request, loop.millis() + request.waitMillis, then);
     }

@@ -1,5 +1,6 @@
 package dev.fermata.core.feed;
 
+import dev.fermata.core.rpc.RestoredPositions;
 import static dev.fermata.core.tuple.SerialOrder.isBefore;
 
 import com.google.protobuf.ByteString;
@@ -94,7 +95,14 @@ final class ChangeMerge {
       return;
     }
     now = position;
-    if (isBefore(request.after(), position)) {
+    var view = feed.router.view();
+    if (RestoredPositions.mayBeLost(request.after(), position, view)) {
+      var backup = SerialOrder.text(view.getOrigin().getPosition());
+      finish(
+          ChangeFeed.gone(
+              "This cluster was restored from a backup at %s, and does not continue the history of %s."
+                  .formatted(backup, SerialOrder.text(request.after()))));
+    } else if (isBefore(request.after(), position)) {
       beginRound(position);
     } else {
       var why = "\"after\" lies in the future, so it is not a position of this cluster.";

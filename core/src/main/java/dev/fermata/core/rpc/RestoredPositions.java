@@ -6,25 +6,37 @@ import dev.fermata.core.tuple.SerialOrder;
 import java.util.random.RandomGenerator;
 
 /**
- * Keeps a restored cluster's positions distinct from those that its predecessor gave out after the
- * backup. A reader of the change feed that holds such a position has seen commits that are lost,
- * and must be told so.
+ * Tells a restored cluster's positions from those of every other history: its predecessor's after
+ * the backup, and those of other restores. A client that holds such a position has seen commits
+ * that are lost, and must be told so.
  *
- * <p>A position's term has the control group's Raft term in its upper half. The highest 16 bits are
- * here called its generation, and each restore begins a new one.
+ * <p>Two restores of one backup know nothing of each other, so each draws an offset of 117 random
+ * bits and adds it to all its positions. A position is accepted only if, without that offset, it is
+ * one that the cluster can have reached. See journal/bugs/27-feed-after-restores.md.
  */
 public final class RestoredPositions {
-  private static final int GENERATION_SHIFT = 48;
+  /** The term of a position of a cluster that was never restored is below this. */
+  private static final long GENERATION = 1L << 48;
+
+  /** An offset's term is drawn from this part of the terms that are left. */
+  private static final int SHARE_OF_TERMS = 256;
+
+  /** A counter begins again with each epoch, and takes years to get this far. */
+  private static final long MAX_COUNTER = 1L << 48;
+
+  /** An epoch may name an entry that was never committed, and so lie beyond a later leader's log. */
+  private static final long MAX_UNCOMMITTED_ENTRIES = 1 << 14;
 
   private RestoredPositions() {}
 
-  /**
-   * The offset for a new restore. It skips a generation, which the old cluster may have reached,
-   * and begins at a random Raft term, so that two restores of one backup are unlikely to overlap.
-   */
-  public static long newTermOffset(Position backup, RandomGenerator random) {
-    return ((generationOf(backup) + 2) << GENERATION_SHIFT)
-        + (random.nextLong(1 << 15) << Integer.SIZE);
+  /** The offset for a new restore. It lies well above what the old cluster may have reached. */
+  public static Position newOffset(Position backup, RandomGenerator random) {
+    long least = backup.getTerm() + 2 * GENERATION;
+    long choices = Math.max(1, (Long.MAX_VALUE - least) / SHARE_OF_TERMS);
+    return Position.newBuilder()
+        .setTerm(least + random.nextLong(choices))
+        .setCounter(random.nextLong(1, 1L << 62))
+        .build();
   }
 
   /** What is added to the term of each new position, so that it sorts after the backup's. */
@@ -32,18 +44,46 @@ public final class RestoredPositions {
     return Math.max(view.getTermOffset(), view.getOrigin().getPosition().getTerm());
   }
 
-  /**
-   * Whether the position may come from a history that this cluster does not continue. The cluster
-   * knows only of its own restore, so this is true for all generations before the backup's.
-   */
-  public static boolean mayBeLost(Position position, View view) {
-    var backup = view.getOrigin().getPosition();
-    return Long.compareUnsigned(position.getTerm(), view.getTermOffset()) < 0
-        && (SerialOrder.isBefore(backup, position)
-            || generationOf(position) < generationOf(backup));
+  public static Position offset(View view) {
+    return Position.newBuilder()
+        .setTerm(view.getTermOffset())
+        .setCounter(view.getCounterOffset())
+        .build();
   }
 
-  private static long generationOf(Position position) {
-    return position.getTerm() >>> GENERATION_SHIFT;
+  /** Whether the cluster was restored, and did not itself give out this position before now. */
+  public static boolean isForeign(Position position, Position now, View view) {
+    return view.getTermOffset() != 0 && !isBetween(offset(view), position, now);
+  }
+
+  /**
+   * Whether the position may come from a history that this cluster does not continue. It knows its
+   * own positions, and its predecessor's up to the backup.
+   */
+  public static boolean mayBeLost(Position position, Position now, View view) {
+    var backup = view.getOrigin().getPosition();
+    boolean offsetIsKnown =
+        view.hasBackupOffset() || Long.compareUnsigned(backup.getTerm(), GENERATION) < 0;
+    return isForeign(position, now, view)
+        && !(offsetIsKnown && isBetween(view.getBackupOffset(), position, backup));
+  }
+
+  /** Whether a cluster with this offset can have given out the position, up to its latest one. */
+  private static boolean isBetween(Position offset, Position position, Position latest) {
+    if (SerialOrder.isBefore(position, offset) || SerialOrder.isBefore(latest, position)) {
+      return false;
+    }
+    if (offset.getCounter() == 0) {
+      return true; // It was never restored, or in an earlier format.
+    }
+    long counter = position.getCounter() - offset.getCounter();
+    long maxCounter = Math.max(MAX_COUNTER, latest.getCounter() - offset.getCounter());
+    return Long.compareUnsigned(counter, maxCounter) <= 0
+        && logIndex(position, offset) <= logIndex(latest, offset) + MAX_UNCOMMITTED_ENTRIES;
+  }
+
+  /** The lower half of an epoch is an index in the control group's log. */
+  private static long logIndex(Position position, Position offset) {
+    return Integer.toUnsignedLong((int) (position.getTerm() - offset.getTerm()));
   }
 }

@@ -109,6 +109,11 @@ final class PageRead {
           } else if (cursor == null) {
             firstMapShards = shards.count();
             begin(now, firstShardQueryOf(0));
+          } else if (shards.isFromAnotherHistory(cursor.getPosition(), now)) {
+            var why =
+                "This cluster was restored, and that snapshot is another cluster's. Leave out"
+                    + " \"after\" to start a new one.";
+            finish(new Outcome.Refused<>(Outcome.Why.GONE, why));
           } else if (isPossible(cursor, now)) {
             isContinued = true;
             firstMapShards = cursor.getShards();

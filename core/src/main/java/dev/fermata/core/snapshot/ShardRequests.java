@@ -1,5 +1,7 @@
 package dev.fermata.core.snapshot;
 
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
@@ -39,6 +41,10 @@ final class ShardRequests {
 
   int of(Pattern pattern) {
     return router.shardOf(pattern.getChannel().getKey());
+  }
+
+  boolean isFromAnotherHistory(Position position, Position now) {
+    return RestoredPositions.isForeign(position, now, router.view());
   }
 
   boolean isCutOffFrom(int shard) {

@@ -111,6 +111,59 @@ class RestoreFaultsTest {
     assertThat(napHasEnded()).isTrue();
   }
 
+  @Test
+  void aCursorDoesNotCrossARestore() {
+    note("a");
+    note("b");
+    var backup = backUp();
+    note("lost");
+    var cursor = done(read(1, null)).next();
+    restore(backup);
+
+    assertRefused(read(1, cursor), Why.GONE);
+    var own = done(read(1, null)).next();
+    assertThat(done(read(1, own)).results().getFirst()).hasSize(1);
+  }
+
+  /** Whichever of the copies has the higher positions, and also after a further restore. */
+  @Test
+  void noCopyOfABackupAcceptsThePositionsOfAnother() {
+    var monday = backUp();
+    var lost = new ArrayList<>(List.of(note("tuesday")));
+    for (int copy = 0; copy < 6; copy++) {
+      restore(monday);
+      lost.forEach(position -> assertRefused(changesAfter(position), Why.GONE));
+      var kept = note("kept");
+      var latest = backUp();
+      lost.add(note("lost"));
+
+      restore(latest);
+      lost.forEach(position -> assertRefused(changesAfter(position), Why.GONE));
+      lost.add(note("later"));
+      assertThat(done(changesAfter(kept)).commits()).hasSize(1);
+      lost.add(kept);
+    }
+  }
+
+  @Test
+  void positionsOutlastElectionsAndARestore() {
+    restore(backUp());
+    var first = note("first");
+    for (var node : List.of("n1", "n2", "n3")) {
+      fleet.kill(node);
+      fleet.scheduler.runFor(3_000);
+      fleet.start(node);
+      fleet.awaitRest();
+    }
+    note("second");
+    var page = done(changesAfter(first));
+    assertThat(page.commits()).hasSize(1);
+
+    restore(backUp());
+    assertThat(done(changesAfter(first)).commits()).hasSize(1);
+    assertThat(done(changesAfter(page.next())).commits()).isEmpty();
+  }
+
   private static List<Piece> withOneEntryEach(Piece whole) {
     return whole.getEntriesCount() == 0
         ? List.of(whole)

@@ -1,0 +1,37 @@
+# The change feed served another history after repeated restores
+
+## How it showed
+
+One backup was restored twice, and the second copy was then replaced by its own backup. A reader of the first copy got 200 and the other
+history's changes, in every second try. After a return to an older backup, a reader got 400 where 410 is promised.
+
+## Cause
+
+A cluster refused only the positions that it knew to be lost. Copies of one backup differed by 15 random bits, and the next restore forgot those.
+
+## Fix
+
+A restored cluster accepts only what it knows to be good: its own positions, and its predecessor's from that cluster's beginning up to the
+backup. All else gets 410, positions in the future included. The manifest carries the predecessor's offset for that.
+
+Two restores of one file on blank nodes share nothing, so only chance or a clock can tell them apart, and no clock is trusted. A position
+must also keep its width. So each restore draws an offset of 117 bits, over both halves of a position. A position counts as the cluster's own only if, without
+the offset, its Raft term, its log index and its counter are all ones that the cluster can have reached.
+
+What is left is the chance that two random numbers agree: about 1 in 10^16 for each term of the control group, while its log has under 16,000
+entries, and in proportion beyond. It cannot be made 0. A cluster that was restored before format 7 keeps its old offset, and the old chance,
+until it is next restored. Clusters that were each created by `init` share no history, and still cannot tell each other's positions apart.
+
+## Test
+
+`RestoreFaultsTest.noCopyOfABackupAcceptsThePositionsOfAnother`, which failed before. `positionsOutlastElectionsAndARestore` checks the other direction.
+
+## Cost
+
+Format 7: two fields in the view, and one in the manifest. A restored cluster's positions take about 6 bytes more. If the cluster that was
+backed up had itself been restored before format 7, a reader that was behind gets 410 too. A chain of restores, each from the last one's
+backup, has room for about 2,000, where it had room for 30,000, and loses one of its random bits with about every 350.
+
+## Review
+
+Not yet reviewed.
