@@ -3,7 +3,6 @@ package dev.fermata.core.shard;
 import dev.fermata.core.backup.BackupLeader;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.space.leader.SpaceLeader;
-import java.util.HashSet;
 import java.util.function.BooleanSupplier;
 
 /** Adapts a shard and its leader's term to what {@link BackupLeader} needs. */
@@ -32,10 +31,6 @@ record BackupHost(Shard shard, Term term, SpaceLeader space) implements BackupLe
 
   @Override
   public BooleanSupplier openCommitsAreOver() {
-    var attempts = new HashSet<>(shard.home.undecided());
-    var holders = new HashSet<>(shard.space.holders());
-    return () ->
-        shard.home.undecided().stream().noneMatch(attempts::contains)
-            && shard.space.holders().stream().noneMatch(holders::contains);
+    return shard.openCommitsAreOver();
   }
 }

@@ -1,5 +1,7 @@
 package dev.fermata.core.shard;
 
+import java.util.function.BooleanSupplier;
+import java.util.HashSet;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.LaneScheduler;
@@ -157,6 +159,15 @@ public final class Shard implements StateMachine<Command, Object> {
         yield NOTHING;
       }
     };
+  }
+
+  /** Returns a test of whether all the attempts and holds that are open now have ended. */
+  BooleanSupplier openCommitsAreOver() {
+    var attempts = new HashSet<>(home.undecided());
+    var holders = new HashSet<>(space.holders());
+    return () ->
+        home.undecided().stream().noneMatch(attempts::contains)
+            && space.holders().stream().noneMatch(holders::contains);
   }
 
   /** The write mode that was last logged. */

@@ -1,5 +1,6 @@
 package dev.fermata.core.shard;
 
+import java.util.function.BooleanSupplier;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.control.ControlRequests;
@@ -41,6 +42,9 @@ final class Splitter implements Server {
   /** A leader's or a copy's number is the Raft term, followed by a counter of this many bits. */
   private static final int NUMBER_BITS = 16;
 
+  /** Keeps the limit of a pause from overflowing. It is over ten minutes by then. */
+  private static final int MAX_DOUBLINGS = 10;
+
   private enum Phase {
     SERVING,
     COPYING,
@@ -74,6 +78,15 @@ final class Splitter implements Server {
   private long pausedAt;
   private long retryAt = Long.MIN_VALUE;
   private boolean closed;
+
+  /** How often this split has been postponed. Each time doubles the limit of the next pause. */
+  private int postponements;
+
+  /**
+   * Whether the commits that outlasted the last pause have ended. Until then no pause begins, so a
+   * home that is down does not make this shard pause for ever longer.
+   */
+  private BooleanSupplier lateCommitsAreOver = () -> true;
 
   /**
    * Whether the leader's number is the plain Raft term, as in builds from before resharding. That
@@ -190,13 +203,18 @@ final class Splitter implements Server {
   }
 
   private void beginPause() {
-    if (phase == Phase.COPYING && shard.loop.millis() >= retryAt && hasNumbersLeft()) {
+    if (phase == Phase.COPYING && shard.loop.millis() >= retryAt && hasNumbersLeft() && lateCommitsAreOver.getAsBoolean()) {
       phase = Phase.DRAINING_ATTEMPTS;
       pausedAt = shard.loop.millis();
       pauseLimit =
-          shard.loop.after(shard.loop.timings().shard().maxSplitPauseMillis, this::postpone);
+          shard.loop.after(maxPauseMillis(), this::postpone);
       drain();
     }
+  }
+
+  private long maxPauseMillis() {
+    long first = shard.loop.timings().shard().maxSplitPauseMillis;
+    return first << Math.min(postponements, MAX_DOUBLINGS);
   }
 
   /**
@@ -234,7 +252,7 @@ final class Splitter implements Server {
       return;
     }
     phase = Phase.SENDING_LAST_WRITES;
-    long left = pausedAt + shard.loop.timings().shard().maxSplitPauseMillis - shard.loop.millis();
+    long left = pausedAt + maxPauseMillis() - shard.loop.millis();
     pauseLimit = shard.loop.after(Math.max(1, left), this::postpone);
     shard.save();
     copy.resume();
@@ -243,6 +261,8 @@ final class Splitter implements Server {
   private void postpone() {
     LOG.info("shard {}: its split is postponed, since it took too long at {}", shard.number, phase);
     phase = Phase.COPYING;
+    postponements++;
+    lateCommitsAreOver = shard.openCommitsAreOver();
     retryAt = shard.loop.millis() + shard.loop.timings().shard().splitRetryMillis;
     if (leader == null) {
       open();
@@ -255,6 +275,7 @@ final class Splitter implements Server {
 
   private void logSplit() {
     phase = Phase.LOGGING_SPLIT;
+    postponements = 0;
     pauseLimit.cancel();
     long bytes = Objects.requireNonNull(copy).bytes();
     var half = ownership(shard.number).setCopied(copy.progress());

@@ -75,6 +75,19 @@ class SplitTest {
     assertThat(longestWaitMillis).isLessThanOrEqualTo(MAX_WAIT_MILLIS);
   }
 
+  /** Its open commits and its last writes take longer than the first pause allows. */
+  @ParameterizedTest
+  @ValueSource(longs = {40, 100})
+  void aBusyShardBetweenFarNodesIsSplit(long delayMillis) {
+    begin(Fleet.founded(1, 3, 2, 3), 50);
+    NODES.forEach(node -> fleet.extraDelayMillis.put(node, delayMillis));
+    reshard(3);
+    fleet.scheduler.runFor(60_000);
+    assertThat(Groups.shardCount(fleet.view())).isEqualTo(3);
+    NODES.forEach(fleet.extraDelayMillis::remove);
+    finish(3);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aNewShardWhoseReplicasAllMissedItsFoundingNeedsNoOperator(int replicas) {

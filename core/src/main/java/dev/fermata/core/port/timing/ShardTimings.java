@@ -59,7 +59,7 @@ public final class ShardTimings extends TimingGroup {
   /** How often a leader checks whether it should split, or take the next step of a split. */
   public final long splitTickMillis = vary(200);
 
-  /** How long a shard may delay requests before it postpones its split. */
+  /** How long a shard may delay requests before it postpones its split for the first time. */
   public final long maxSplitPauseMillis = vary(600);
 
   /** How long the shard serves before it retries a postponed split. */

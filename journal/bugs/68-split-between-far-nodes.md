@@ -1,0 +1,26 @@
+# A split between far nodes never ended
+
+## How it showed
+
+With round trips of 80 ms and 20 transactions a second, a split was put off 25 times in 90 s. Backups are refused meanwhile.
+
+## Cause
+
+The pause in which a shard ends its open commits and sends its last writes had 600 ms at every try.
+
+## Fix
+
+Each try gets twice as long as the last. No try begins while a commit that outlasted the last one is still open, so a home that is down does not
+make a healthy shard pause for ever longer.
+
+## Test
+
+`SplitTest.aBusyShardBetweenFarNodesIsSplit`, with round trips of 80 and 200 ms. Both failed before.
+
+## Cost
+
+From the second try on, requests for that shard may wait for longer than 600 ms. A new leader begins at 600 ms again.
+
+## Review
+
+Not yet reviewed.
