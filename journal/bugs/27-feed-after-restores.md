@@ -30,7 +30,7 @@ until it is next restored. Clusters that were each created by `init` share no hi
 
 Format 7: two fields in the view, and one in the manifest. A restored cluster's positions take about 6 bytes more. If the cluster that was
 backed up had itself been restored before format 7, a reader that was behind gets 410 too. A chain of restores, each from the last one's
-backup, has room for about 2,000, where it had room for 30,000, and loses one of its random bits with about every 350.
+backup, has room for about 1,800, where it had room for 30,000, and loses one of its random bits with about every 350.
 
 ## Review
 

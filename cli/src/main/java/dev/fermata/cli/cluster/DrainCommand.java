@@ -1,9 +1,9 @@
 package dev.fermata.cli.cluster;
 
-import dev.fermata.client.RefusedException;
-import dev.fermata.client.Client;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
+import dev.fermata.client.Client;
+import dev.fermata.client.RefusedException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -1,14 +1,12 @@
 package dev.fermata.core.backup;
 
-import dev.fermata.core.rpc.RestoredPositions;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
@@ -19,6 +17,8 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Restored;
 import dev.fermata.core.tuple.SerialOrder;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -193,7 +193,11 @@ public final class Backups {
   }
 
   private void unlessRefused(Map<Integer, BackupResponse> answers, Runnable next) {
-    var refused = answers.keySet().stream().filter(it -> answers.get(it).hasRefusal()).toList();
+    var refused =
+        answers.entrySet().stream()
+            .filter(it -> it.getValue().hasRefusal())
+            .map(Map.Entry::getKey)
+            .toList();
     if (refused.isEmpty()) {
       next.run();
       return;

@@ -1,6 +1,5 @@
 package dev.fermata.core.cluster;
 
-import dev.fermata.core.schema.View;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.ControlRequests;
@@ -22,6 +21,7 @@ import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Probe;
 import dev.fermata.core.schema.ReplicaReport;
+import dev.fermata.core.schema.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

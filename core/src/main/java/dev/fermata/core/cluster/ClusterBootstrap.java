@@ -1,6 +1,5 @@
 package dev.fermata.core.cluster;
 
-import dev.fermata.core.schema.Position;
 import static java.util.Comparator.comparing;
 
 import dev.fermata.core.control.Formats;
@@ -14,6 +13,7 @@ import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -123,7 +123,8 @@ final class ClusterBootstrap {
         initialView =
             initialView.toBuilder()
                 .setOrigin(origin)
-                .setTermOffset(offset.getTerm()).setCounterOffset(offset.getCounter())
+                .setTermOffset(offset.getTerm())
+                .setCounterOffset(offset.getCounter())
                 .setRestoring(true)
                 .setInitialShards(Math.min(origin.getInitialShards(), shards))
                 .build();

@@ -119,7 +119,10 @@ public final class Positions implements Sequencer {
         (tick, voter) -> {
           // A restored cluster counts on from its backup's epoch, so that its positions sort later.
           long term = RestoredPositions.termOffset(router.view()) + tick.getTerm();
-          long counter = router.view().getCounterOffset() + tick.getCounter() * CounterQuorum.MAX_VOTERS + voter;
+          long counter =
+              router.view().getCounterOffset()
+                  + tick.getCounter() * CounterQuorum.MAX_VOTERS
+                  + voter;
           then.accept(Position.newBuilder().setTerm(term).setCounter(counter).build());
         });
   }

@@ -1,6 +1,5 @@
 package dev.fermata.core.feed;
 
-import dev.fermata.core.rpc.RestoredPositions;
 import static dev.fermata.core.tuple.SerialOrder.isBefore;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.ChangePage;
 import dev.fermata.core.schema.Delta;

@@ -24,7 +24,9 @@ public final class RestoredPositions {
   /** A counter begins again with each epoch, and takes years to get this far. */
   private static final long MAX_COUNTER = 1L << 48;
 
-  /** An epoch may name an entry that was never committed, and so lie beyond a later leader's log. */
+  /**
+   * An epoch may name an entry that was never committed, and so lie beyond a later leader's log.
+   */
   private static final long MAX_UNCOMMITTED_ENTRIES = 1 << 14;
 
   private RestoredPositions() {}

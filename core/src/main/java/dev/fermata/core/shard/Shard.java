@@ -1,7 +1,5 @@
 package dev.fermata.core.shard;
 
-import java.util.function.BooleanSupplier;
-import java.util.HashSet;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.LaneScheduler;
@@ -30,6 +28,8 @@ import dev.fermata.core.schema.SplitCommand;
 import dev.fermata.core.schema.WriteMode;
 import dev.fermata.core.space.Space;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state machine. While its replica leads, it also has a {@link ShardLeader}. */

@@ -1,6 +1,5 @@
 package dev.fermata.core.shard;
 
-import java.util.function.BooleanSupplier;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.control.ControlRequests;
@@ -19,6 +18,7 @@ import dev.fermata.core.schema.SplitCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -203,11 +203,13 @@ final class Splitter implements Server {
   }
 
   private void beginPause() {
-    if (phase == Phase.COPYING && shard.loop.millis() >= retryAt && hasNumbersLeft() && lateCommitsAreOver.getAsBoolean()) {
+    if (phase == Phase.COPYING
+        && shard.loop.millis() >= retryAt
+        && hasNumbersLeft()
+        && lateCommitsAreOver.getAsBoolean()) {
       phase = Phase.DRAINING_ATTEMPTS;
       pausedAt = shard.loop.millis();
-      pauseLimit =
-          shard.loop.after(maxPauseMillis(), this::postpone);
+      pauseLimit = shard.loop.after(maxPauseMillis(), this::postpone);
       drain();
     }
   }

@@ -1,12 +1,12 @@
 package dev.fermata.core.snapshot;
 
-import dev.fermata.core.schema.Position;
-import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;

@@ -226,7 +226,8 @@ class RestoreFaultsTest {
   private void found(Backup backup, int nodes) {
     fleet = new Fleet(++seed, nodes);
     var peers = Fleet.peers(fleet.machines.keySet().toArray(String[]::new));
-    this.<String>expect(then -> admin().bootstrap(peers, 1, nodes, backup.manifest.getOrigin(), then));
+    this.<String>expect(
+        then -> admin().bootstrap(peers, 1, nodes, backup.manifest.getOrigin(), then));
     fleet.awaitRest();
   }
 

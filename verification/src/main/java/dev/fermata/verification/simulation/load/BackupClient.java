@@ -1,6 +1,5 @@
 package dev.fermata.verification.simulation.load;
 
-import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
@@ -11,6 +10,7 @@ import dev.fermata.core.schema.Seal;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.CoveragePoint;
+import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;

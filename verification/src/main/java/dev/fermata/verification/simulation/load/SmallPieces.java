@@ -28,7 +28,8 @@ final class SmallPieces {
 
   private void cut(Piece whole) {
     var piece = whole.toBuilder().clearEntries().clearCommands().clearLast();
-    double chance = USUAL_CUTS_IN_A_PIECE / (1.0 + whole.getEntriesCount() + whole.getCommandsCount());
+    double chance =
+        USUAL_CUTS_IN_A_PIECE / (1.0 + whole.getEntriesCount() + whole.getCommandsCount());
     int table = -1;
     for (var entry : whole.getEntriesList()) {
       boolean beginsTable = entry.getKey().byteAt(0) != table;
