@@ -31,12 +31,13 @@ class RunawayIT {
           "search",
           "scale",
           "nestedHash",
+          "recursion",
           "steady",
           "slowInput",
           "slowKey",
           "slowMessage");
 
-  private static final List<String> HALTED = List.of("hugeArray", "recursion");
+  private static final List<String> HALTED = List.of("hugeArray", "ownRecursion", "internalError");
 
   @TempDir static Path dir;
   private static LocalCluster cluster;
@@ -136,6 +137,13 @@ class RunawayIT {
     assertThat(finalStatusOf("heavy").path("result").asInt()).isEqualTo((20 << 20) + 6);
     assertThat(http.read("{'channel': 'counts'}").at("/results/0").findValuesAsText("key"))
         .containsExactly("out");
+  }
+
+  @Test
+  void aRecursionThatIsTooDeepForALaneCommits() {
+    start("deep", "deepMatch");
+
+    assertThat(finalStatusOf("deep").path("result").asBoolean()).isTrue();
   }
 
   @Test

@@ -128,6 +128,22 @@ final class RunawayPrograms {
   }
 
   @Workflow
+  static int ownRecursion(Flow flow, None none) {
+    return flow.id().isEmpty() ? 0 : 1 + ownRecursion(flow, none);
+  }
+
+  @Workflow
+  static int internalError(Flow flow, None none) {
+    throw new InternalError("unreachable");
+  }
+
+  /** The JDK's matcher recurses for each character. */
+  @Workflow
+  static boolean deepMatch(Flow flow, None none) {
+    return "ab ".repeat(5_000).matches("(\\w|\\s)*");
+  }
+
+  @Workflow
   static int steady(Flow flow, None none) {
     var names = names("a", 3_000);
     while (true) {

@@ -5,12 +5,15 @@ import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.continuations.runtime.Thrown;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -54,12 +57,12 @@ public final class Codec {
 
   public byte[] save(@Nullable Object root, HostObjects host) {
     var writer = new StepWriter(header());
-    try {
-      // Metered, because looking up a key runs the program's hashCode or compareTo.
-      Frames.metered(() -> new Walk(constants, value -> shapeOf(value, host), writer).from(root));
-    } catch (Halt e) {
-      throw new UnsavableException("Cannot save: " + e.getMessage());
-    }
+    meteredOr(
+        thrown ->
+            thrown instanceof UnsavableException unsavable
+                ? unsavable
+                : new UnsavableException("Cannot save: " + whatIs(thrown)),
+        () -> new Walk(constants, value -> shapeOf(value, host), writer).from(root));
     byte[] bytes = writer.toBytes(Integer.BYTES);
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, checksum(bytes));
     return bytes;
@@ -68,13 +71,13 @@ public final class Codec {
   public @Nullable Object restore(byte[] bytes, HostObjects host) {
     int end = bytes.length - Integer.BYTES;
     if (end < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes)) {
-      throw new DamagedCheckpointException("its checksum is wrong", null);
+      throw new DamagedCheckpointException("its checksum is wrong");
     }
     if (bytes[0] != VERSION) {
-      throw new DamagedCheckpointException("it has version " + bytes[0] + ", not " + VERSION, null);
+      throw new DamagedCheckpointException("it has version " + bytes[0] + ", not " + VERSION);
     }
     if (!Arrays.equals(bytes, 0, HEADER_BYTES, header(), 0, HEADER_BYTES)) {
-      throw new DamagedCheckpointException("it belongs to another program", null);
+      throw new DamagedCheckpointException("it belongs to another program");
     }
     var builder = new Builder(constants);
     var reader =
@@ -82,15 +85,37 @@ public final class Codec {
             ByteBuffer.wrap(bytes, HEADER_BYTES, end - HEADER_BYTES),
             name -> name.equals(Shapes.HOSTED) ? hosted(List.of(), host) : shapes.named(name),
             builder);
-    try {
-      return Frames.metered(
-          () -> {
-            reader.readAll();
-            return builder.finish();
-          });
-    } catch (RuntimeException | Halt e) {
-      throw new DamagedCheckpointException("its contents do not fit together (" + e + ")", e);
-    }
+    return meteredOr(
+        thrown ->
+            new DamagedCheckpointException(
+                "its contents do not fit together (" + whatIs(thrown) + ")"),
+        () -> {
+          reader.readAll();
+          return builder.finish();
+        });
+  }
+
+  /**
+   * Saves or restores, which runs the program's {@code hashCode} and {@code compareTo} at times
+   * when the program itself would not. So whatever those throw may cost only the checkpoint.
+   */
+  private static <T extends @Nullable Object> T meteredOr(
+      Function<Throwable, RuntimeException> failure, Supplier<T> work) {
+    return Frames.metered(
+        () -> {
+          try {
+            return work.get();
+          } catch (Throwable thrown) {
+            Thrown.rethrowIfFatal(thrown);
+            throw failure.apply(thrown);
+          }
+        });
+  }
+
+  private static String whatIs(Throwable thrown) {
+    return thrown instanceof Halt
+        ? Thrown.messageOf(thrown)
+        : Location.of(thrown) + ": " + Thrown.describe(thrown);
   }
 
   public @Nullable Object copy(@Nullable Object value, HostObjects host) {

@@ -5,6 +5,7 @@ import dev.fermata.continuations.codec.ConstantRules;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Location;
+import dev.fermata.continuations.runtime.Thrown;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -317,11 +318,13 @@ public final class Loader {
       report(type, "the method " + e.getMethodName() + " is too large", "Split it up.");
     } catch (ExceptionInInitializerError e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
-      report(new Problem(Location.of(cause), "a static initializer threw " + cause, "Fix that."));
+      var what = "a static initializer threw " + Thrown.describe(cause);
+      report(new Problem(Location.of(cause), what, "Fix that."));
     } catch (Halt e) {
       report(type, "a static initializer was stopped", String.valueOf(e.getMessage()));
-    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
-      String reason = e.toString().lines().findFirst().orElse("");
+    } catch (Throwable e) {
+      Thrown.rethrowIfFatal(e);
+      String reason = Thrown.describe(e).lines().findFirst().orElse("");
       report(
           type,
           Code.readable(type.name) + " cannot be loaded (" + reason + ")",

@@ -122,13 +122,14 @@ public final class Continuation {
     }
   }
 
-  private static Step ending(Throwable thrown) {
+  /** Returns what a throwable of a program amounts to: a halt, or an unhandled exception. */
+  public static Step ending(Throwable thrown) {
+    Thrown.admit(thrown);
     return switch (thrown) {
       case Halt halt -> new Step.Halted(halt);
+      case Throwable _ when Thrown.hasProgramsClass(thrown) -> new Step.Threw(thrown);
       case StackOverflowError _ ->
           new Step.Halted(new Halt(Location.of(thrown) + ": " + Frames.TOO_DEEP));
-      // A JVM error is not the program's outcome, since the same run may succeed on another node.
-      case VirtualMachineError error -> throw error;
       case NoClassDefFoundError _
           when thrown.getCause() instanceof ExceptionInInitializerError why ->
           new Step.Halted(
@@ -139,14 +140,13 @@ public final class Continuation {
           new Step.Halted(
               new Halt(
                   "%s: %s. Compile the program again, against this version of the API."
-                      .formatted(Location.of(thrown), thrown)));
+                      .formatted(Location.of(thrown), Thrown.describe(thrown))));
       default -> new Step.Threw(thrown);
     };
   }
 
   /** The JVM keeps only the text of an initializer's failure. */
   private static String withoutThread(ExceptionInInitializerError failure) {
-    return String.valueOf(failure.getMessage())
-        .replaceAll("^Exception \\S+Halt: | \\[in thread .*", "");
+    return Thrown.messageOf(failure).replaceAll("^Exception \\S+Halt: | \\[in thread .*", "");
   }
 }

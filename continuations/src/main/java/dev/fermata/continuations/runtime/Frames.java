@@ -40,6 +40,7 @@ public final class Frames {
 
   private @Nullable Frames inner;
   private @Nullable BiConsumer<String, String> log;
+  private Oversight oversight = new Oversight();
   private long fuel;
   private long spent;
   private int depth;
@@ -68,6 +69,7 @@ public final class Frames {
     try {
       return call.get();
     } catch (StackOverflowError e) {
+      Thrown.admit(e);
       throw new Halt(Location.of(e) + ": " + TOO_DEEP);
     } finally {
       frames.close();
@@ -77,6 +79,15 @@ public final class Frames {
   /** Discards this thread's state, after a run was stopped at an arbitrary instruction. */
   public static void reset() {
     CURRENT.remove();
+  }
+
+  /** Sets who watches this thread's runs from now on. Call it between runs. */
+  public static void overseeBy(Oversight oversight) {
+    current().oversight = oversight;
+  }
+
+  Oversight oversight() {
+    return oversight;
   }
 
   /** Sets the sink for this thread's program logs, which gets a level and a text. Null discards. */
@@ -101,6 +112,7 @@ public final class Frames {
       outer.inner = new Frames(outer);
     }
     Frames frames = outer.inner;
+    frames.oversight = outer.oversight;
     frames.fuel = FUEL;
     frames.spent = 0;
     frames.depth = 0;
@@ -138,6 +150,7 @@ public final class Frames {
   }
 
   public void burn(long cost) {
+    oversight.stopIfRequested();
     if ((fuel -= cost) < 0) {
       runDry();
     }
@@ -164,6 +177,7 @@ public final class Frames {
 
   /** Runs before each of the program's exception handlers, and rethrows what it must not catch. */
   public void caught(Throwable thrown, int ownDepth) throws Throwable {
+    Thrown.admit(thrown);
     if (thrown instanceof Halt
         || thrown instanceof VirtualMachineError
         || thrown instanceof LinkageError) {

@@ -19,7 +19,16 @@ public record Location(String file, int line) {
 
   /** The innermost line of a program that was running when {@code thrown} was created. */
   public static Location of(Throwable thrown) {
-    return of(thrown.getStackTrace());
+    return overridesStackTrace(thrown) ? UNKNOWN : of(thrown.getStackTrace());
+  }
+
+  private static boolean overridesStackTrace(Throwable thrown) {
+    try {
+      return Thrown.hasProgramsClass(thrown)
+          && thrown.getClass().getMethod("getStackTrace").getDeclaringClass() != Throwable.class;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** The innermost line of a program in this stack trace. */

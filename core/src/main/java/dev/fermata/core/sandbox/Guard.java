@@ -29,8 +29,8 @@ public interface Guard {
   /**
    * Runs the code, and adds what it used to {@code usage}. Calls do not nest.
    *
-   * @throws Overrun if the code was stopped. That may be at any instruction, so all that it could
-   *     change must be discarded
+   * @throws Overrun if the code was stopped, or met an error that another JVM might not throw. A
+   *     stop may come at any instruction, so all that the code could change must be discarded
    */
   <T> T call(Usage usage, Limits limits, Supplier<T> code);
 

@@ -23,11 +23,7 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
     // The allocation count includes garbage. A reload from the checkpoint lets it start from zero.
     if (progress.hasCheckpoint() && supervision.shouldShedGarbage()) {
       supervision.usage.clearBytes();
-      supervision.guarded(
-          () -> {
-            execution.reloadCheckpoint();
-            return execution;
-          });
+      var _ = supervision.guarded(execution::reloadCheckpoint);
     }
     return progress;
   }

@@ -19,7 +19,17 @@ public final class Overrun extends RuntimeException {
    * @param limit the limit in words, such as "100 ms of CPU time"
    */
   public Overrun(boolean memory, String location, String limit) {
-    super(location + ": the code used more than " + limit, null, false, false);
+    this(memory, location, limit, "the code used more than " + limit);
+  }
+
+  /** The code met an error that may be this JVM's fault, and so must be tried in a sound one. */
+  public static Overrun ofJvmError(String location, Throwable error) {
+    var what = "the code met a " + error.getClass().getName() + ", which may be this JVM's fault";
+    return new Overrun(false, location, "this JVM can give", what);
+  }
+
+  private Overrun(boolean memory, String location, String limit, String what) {
+    super(location + ": " + what, null, false, false);
     this.memory = memory;
     this.location = location;
     this.limit = limit;

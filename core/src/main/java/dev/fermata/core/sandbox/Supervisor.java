@@ -93,6 +93,9 @@ public final class Supervisor {
       LOG.warn("{}: its input is not checked. {}.", start.getWorkflow(), overrun.getMessage());
       addStrike(type);
       return Optional.empty();
+    } catch (RuntimeException bug) {
+      LOG.error("{}: the check of its input failed", start.getWorkflow(), bug);
+      return Optional.of("A bug in Fermata stopped the check of this input: " + bug);
     }
   }
 

@@ -82,7 +82,7 @@ public final class Execution {
     this.calls = calls;
     replayed = (int) journal.sinceCheckpoint();
     started = checkpoint.getAt() > 0;
-    interpreter = restore(start);
+    interpreter = restore(start, calls);
     checkpointDue = interpreter.computeUnits() + interval();
   }
 
@@ -128,11 +128,12 @@ public final class Execution {
     Frames.logTo((level, text) -> log.add(journal.position(), wallMillis, level, text));
     try {
       return slice(wallMillis, shouldYield);
-    } catch (Halt halt) {
-      end = stop(Stop.of(halt));
-    } catch (IllegalArgumentException | ArithmeticException e) {
-      // A value broke a limit between two steps of the program, where the program cannot catch it.
-      end = stop(new Stop(Stop.FAILED, e.getMessage() + "\nNothing was committed."));
+    } catch (Throwable thrown) {
+      var stop = Stop.between(thrown);
+      if (stop == null) {
+        throw thrown;
+      }
+      end = stop(stop);
     } finally {
       Frames.logTo(null);
     }
@@ -207,11 +208,19 @@ public final class Execution {
 
   /**
    * Replaces the program's objects by those restored from the last checkpoint, which bounds their
-   * memory by what the checkpoint holds.
+   * memory by what the checkpoint holds. Keeps the objects if the checkpoint cannot be restored.
+   *
+   * @return why it cannot, or the empty string
    */
-  public void reloadCheckpoint() {
-    calls = calls.detachedCopy();
-    interpreter = restore(interpreter.start());
+  public String reloadCheckpoint() {
+    var copy = calls.detachedCopy();
+    try {
+      interpreter = restore(interpreter.start(), copy);
+    } catch (DamagedCheckpoint damage) {
+      return String.valueOf(damage.getMessage());
+    }
+    calls = copy;
+    return "";
   }
 
   /** Returns the earliest event that any of these claims, from {@link #claims}, depends on. */
@@ -221,12 +230,13 @@ public final class Execution {
 
   /**
    * Returns a new execution whose journal ends before that event, with the same call table. Returns
-   * null if the event is before the checkpoint; load the history up to the event instead.
+   * null if the event is before the checkpoint, or if that cannot be restored; load the history up to the event instead.
    */
   public @Nullable Execution rewind(long event) {
     if (event < checkpoint.getAt()) {
       return null;
     }
+    try {
     return new Execution(
         program,
         interpreter.start(),
@@ -234,6 +244,9 @@ public final class Execution {
         journal.before(event),
         calls.detachedCopy(),
         log.before(event));
+    } catch (DamagedCheckpoint _) {
+      return null;
+    }
   }
 
   /** Tells the listener every key that the program derives from now on. */
@@ -386,12 +399,12 @@ public final class Execution {
     progress.setCheckpoint(checkpoint);
     journal.checkpointed();
     if (program.resumesAtEveryWait()) {
-      reloadCheckpoint();
+      progress.setWarning(reloadCheckpoint());
     }
   }
 
-  private Interpreter restore(Start start) {
-    var restored = new Interpreter(program, start, calls);
+  private Interpreter restore(Start start, KnownCalls known) {
+    var restored = new Interpreter(program, start, known);
     restored.keyListener = keyListener;
     if (checkpoint.getAt() > 0) {
       try {

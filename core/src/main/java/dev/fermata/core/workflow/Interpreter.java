@@ -158,9 +158,7 @@ final class Interpreter {
         returnedRoot = root ? branch : null;
       }
       case Reply.Failure(var exception, var where) when root ->
-          throw new Stop(
-              Stop.FAILED,
-              where + ": " + Frames.metered(exception::toString) + "\nNothing was committed.");
+          throw Stop.unhandled(exception, where);
       case Reply.Failure failure -> tree.fail(branch, failure);
       case Reply.Cancelled _ -> throw new IllegalStateException("only others cancel a branch");
     }

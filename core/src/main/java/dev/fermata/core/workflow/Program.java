@@ -13,6 +13,7 @@ import dev.fermata.continuations.loader.Problem;
 import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.binding.Decoder;
@@ -118,7 +119,11 @@ public final class Program {
     } catch (ProgramRefusedException e) {
       throw new Refused(e.problems().stream().map(Problem::toString).toList());
     } catch (LinkageError | TypeNotPresentException e) {
-      throw new Refused(List.of("The JAR is incomplete: " + e + ". Pack all the classes it uses."));
+      var why = "The JAR is incomplete: %s. Pack all the classes it uses.";
+      throw new Refused(List.of(why.formatted(Thrown.describe(e))));
+    } catch (RuntimeException | Error e) {
+      Thrown.rethrowIfFatal(e);
+      throw new Refused(List.of("The JAR cannot be loaded: " + Thrown.describe(e)));
     }
   }
 
@@ -199,8 +204,9 @@ public final class Program {
     try {
       var _ = input(type, input, encoding, decoder);
       return Optional.empty();
-    } catch (IllegalArgumentException | Halt e) {
-      return Optional.of(String.valueOf(e.getMessage()));
+    } catch (IllegalArgumentException | Halt | LinkageError e) {
+      Thrown.admit(e);
+      return Optional.of(Thrown.messageOf(e));
     }
   }
 

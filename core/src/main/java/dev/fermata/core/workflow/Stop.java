@@ -1,7 +1,12 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.continuations.runtime.Step;
+import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.schema.Ending;
+import org.jspecify.annotations.Nullable;
 
 /** Aborts the whole workflow, past any {@code catch} or {@code finally} of its program. */
 final class Stop extends Halt {
@@ -43,6 +48,29 @@ final class Stop extends Halt {
 
   static Stop of(Halt halt) {
     return halt instanceof Stop stop ? stop : new Stop(HALTED, String.valueOf(halt.getMessage()));
+  }
+
+  /**
+   * Returns the stop for what was thrown between two steps of the program, where the program cannot
+   * catch it. Returns null if it is neither the program's doing nor a limit, and so is a bug.
+   */
+  static @Nullable Stop between(Throwable thrown) {
+    Thrown.admit(thrown);
+    if (thrown instanceof Halt halt) {
+      return of(halt);
+    }
+    if (Thrown.isFromProgram(thrown)) {
+      return Continuation.ending(thrown) instanceof Step.Halted(var halt)
+          ? of(halt)
+          : unhandled(thrown, Location.of(thrown).toString());
+    }
+    return thrown instanceof IllegalArgumentException || thrown instanceof ArithmeticException
+        ? new Stop(FAILED, thrown.getMessage() + "\nNothing was committed.")
+        : null;
+  }
+
+  static Stop unhandled(Throwable exception, String where) {
+    return new Stop(FAILED, where + ": " + Thrown.describe(exception) + "\nNothing was committed.");
   }
 
   boolean isFailure() {

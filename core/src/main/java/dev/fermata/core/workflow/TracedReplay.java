@@ -2,7 +2,6 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.codec.DamagedCheckpointException;
-import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.Delta;
@@ -149,10 +148,12 @@ public final class TracedReplay {
       // The replay has reached the end of the recorded history.
     } catch (DamagedCheckpointException e) {
       ending = new Stop(Stop.HALTED, String.valueOf(e.getMessage())).pause().ending();
-    } catch (Halt halt) {
-      ending = Stop.of(halt).pause().ending();
-    } catch (IllegalArgumentException | ArithmeticException e) {
-      ending = new Stop(Stop.FAILED, e.toString()).pause().ending();
+    } catch (Throwable thrown) {
+      var stop = Stop.between(thrown);
+      if (stop == null) {
+        throw thrown;
+      }
+      ending = stop.pause().ending();
     }
     followBranches();
   }

@@ -20,7 +20,7 @@ public final class SandboxMain {
   public static void main(String[] arguments) throws IOException {
     // Exit with the parent. End of input would show that too, but is not read while a program runs.
     var _ = ProcessHandle.current().parent().map(node -> node.onExit().thenRun(SandboxMain::halt));
-    var watchdog = new Watchdog((_, _) -> halt());
+    var watchdog = Watchdog.inSandbox((_, _) -> halt());
     var server = new SandboxServer(watchdog.guard(), LoadResult::of, Long.parseLong(arguments[0]));
     var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
     for (SandboxRequest request;

@@ -43,7 +43,13 @@ final class SandboxProcess {
       withoutKnownJar(request).writeDelimitedTo(child.getOutputStream());
       child.getOutputStream().flush();
       var response = SandboxResponse.parseDelimitedFrom(child.getInputStream());
-      return response == null ? crashed("the process ended without an answer") : response;
+      if (response == null) {
+        return crashed("the process ended without an answer");
+      }
+      if (response.hasOverrun()) {
+        stop(); // The stop may have damaged that JVM, and what a sandbox says is final.
+      }
+      return response;
     } catch (IOException e) {
       return crashed(String.valueOf(e.getMessage()));
     } finally {
@@ -101,6 +107,8 @@ final class SandboxProcess {
     command.addAll(
         List.of(
             "-Xmx" + limits.heapMebibytes() + "m",
+            // Far more than a lane's, so that what fits there when compiled fits here uncompiled.
+            "-Xss32m",
             "-XX:+UseSerialGC",
             // With that collector, a long loop would otherwise have no safepoint.
             "-XX:+UseCountedLoopSafepoints",

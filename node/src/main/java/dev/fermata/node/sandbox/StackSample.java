@@ -39,11 +39,16 @@ enum StackSample {
     "java.lang.ThreadLocal",
     "java.lang.invoke.MethodType",
     "java.lang.ref.",
+    "java.time.zone.ZoneRulesProvider",
+    "java.util.ResourceBundle",
     "java.util.concurrent.",
     "jdk.internal.util.Referenced",
     "com.fasterxml.",
     "ch.qos.logback.",
   };
+
+  /** A program may have these, and each change of one is a single instruction. */
+  private static final String BOXES = "java.util.concurrent.atomic.Atomic";
 
   /**
    * Classifies a stack. It uses plain loops, since nothing may be linked while a thread is
@@ -51,6 +56,8 @@ enum StackSample {
    */
   static StackSample of(StackTraceElement[] stack) {
     var verdict = STOPPABLE;
+    // Whatever calls a program back must cope with its exceptions, and so with a stop too.
+    boolean callsProgram = false;
     for (var frame : stack) {
       var type = frame.getClassName();
       if (type.equals(ThreadGuard.class.getName())) {
@@ -60,9 +67,11 @@ enum StackSample {
       if (frame.getMethodName().equals("<clinit>")) {
         // A program that is stopped while it initializes is discarded with its class loader.
         return inProgram ? verdict : LOADING;
+      } else if (inProgram) {
+        callsProgram = true;
       } else if (startsWithAny(type, LOADING_CLASSES)) {
         return LOADING;
-      } else if (startsWithAny(type, SHARED_CLASSES)) {
+      } else if (!callsProgram && startsWithAny(type, SHARED_CLASSES) && !type.startsWith(BOXES)) {
         verdict = SHARED_STATE;
       }
     }

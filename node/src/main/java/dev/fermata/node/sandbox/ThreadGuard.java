@@ -4,20 +4,28 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.management.ThreadMXBean;
 import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Oversight;
+import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.sandbox.Usage;
+import dev.fermata.core.workflow.Execution;
 import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Guards the calls of one thread. That thread only publishes each call; the {@link Watchdog}'s
- * thread samples it, and stops it with an asynchronous error.
+ * thread samples it, asks it to stop, and as a last resort sends it an asynchronous error.
  *
- * <p>Invariant: the error never escapes from {@link #call}. The watchdog sends at most one for a
- * call, and only while the thread is suspended with that call still published. The thread withdraws
- * the call inside the {@code try} that catches the error, and lets a pending error arrive there.
+ * <p>Invariant: the error never escapes from {@link #call}. The watchdog sends it only while the
+ * thread is suspended with that call still published, and another only after the thread has run on
+ * for a while. The thread withdraws the call inside the {@code try} that catches the error, and
+ * lets a pending error arrive there.
+ *
+ * <p>Nothing that a program has thrown escapes either, and no error but the host's own.
  */
 final class ThreadGuard implements Guard {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -33,14 +41,22 @@ final class ThreadGuard implements Guard {
 
     volatile boolean shouldYield;
     volatile String location = Overrun.NOWHERE;
+    final Oversight oversight = new Oversight();
+
+    /** Set before the call is asked to stop. Whatever it returns is then discarded. */
     volatile @Nullable Overrun overrun;
-    volatile boolean stopped;
+
+    /** Whether it was sent an asynchronous error. */
+    volatile boolean forced;
 
     // Only the watchdog's thread uses these fields.
     long firstSeenAtNanos;
     long firstCpuNanos;
     long lastCpuNanos;
     long fullCollectionsBefore;
+
+    /** For each line at which it was seen since it was asked to stop: its CPU time at first. */
+    final Map<StackTraceElement, Long> seenAtNanos = new HashMap<>();
 
     Call(String workflow, Limits limits, long bytesBefore) {
       this.workflow = workflow;
@@ -57,6 +73,7 @@ final class ThreadGuard implements Guard {
   @Nullable Call seen;
 
   private final Watchdog watchdog;
+  private final Oversight idle = new Oversight();
   private @Nullable Object result;
   private @Nullable Throwable failure;
 
@@ -69,14 +86,16 @@ final class ThreadGuard implements Guard {
   @SuppressWarnings({"unchecked", "NullAway"}) // The result is whatever the code returned.
   public <T> T call(Usage usage, Limits limits, Supplier<T> code) {
     var call = new Call(usage.workflow(), limits, THREADS.getCurrentThreadAllocatedBytes());
+    Frames.overseeBy(call.oversight);
     try {
       runPublished(call, code);
-      if (call.stopped) {
+      if (call.forced) {
         Thread.sleep(1); // An error that is still pending arrives here at the latest.
       }
     } catch (UnknownError | InterruptedException stop) {
       current = null;
     }
+    Frames.overseeBy(idle);
     var value = result;
     var thrown = failure;
     result = failure = null;
@@ -101,23 +120,46 @@ final class ThreadGuard implements Guard {
   private void runPublished(Call call, Supplier<?> code) {
     try {
       current = call;
-      result = code.get();
+      result = contained(code);
     } catch (Throwable thrown) {
       failure = thrown;
     }
     current = null;
   }
 
-  private static @Nullable Overrun overrunOf(Call call, @Nullable Throwable thrown, long bytes) {
-    if (call.stopped) {
+  /**
+   * Replaces what the code throws by a plain exception. That is done while the call is published,
+   * since describing a program's exception runs the program.
+   */
+  private static @Nullable Object contained(Supplier<?> code) {
+    try {
+      return code.get();
+    } catch (Execution.DamagedCheckpoint damage) {
+      throw damage;
+    } catch (Throwable thrown) {
+      Thrown.admit(thrown);
+      var plain = new IllegalStateException(Thrown.describe(thrown));
+      if (!Thrown.hasProgramsClass(thrown)) {
+        plain.setStackTrace(thrown.getStackTrace());
+      }
+      throw plain;
+    }
+  }
+
+  private @Nullable Overrun overrunOf(Call call, @Nullable Throwable thrown, long bytes) {
+    if (call.overrun != null) {
       return call.overrun;
     }
-    if (thrown instanceof OutOfMemoryError) {
-      return heapFull(Overrun.locationIn(thrown.getStackTrace(), call.location));
-    }
-    if (thrown instanceof StackOverflowError) {
-      var location = Overrun.locationIn(thrown.getStackTrace(), call.location);
-      return new Overrun(true, location, "a thread's stack");
+    var error = thrown instanceof VirtualMachineError ? thrown : call.oversight.jvmError();
+    if (error != null) {
+      var location = Overrun.locationIn(error.getStackTrace(), call.location);
+      if (error instanceof OutOfMemoryError) {
+        return heapFull(location);
+      } else if (error instanceof StackOverflowError) {
+        return new Overrun(true, location, "a thread's stack");
+      } else if (!watchdog.isJvmSound) {
+        return Overrun.ofJvmError(location, error);
+      }
     }
     return bytes > call.limits.bytes() ? tooManyBytes(call) : null;
   }

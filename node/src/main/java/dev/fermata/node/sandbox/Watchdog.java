@@ -17,9 +17,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A thread that preempts a user's code in two steps, like Go's scheduler. A call that is seen at
- * two ticks in a row is asked to yield. A call that exceeds its limits is stopped wherever it is,
- * even inside the JDK. Limits are in CPU time, so a busy or frozen machine triggers nothing.
+ * A thread that preempts a user's code in three steps. A call that is seen at two ticks in a row is
+ * asked to yield. A call that exceeds its limits is asked to stop, which a program does at its next
+ * method or loop. One that stays in a loop inside the JDK instead is stopped by force. Limits are in
+ * CPU time, so a busy or frozen machine triggers nothing.
  */
 public final class Watchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
@@ -37,6 +38,13 @@ public final class Watchdog implements AutoCloseable {
   /** CPU time beyond its limit, after which a call is taken to be unstoppable. */
   private static final long STUCK_MILLIS = 10_000;
 
+  /**
+   * A call is forced only at a line where it was seen this much CPU time earlier. It is then in a
+   * loop, whose classes are initialized. At a line that runs for the first time, the JVM may be on
+   * its way into a static initializer that no stack shows yet, and the error would break that class.
+   */
+  private static final long LOOP_NANOS = MILLISECONDS.toNanos(10);
+
   /** Receives the watchdog's events. */
   public interface Listener {
     /** Reports the workflows whose calls are slow now. Called on every change. */
@@ -50,6 +58,13 @@ public final class Watchdog implements AutoCloseable {
   }
 
   private final Listener listener;
+
+  /**
+   * Whether an error of this JVM can be blamed on the program that met it. In a node it cannot: an
+   * earlier forced stop, stack overflow or full heap may have broken a class for good.
+   */
+  final boolean isJvmSound;
+
   final @Nullable Jvmti jvmti = Shared.JVMTI;
 
   private final List<ThreadGuard> guards = new CopyOnWriteArrayList<>();
@@ -59,7 +74,17 @@ public final class Watchdog implements AutoCloseable {
   private List<String> slow = List.of();
 
   public Watchdog(Listener listener) {
+    this(listener, false);
+  }
+
+  /** For a process that is replaced after its first overrun. */
+  static Watchdog inSandbox(Listener listener) {
+    return new Watchdog(listener, true);
+  }
+
+  private Watchdog(Listener listener, boolean isJvmSound) {
     this.listener = listener;
+    this.isJvmSound = isJvmSound;
     Thread.ofPlatform().daemon().name("watchdog").start(this::watch);
   }
 
@@ -205,27 +230,51 @@ public final class Watchdog implements AutoCloseable {
             : limits.cpuMillis();
     if (NANOSECONDS.toMillis(cpuNanos - call.firstCpuNanos) - limits.cpuMillis() > STUCK_MILLIS) {
       listener.stuck(call.workflow, call.location);
+    } else if (call.overrun != null) {
+      alertUntilNanos = System.nanoTime() + ALERT_NANOS;
+      if (isInLoop(call, stack)) {
+        force(guard, call);
+      }
     } else if (bytes > limits.bytes()) {
-      stop(guard, call, ThreadGuard.tooManyBytes(call));
+      requestStop(call, ThreadGuard.tooManyBytes(call));
     } else if (Shared.HEAP.hasFilledSince(call.fullCollectionsBefore)) {
-      stop(guard, call, ThreadGuard.heapFull(call.location));
+      requestStop(call, ThreadGuard.heapFull(call.location));
     } else if (NANOSECONDS.toMillis(call.chargedNanos) >= maxMillis) {
       var limit = Math.max(0, maxMillis) + " ms of CPU time without waiting";
-      stop(guard, call, new Overrun(false, call.location, limit));
+      requestStop(call, new Overrun(false, call.location, limit));
     }
   }
 
-  /** Stops the call, unless that is unsafe right now. The next tick then tries again. */
-  private void stop(ThreadGuard guard, Call call, Overrun why) {
+  private void requestStop(Call call, Overrun why) {
     alertUntilNanos = System.nanoTime() + ALERT_NANOS;
-    if (jvmti == null || call.stopped || !jvmti.suspend(guard.handle)) {
+    call.overrun = why;
+    call.oversight.requestStop();
+  }
+
+  /** Notes where the call is, and returns whether it was there {@link #LOOP_NANOS} ago. */
+  private static boolean isInLoop(Call call, StackTraceElement[] stack) {
+    if (stack.length == 0) {
+      return false;
+    }
+    Long first = call.seenAtNanos.putIfAbsent(stack[0], call.chargedNanos);
+    return first != null && call.chargedNanos - first >= LOOP_NANOS;
+  }
+
+  /**
+   * Sends the call an error, unless that is unsafe right now. A later tick tries again, also if the
+   * error was sent and some library has swallowed it.
+   */
+  private void force(ThreadGuard guard, Call call) {
+    if (jvmti == null || !jvmti.suspend(guard.handle)) {
       return;
     }
     try {
+      var stack = guard.thread.getStackTrace();
       if (guard.current == call
-          && StackSample.of(guard.thread.getStackTrace()) == StackSample.STOPPABLE) {
-        call.overrun = why;
-        call.stopped = true;
+          && isInLoop(call, stack)
+          && StackSample.of(stack) == StackSample.STOPPABLE) {
+        call.forced = true;
+        call.seenAtNanos.clear();
         jvmti.stop(guard.handle);
       }
     } finally {

@@ -3,6 +3,8 @@ package dev.fermata.core.workflow.binding;
 import static java.util.Comparator.comparing;
 
 import dev.fermata.api.Omittable;
+import dev.fermata.continuations.runtime.Halt;
+import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.tuple.Json;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -128,12 +130,16 @@ final class RecordShape {
     try {
       return constructor.newInstance(values);
     } catch (InvocationTargetException e) {
-      if (e.getCause() instanceof Error error && !(error instanceof AssertionError)) {
-        throw error;
-      }
       var cause = e.getTargetException();
-      throw new TypeMismatch(
-          "is refused: " + (cause.getMessage() == null ? cause : cause.getMessage()));
+      Thrown.admit(cause);
+      // These say nothing about the values. Anything else is the constructor's way to refuse them.
+      if (!Thrown.hasProgramsClass(cause)
+          && (cause instanceof Halt
+              || cause instanceof StackOverflowError
+              || cause instanceof LinkageError)) {
+        throw (Error) cause;
+      }
+      throw new TypeMismatch("is refused: " + Thrown.messageOf(cause));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot call " + constructor, e);
     }
