@@ -9,7 +9,7 @@ final class Endings {
       failure("overflow", "A tuple would be counted more than 2^53 times.");
 
   static final Ending TOO_LARGE =
-      failure("too-large", "What it staged or asked in one step is over 12 MiB.");
+      failure("too-large", "What it staged or asked in one step is over 14 MiB.");
   static final Ending TOO_COSTLY =
       failure(
           "too-costly",

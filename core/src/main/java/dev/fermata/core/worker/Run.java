@@ -40,7 +40,6 @@ import org.slf4j.event.Level;
 final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
   private static final Logger PROGRAM_LOG = LoggerFactory.getLogger("dev.fermata.Workflow");
-  private static final int MAX_APPEND_BYTES = 12 << 20;
 
   /** What the home knows of the workflow, as of the last accepted append or load. */
   private enum Phase {
@@ -424,17 +423,30 @@ final class Run {
   }
 
   private void append(Append.Builder builder) {
-    builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
-    builder.setStartNonce(startNonce);
-    var append = pendingAppend.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
-    if (append.getSerializedSize() > MAX_APPEND_BYTES) {
+    var pieces = AppendPieces.of(builder.build());
+    if (pieces.stream().anyMatch(piece -> piece.getSerializedSize() > AppendPieces.MAX_BYTES)) {
       giveUp(Endings.TOO_LARGE);
       return;
     }
-    pendingAppend = new PendingAppend();
     parkNow = false;
+    appendInOrder(pieces);
+  }
+
+  private void appendInOrder(List<Append> pieces) {
+    var builder = pieces.getFirst().toBuilder();
+    builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
+    builder.setStartNonce(startNonce);
+    var append = pendingAppend.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
+    pendingAppend = new PendingAppend();
     worker.appending(this);
-    Consumer<Appended> goOn = then(appended -> onAppended(append, appended));
+    Consumer<Appended> goOn =
+        then(
+            appended -> {
+              onAppended(append, appended);
+              if (appended.getAccepted() && pieces.size() > 1) {
+                appendInOrder(pieces.subList(1, pieces.size()));
+              }
+            });
     worker.caller.appendAndSend(
         append,
         trace,

@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.EventOrBuilder;
 import dev.fermata.core.schema.journal.Events;
+import dev.fermata.core.workflow.binding.Encoding;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ final class JournalTail {
   private static final byte[] NO_BYTES = {};
   private static final int INITIAL_BYTES = 128;
 
+  /** Whether every node can read an event that is written in {@link EventParts}. */
+  private final boolean splitsEvents;
+
   private long checkpointAt;
 
   /**
@@ -42,7 +46,8 @@ final class JournalTail {
   private int freshBytes;
   private int freshEvents;
   private boolean freshFinding;
-  private final ArrayDeque<Event> toReplay;
+  private final ArrayDeque<EventParts.Whole> toReplay;
+  private long position;
   private long length;
   private @Nullable BiConsumer<Branch, Event> observer;
   private long effort;
@@ -55,11 +60,13 @@ final class JournalTail {
    * @param events all events from the checkpoint on, which are to be replayed
    * @param drained how many of them the home already has
    */
-  private JournalTail(long checkpointAt, List<Event> events, int drained) {
+  private JournalTail(long checkpointAt, List<Event> events, int drained, boolean splitsEvents) {
+    this.splitsEvents = splitsEvents;
     this.checkpointAt = checkpointAt;
     stored = bytesOf(events.subList(0, drained));
     events.subList(drained, events.size()).forEach(this::addFresh);
-    toReplay = new ArrayDeque<>(events);
+    toReplay = new ArrayDeque<>(EventParts.join(events));
+    position = checkpointAt;
     length = checkpointAt + events.size();
     events.forEach(event -> effort += effortOf(event));
   }
@@ -85,7 +92,9 @@ final class JournalTail {
         from,
         history.getUntil(),
         events.size());
-    return new JournalTail(from, events, events.size());
+    var finished = EventParts.withoutUnfinished(events);
+    boolean splitsEvents = Encoding.of(history.getStart()).isAtLeast(Encoding.V2);
+    return new JournalTail(from, finished, finished.size(), splitsEvents);
   }
 
   /** Returns this journal, cut before the given event, which must not precede the checkpoint. */
@@ -94,7 +103,7 @@ final class JournalTail {
     int drained = events.size();
     events.addAll(parse(ByteString.copyFrom(fresh, 0, freshBytes)));
     int kept = (int) Math.min(event - checkpointAt, events.size());
-    return new JournalTail(checkpointAt, events.subList(0, kept), Math.min(drained, kept));
+    return new JournalTail(checkpointAt, events.subList(0, kept), Math.min(drained, kept), splitsEvents);
   }
 
   long length() {
@@ -112,17 +121,18 @@ final class JournalTail {
 
   /** The number of the next event. */
   long position() {
-    return length - toReplay.size();
+    return position;
   }
 
   /** The event that is to be replayed next, if any. */
   @Nullable Event expected() {
-    return toReplay.peek();
+    var next = toReplay.peek();
+    return next == null ? null : next.event();
   }
 
   boolean hasOnlyJoinsToReplay() {
     return !toReplay.isEmpty()
-        && toReplay.stream().allMatch(event -> event.getVerb() == Event.Verb.JOIN);
+        && toReplay.stream().allMatch(it -> it.event().getVerb() == Event.Verb.JOIN);
   }
 
   /** Sets the time that new events are recorded with. */
@@ -136,7 +146,7 @@ final class JournalTail {
   }
 
   void record(Branch branch, Event.Builder builder) {
-    var expected = toReplay.peek();
+    var expected = expected();
     if (expected != null) {
       builder.setRecordedWallMillis(expected.getRecordedWallMillis());
     } else if (wallMillis != stampedMillis) {
@@ -149,13 +159,15 @@ final class JournalTail {
     }
     if (expected == null) {
       Budget.EVENTS.check(length + 1, branch::location);
-      addFresh(event);
-      length++;
+      for (var part : splitsEvents ? EventParts.split(event) : List.of(event)) {
+        addFresh(part);
+        position = ++length;
+      }
       effort += effortOf(event);
     } else if (!expected.equals(event)) {
       throw diverged(expected, describe(event, expected), branch.location());
     } else {
-      toReplay.remove();
+      position += toReplay.remove().parts();
     }
   }
 
@@ -184,7 +196,7 @@ final class JournalTail {
     }
     freshBytes += size;
     freshEvents++;
-    freshFinding |= event.hasFinding();
+    freshFinding |= event.hasFinding() || !event.getPart().isEmpty();
   }
 
   void drainInto(Progress.Builder progress) {
