@@ -32,7 +32,6 @@ class RunawayIT {
           "scale",
           "nestedHash",
           "recursion",
-          "steady",
           "slowInput",
           "slowKey",
           "slowMessage");
@@ -137,6 +136,15 @@ class RunawayIT {
     assertThat(finalStatusOf("heavy").path("result").asInt()).isEqualTo((20 << 20) + 6);
     assertThat(http.read("{'channel': 'counts'}").at("/results/0").findValuesAsText("key"))
         .containsExactly("out");
+  }
+
+  @Test
+  void shortStepsDoNotAddUpToARunaway() {
+    start("steady", "steady");
+    start("restless", "restless");
+
+    assertThat(finalStatusOf("steady").path("state").asText()).isEqualTo("committed");
+    assertThat(finalStatusOf("restless").path("state").asText()).isEqualTo("committed");
   }
 
   @Test

@@ -53,6 +53,8 @@ final class RunawayPrograms {
 
   private static final Channels<Count> COUNTS = Channels.named("counts", Count.class);
 
+  private static final int STEPS = 200;
+
   private RunawayPrograms() {}
 
   /** Runs no code of the program's own meanwhile, so no count of instructions can end it. */
@@ -143,12 +145,23 @@ final class RunawayPrograms {
     return "ab ".repeat(5_000).matches("(\\w|\\s)*");
   }
 
+  /** Each step is far within a sandbox's limit, and all of them together are not. */
   @Workflow
-  static int steady(Flow flow, None none) {
+  static void steady(Flow flow, None none) {
     var names = names("a", 3_000);
-    while (true) {
+    for (int i = 0; i < STEPS; i++) {
       var _ = Collections.disjoint(names, names("b", 3_000));
       flow.sleep(Duration.ofMillis(1));
+    }
+  }
+
+  /** The same, with waits that end at once. */
+  @Workflow
+  static void restless(Flow flow, None none) {
+    var names = names("a", 3_000);
+    for (int i = 0; i < STEPS; i++) {
+      var _ = Collections.disjoint(names, names("b", 3_000));
+      flow.now();
     }
   }
 

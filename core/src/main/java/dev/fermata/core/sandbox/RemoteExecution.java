@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An execution in a sandbox. Its inputs are sent with the next request, and each response holds all
  * that the worker may ask for until the following response. It releases the sandbox as soon as the
- * workflow waits or ends, so after a wait it is {@linkplain Lost lost} and must be loaded again.
+ * workflow waits, ends or has had its turn, so after that it is {@linkplain Lost lost} and must be loaded again.
  */
 final class RemoteExecution implements ExecutionHandle {
   private final Sandbox sandbox;
@@ -52,7 +52,8 @@ final class RemoteExecution implements ExecutionHandle {
 
   @Override
   public void prepare(long wallMillis, Runnable then) {
-    var request = next.setWallMillis(wallMillis).setUsedMillis(supervision.usedMillis()).build();
+    long usedMillis = supervision.isBuiltIn() ? supervision.usedMillis() : 0;
+    var request = next.setWallMillis(wallMillis).setUsedMillis(usedMillis).build();
     next = SandboxRequest.newBuilder();
     if (session == null) {
       session = sandbox.open(false);
@@ -64,7 +65,8 @@ final class RemoteExecution implements ExecutionHandle {
           fresh = true;
           undrained = answer.getProgress();
           supervision.usage.add(answer.getUsedMillis(), 0);
-          if (!answer.hasReading() && !answer.hasYielded()) {
+          boolean goesOn = answer.hasReading() || answer.hasYielded() || answer.hasPreempted();
+          if (!goesOn || answer.getTurnOver()) {
             close();
           }
           then.run();
@@ -80,6 +82,7 @@ final class RemoteExecution implements ExecutionHandle {
     return switch (response.getOutcomeCase()) {
       case READING -> new Pause.Reading(response.getReading());
       case YIELDED -> new Pause.Yielded();
+      case PREEMPTED -> new Pause.Preempted();
       case WAITING -> new Pause.Waiting(response.getWaiting().getBlockedOnList());
       case RETURNED ->
           new Pause.Returned(

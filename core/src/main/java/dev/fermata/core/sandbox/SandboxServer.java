@@ -29,6 +29,11 @@ public final class SandboxServer {
   private @Nullable Program program;
   private @Nullable Execution execution;
 
+  /** The CPU time that the execution has used here since its replay. */
+  private long turnMillis;
+
+  private boolean builtIn;
+
   public SandboxServer(Guard guard, Function<ByteString, LoadResult> loader, long maxCpuMillis) {
     this.guard = guard;
     this.loader = loader;
@@ -44,8 +49,9 @@ public final class SandboxServer {
     }
     if (request.hasHistory() || request.hasMigration() || request.getLoadOnly()) {
       execution = null;
+      turnMillis = 0;
+      builtIn = request.getHistory().getStart().getType().equals(Program.TRANSACTION);
     }
-    boolean builtIn = request.getHistory().getStart().getType().equals(Program.TRANSACTION);
     try {
       if (program == null && execution == null && !builtIn) {
         var limits = new Guard.Limits(maxCpuMillis, Long.MAX_VALUE);
@@ -55,7 +61,10 @@ public final class SandboxServer {
         response.setLoaded(
             true); // Even if the loader refused it, which the node will find out itself.
       } else {
-        response = guard.call(usage, limitsFor(request), () -> run(request, builtIn));
+        response = guard.call(usage, limitsFor(request), () -> run(request));
+        if (execution != null && !execution.isReplaying()) {
+          turnMillis += usage.cpuMillis();
+        }
       }
     } catch (Overrun overrun) {
       response
@@ -68,7 +77,7 @@ public final class SandboxServer {
     } catch (RuntimeException bug) {
       response.setBug(bug.toString());
     }
-    if (!response.hasReading() && !response.hasYielded()) {
+    if (!response.hasReading() && !response.hasYielded() && !response.hasPreempted()) {
       execution = null;
     }
     return response.setUsedMillis(usage.cpuMillis()).build();
@@ -103,7 +112,7 @@ public final class SandboxServer {
         : maxCpuMillis + " ms of CPU time";
   }
 
-  private SandboxResponse.Builder run(SandboxRequest request, boolean builtIn) {
+  private SandboxResponse.Builder run(SandboxRequest request) {
     if (request.hasMigration()) {
       var loaded = Objects.requireNonNull(program, "a deployed program was refused");
       return SandboxResponse.newBuilder()
@@ -128,11 +137,15 @@ public final class SandboxServer {
       running.readAgain();
     }
     var response = SandboxResponse.newBuilder();
-    switch (running.run(request.getWallMillis())) {
+    boolean turnOver = !builtIn && turnMillis >= maxCpuMillis;
+    if (turnOver) {
+      running.endSlice();
+    }
+    switch (running.run(request.getWallMillis(), () -> !builtIn && guard.shouldYield())) {
       case Pause.Reading(var find) -> {
         return response.setReading(find);
       }
-      case Pause.Yielded _ -> response.setYielded(true);
+      case Pause.Yielded _ -> response.setYielded(true).setTurnOver(turnOver);
       case Pause.Waiting(var blockedOn) -> {
         response.getWaitingBuilder().addAllBlockedOn(blockedOn);
         running.checkpointSoon(); // Or the next load would repeat the heavy work.
@@ -140,7 +153,9 @@ public final class SandboxServer {
       case Pause.Returned(var ending, var deltas) ->
           response.getReturnedBuilder().setEnding(ending).addAllDeltas(deltas);
       case Pause.Aborted(var ending) -> response.setAborted(ending);
-      case Pause.Preempted _ -> throw new IllegalStateException("nobody asked it to yield");
+      case Pause.Preempted _ -> {
+        return response.setPreempted(true);
+      }
     }
     for (var claim : running.claims()) {
       long event = running.firstEventBehind(List.of(claim));

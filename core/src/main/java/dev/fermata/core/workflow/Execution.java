@@ -201,6 +201,17 @@ public final class Execution {
         .orElse(Location.UNKNOWN);
   }
 
+  /** Whether some events of the journal are still to be replayed. */
+  public boolean isReplaying() {
+    return journal.expected() != null;
+  }
+
+  /** Makes a preempted slice yield when it goes on, and the next drain take a checkpoint. */
+  public void endSlice() {
+    sliceEnd = 0;
+    checkpointSoon();
+  }
+
   /** Makes the next drain take a checkpoint. */
   public void checkpointSoon() {
     checkpointDue = 0;

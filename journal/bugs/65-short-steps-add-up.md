@@ -1,0 +1,27 @@
+# Bug 65: short steps added up to a `runaway`
+
+## How it showed
+
+A workflow whose steps each took 0.3 s was paused after 58 of them, though a step may take 15 s.
+
+## Cause
+
+A sandbox subtracted the CPU time of all earlier steps from the limit. And one request ran up to 1,000 steps, and their replay, under one limit.
+
+## Fix
+
+A sandbox answers after each step that outlasts a time slice, and the next request has the whole limit. A workflow that has used that much in all takes a checkpoint
+and queues for a sandbox again, so that it cannot keep others out. A transaction is still judged as a whole.
+
+## Test
+
+`RunawayIT.shortStepsDoNotAddUpToARunaway`.
+
+## Cost
+
+An endless loop of heavy steps is no longer paused. It shares the sandboxes until it is cancelled, or is halted by the limits on its waits, calls or computing.
+Two new fields between a node and its own sandbox, which are never stored.
+
+## Review
+
+Not yet reviewed.
