@@ -46,7 +46,8 @@ public final class Thrown {
 
   /**
    * Must be called before a throwable may decide anything that the program does or returns. It
-   * rethrows a fatal one, and reports an error of the JVM among its causes to the {@link Oversight}.
+   * rethrows a fatal one, and reports an error of the JVM among its causes to the {@link
+   * Oversight}.
    */
   public static void admit(Throwable thrown) {
     rethrowIfFatal(thrown);

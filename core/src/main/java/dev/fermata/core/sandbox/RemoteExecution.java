@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An execution in a sandbox. Its inputs are sent with the next request, and each response holds all
  * that the worker may ask for until the following response. It releases the sandbox as soon as the
- * workflow waits, ends or has had its turn, so after that it is {@linkplain Lost lost} and must be loaded again.
+ * workflow waits, ends or has had its turn, so after that it is {@linkplain Lost lost} and must be
+ * loaded again.
  */
 final class RemoteExecution implements ExecutionHandle {
   private final Sandbox sandbox;

@@ -241,20 +241,21 @@ public final class Execution {
 
   /**
    * Returns a new execution whose journal ends before that event, with the same call table. Returns
-   * null if the event is before the checkpoint, or if that cannot be restored; load the history up to the event instead.
+   * null if the event is before the checkpoint, or if that cannot be restored; load the history up
+   * to the event instead.
    */
   public @Nullable Execution rewind(long event) {
     if (event < checkpoint.getAt()) {
       return null;
     }
     try {
-    return new Execution(
-        program,
-        interpreter.start(),
-        checkpoint,
-        journal.before(event),
-        calls.detachedCopy(),
-        log.before(event));
+      return new Execution(
+          program,
+          interpreter.start(),
+          checkpoint,
+          journal.before(event),
+          calls.detachedCopy(),
+          log.before(event));
     } catch (DamagedCheckpoint _) {
       return null;
     }

@@ -103,7 +103,8 @@ final class JournalTail {
     int drained = events.size();
     events.addAll(parse(ByteString.copyFrom(fresh, 0, freshBytes)));
     int kept = (int) Math.min(event - checkpointAt, events.size());
-    return new JournalTail(checkpointAt, events.subList(0, kept), Math.min(drained, kept), splitsEvents);
+    return new JournalTail(
+        checkpointAt, events.subList(0, kept), Math.min(drained, kept), splitsEvents);
   }
 
   long length() {

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A thread that preempts a user's code in three steps. A call that is seen at two ticks in a row is
  * asked to yield. A call that exceeds its limits is asked to stop, which a program does at its next
- * method or loop. One that stays in a loop inside the JDK instead is stopped by force. Limits are in
- * CPU time, so a busy or frozen machine triggers nothing.
+ * method or loop. One that stays in a loop inside the JDK instead is stopped by force. Limits are
+ * in CPU time, so a busy or frozen machine triggers nothing.
  */
 public final class Watchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
@@ -41,7 +41,8 @@ public final class Watchdog implements AutoCloseable {
   /**
    * A call is forced only at a line where it was seen this much CPU time earlier. It is then in a
    * loop, whose classes are initialized. At a line that runs for the first time, the JVM may be on
-   * its way into a static initializer that no stack shows yet, and the error would break that class.
+   * its way into a static initializer that no stack shows yet, and the error would break that
+   * class.
    */
   private static final long LOOP_NANOS = MILLISECONDS.toNanos(10);
 

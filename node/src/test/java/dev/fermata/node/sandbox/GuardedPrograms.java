@@ -40,7 +40,6 @@ final class GuardedPrograms {
 
   @Workflow
   static long computesBeneathAnAtomicBox(Flow flow, None none) {
-    return new AtomicReference<>(0L)
-        .updateAndGet(_ -> LongStream.range(0, Long.MAX_VALUE).sum());
+    return new AtomicReference<>(0L).updateAndGet(_ -> LongStream.range(0, Long.MAX_VALUE).sum());
   }
 }

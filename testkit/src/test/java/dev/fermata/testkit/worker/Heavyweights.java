@@ -51,18 +51,16 @@ final class Heavyweights {
     int pages = flow.readAll(PAGES).size();
     flow.put(GATE, none);
     for (int n = 0; n < 4; n++) {
-      flow.afterCommit(FILE, page(n));
+      flow.callAfterCommit(FILE, page(n));
     }
     return page(pages).text();
   }
 
-  /** The stream cannot be saved, so that a failover replays the match. */
   @Workflow(readOnly = true)
   static int report(Flow flow, None none) {
-    var unsavable = List.of(1).stream();
     var began = flow.now();
     int pages = flow.readAll(PAGES).size();
     flow.call(FILE, new Page(pages, began.toString()));
-    return pages * (int) unsavable.count();
+    return pages;
   }
 }

@@ -1,0 +1,28 @@
+# Bug 37: workflows within their limits aborted as `too-large`
+
+## How it showed
+
+Seven open requests of 1 MB aborted if a checkpoint was due, and so did one `readAll` of 7 MB. A read-only report aborted on one match of 13 MB.
+
+## Cause
+
+The journal, the new calls, the checkpoint and the claims each have a limit, but all went to the home in one append of at most 12 MiB. And one match was one event, which could not be cut.
+
+## Fix
+
+An append over 8 MiB is sent as several: the journal with its memos, then the calls, then the checkpoint, and last the wait or the ending. A worker that takes over
+after any of them replays what is there. An event over 4 MiB is journaled in parts, and parts without their last are dropped at a load. One append may have 14 MiB,
+which holds a commit's tuples, its later calls and its result.
+
+## Test
+
+`LargeAppendsTest`, and `EventPartsTest` for a takeover between two parts.
+
+## Cost
+
+Up to three more replicated writes for a step of over 8 MiB. Parts are new in the journal, and only workflows that start once format 7 is on write them. An older workflow still
+aborts on one match of over 14 MiB. A workflow's count of events includes each part.
+
+## Review
+
+Not yet reviewed.
