@@ -13,9 +13,6 @@ public final class Oversight {
     }
   }
 
-  // Made ahead, so that a stop loads no class and needs no memory.
-  private static final Stopped STOPPED = new Stopped();
-
   private volatile boolean stopRequested;
   private @Nullable Throwable jvmError;
 
@@ -37,7 +34,7 @@ public final class Oversight {
 
   void stopIfRequested() {
     if (stopRequested) {
-      throw STOPPED;
+      throw new Stopped();
     }
   }
 
