@@ -119,8 +119,9 @@ public final class Program {
     } catch (ProgramRefusedException e) {
       throw new Refused(e.problems().stream().map(Problem::toString).toList());
     } catch (LinkageError | TypeNotPresentException e) {
-      var why = "The JAR is incomplete: %s. Pack all the classes it uses.";
-      throw new Refused(List.of(why.formatted(Thrown.describe(e))));
+      var why = Thrown.describe(e);
+      throw new Refused(
+          List.of("The JAR is incomplete: " + why + ". Pack all the classes it uses."));
     } catch (RuntimeException | Error e) {
       Thrown.rethrowIfFatal(e);
       throw new Refused(List.of("The JAR cannot be loaded: " + Thrown.describe(e)));
