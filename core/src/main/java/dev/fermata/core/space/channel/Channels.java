@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class Channels {
   public static final int USUAL_CAPACITY = 4_096;
 
+  /** The heap that the indexes and counters of a shard's cached channels may take. */
+  private static final long MAX_HEAP_BYTES = 8 << 20;
+
   /** The size of an index step whose command gives no size, as in older logs. */
   private static final int USUAL_STEP_TUPLES = 256;
 
@@ -37,6 +40,9 @@ public final class Channels {
     Contents contents = new InlineContents(List.of());
     long total;
     boolean hasRecord;
+
+    /** The heap that its contents took when it was last weighed. */
+    long heapBytes;
 
     Channel(ChannelId id) {
       this.id = id;
@@ -47,6 +53,8 @@ public final class Channels {
   private final int capacity;
   private final LinkedHashMap<ChannelId, Channel> cached = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Channel> changed = new LinkedHashSet<>();
+  private @Nullable Channel lastUsed;
+  private long heapBytes;
   private long lastAge;
   private long savedAge;
 
@@ -215,16 +223,31 @@ public final class Channels {
   private Channel channel(ChannelId id) {
     var channel = cached.get(id);
     if (channel == null) {
-      if (cached.size() >= capacity) {
-        evict(cached.pollFirstEntry().getValue());
-      }
       channel = load(id);
       cached.put(id, channel);
+    }
+    if (channel != lastUsed) {
+      // Even a read can make a channel grow, so each is weighed after its use.
+      if (lastUsed != null) {
+        weigh(lastUsed);
+      }
+      lastUsed = channel;
+      while (cached.size() > 1
+          && (cached.size() > capacity || heapBytes - channel.heapBytes > MAX_HEAP_BYTES)) {
+        evict(cached.pollFirstEntry().getValue());
+      }
     }
     return channel;
   }
 
+  private void weigh(Channel channel) {
+    heapBytes -= channel.heapBytes;
+    channel.heapBytes = channel.contents.heapBytes();
+    heapBytes += channel.heapBytes;
+  }
+
   private void evict(Channel channel) {
+    heapBytes -= channel.heapBytes;
     if (changed.remove(channel)) {
       write(channel);
     }

@@ -27,6 +27,9 @@ public final class Counters {
    */
   public static final int MAX_BYTES = 64 << 10;
 
+  /** A pattern of many short conditions takes this many times its size on the heap. */
+  private static final int HEAP_BYTES_PER_BYTE = 24;
+
   /**
    * Invariant: {@code count} is the number of matching copies among the tuples whose age is below
    * {@code coveredBelow}.
@@ -94,6 +97,11 @@ public final class Counters {
       byConditions.pollFirstEntry();
     }
     return counter;
+  }
+
+  /** Estimates the heap that the patterns take, which are kept both as they came and parsed. */
+  long heapBytes() {
+    return byConditions.isEmpty() ? 0 : HEAP_BYTES_PER_BYTE * bytes();
   }
 
   private long bytes() {

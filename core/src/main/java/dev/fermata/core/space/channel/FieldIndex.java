@@ -10,6 +10,7 @@ import dev.fermata.core.schema.StoredIndex;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Times;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.TreeMap;
@@ -31,8 +32,16 @@ final class FieldIndex {
   private static final byte[] TEXTS = {2};
   private static final byte[] OTHERS = {3};
 
+  /** About the heap that a string takes, without its text. */
+  private static final int STRING_BYTES = 64;
+
+  /** About the heap that a cached range takes, without its two copies of the prefix. */
+  private static final int RUN_BYTES = 256 + 2 * MAX_TEXT_BYTES;
+
   private final Store store;
   private final Key prefix;
+  private final long pathBytes;
+  private final int prefixBytes;
   private StoredIndex record;
 
   /**
@@ -45,6 +54,19 @@ final class FieldIndex {
     this.store = store;
     this.prefix = prefix;
     this.record = record;
+    this.pathBytes = 2L * record.getSerializedSize() + (long) STRING_BYTES * record.getPathCount();
+    this.prefixBytes = prefix.bytes().length;
+  }
+
+  /** Estimates the heap that the path and the cached ranges take. */
+  long heapBytes() {
+    return pathBytes + prefixBytes + runs.size() * (RUN_BYTES + 2L * prefixBytes);
+  }
+
+  void deleteEntries() {
+    var keys = new ArrayList<byte[]>();
+    store.scan(prefix.bytes(), prefix.end(), (key, _) -> keys.add(key));
+    keys.forEach(store::delete);
   }
 
   StoredIndex record() {

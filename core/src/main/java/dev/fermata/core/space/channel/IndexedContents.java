@@ -52,6 +52,11 @@ final class IndexedContents implements Contents {
   }
 
   @Override
+  public long heapBytes() {
+    return indexes.heapBytes() + counters.heapBytes();
+  }
+
+  @Override
   public @Nullable StoredTuple find(ByteString tuple) {
     return named(nameOf(tuple));
   }

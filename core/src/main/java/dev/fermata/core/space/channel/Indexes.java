@@ -8,8 +8,10 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.StoredIndex;
 import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Json;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +34,33 @@ final class Indexes {
   /** Reads create no index once there are this many, which reserves the other 16 for workflows. */
   private static final int MAX_FOR_READS = 8;
 
+  /** A longer path gets no index, since an index's path is stored in its channel's record. */
+  private static final int MAX_PATH_CHARS = 1_024;
+
+  /** About the heap that an index takes, without its path and its cache. */
+  private static final int OBJECTS_BYTES = 256;
+
   /** What an index sorts by. */
   private record Field(List<String> path, Range.Order order) {
     static Field of(Condition condition) {
       return new Field(condition.getPathList(), condition.getRange().getOrder());
+    }
+
+    boolean isTooLong() {
+      return path.stream().mapToLong(name -> name.length() + 1).sum() > MAX_PATH_CHARS;
+    }
+
+    /**
+     * Returns a short field that takes the place of one that is too long. Earlier versions indexed
+     * those, and the indexes that came after them are stored under their place in the list.
+     */
+    Field standIn() {
+      var digest = Digests.sha256(StoredIndex.newBuilder().addAllPath(path).build().toByteString());
+      return new Field(List.of("\0" + HexFormat.of().formatHex(digest.toByteArray())), order);
+    }
+
+    StoredIndex emptyIndex() {
+      return StoredIndex.newBuilder().addAllPath(path).setOrder(order).build();
     }
   }
 
@@ -44,6 +69,9 @@ final class Indexes {
   private final AgeRange ages;
   private final Map<Field, FieldIndex> byField = new LinkedHashMap<>(2);
 
+  /** The indexes whose path was too long, and whose entries are deleted at the next change. */
+  private final List<FieldIndex> dropped = new ArrayList<>(0);
+
   Indexes(Store store, ChannelId channel, AgeRange ages, List<StoredIndex> records) {
     this.store = store;
     this.channel = channel;
@@ -51,7 +79,18 @@ final class Indexes {
     records.forEach(this::open);
   }
 
+  /** Estimates the heap that these indexes take. */
+  long heapBytes() {
+    long bytes = 0;
+    for (var index : byField.values()) {
+      bytes += OBJECTS_BYTES + index.heapBytes();
+    }
+    return bytes;
+  }
+
+  /** Returns the records to save. */
   List<StoredIndex> records() {
+    clearDropped();
     return byField.values().stream().map(FieldIndex::record).toList();
   }
 
@@ -69,7 +108,11 @@ final class Indexes {
    */
   @Nullable ExtendIndex lacking(Pattern pattern, boolean forRead) {
     for (var condition : indexable(pattern)) {
-      var index = byField.get(Field.of(condition));
+      var field = Field.of(condition);
+      if (field.isTooLong()) {
+        continue;
+      }
+      var index = byField.get(field);
       if (index == null ? byField.size() < (forRead ? MAX_FOR_READS : MAX) : !index.isComplete()) {
         return ExtendIndex.newBuilder()
             .setChannel(channel)
@@ -84,8 +127,12 @@ final class Indexes {
   /** Takes one step in building the index of a field. */
   void extend(ExtendIndex wanted, Function<byte[], StoredTuple> tupleNamed, Slice slice) {
     var field = new Field(wanted.getPathList(), wanted.getOrder());
-    if (!byField.containsKey(field) && byField.size() < MAX) {
-      open(StoredIndex.newBuilder().addAllPath(field.path()).setOrder(field.order()).build());
+    clearDropped();
+    // Only the log of an earlier version has a field that is too long.
+    var listed = field.isTooLong() ? field.standIn() : field;
+    if (!byField.containsKey(listed) && byField.size() < MAX) {
+      // A replica that has followed both versions may have leftovers of a dropped index there.
+      open(listed.emptyIndex()).deleteEntries();
     }
     var index = byField.get(field);
     if (index != null && !index.isComplete()) {
@@ -165,6 +212,7 @@ final class Indexes {
     if (byField.isEmpty()) {
       return;
     }
+    clearDropped();
     var tuple = Json.parse(stored.getTuple());
     for (var index : byField.values()) {
       if (stored.getAge() < index.record().getCoveredBelow()) {
@@ -173,9 +221,21 @@ final class Indexes {
     }
   }
 
-  private void open(StoredIndex record) {
+  private FieldIndex open(StoredIndex record) {
     var prefix = Tables.within(Tables.INDEXES, channel).and(byField.size());
-    byField.put(
-        new Field(record.getPathList(), record.getOrder()), new FieldIndex(store, prefix, record));
+    var field = new Field(record.getPathList(), record.getOrder());
+    if (field.isTooLong()) {
+      var standIn = open(field.standIn().emptyIndex());
+      dropped.add(standIn);
+      return standIn;
+    }
+    var index = new FieldIndex(store, prefix, record);
+    byField.put(field, index);
+    return index;
+  }
+
+  private void clearDropped() {
+    dropped.forEach(FieldIndex::deleteEntries);
+    dropped.clear();
   }
 }

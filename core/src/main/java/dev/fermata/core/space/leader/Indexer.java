@@ -3,8 +3,10 @@ package dev.fermata.core.space.leader;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.space.channel.Channels;
@@ -78,7 +80,7 @@ final class Indexer {
     // key starts no build.
     if (request.hasRead() && !query.getEveryKey() && builds.size() < MAX_CHANNELS_FOR_READS) {
       if (!builds.containsKey(query.getPattern().getChannel())) {
-        var _ = build(() -> channels.lackingIndex(query.getPattern(), true));
+        buildForRead(query.getPattern());
       }
     }
     boolean counts = !request.hasFind() || request.getFind().getCountOnly();
@@ -87,6 +89,21 @@ final class Indexer {
       task.run();
     } else {
       new Preparation(patterns, counts, task, tooCostly).proceed();
+    }
+  }
+
+  /** Starts a build that keeps only its field, since it outlasts the read and its large values. */
+  private void buildForRead(Pattern pattern) {
+    var step = channels.lackingIndex(pattern, true);
+    if (step != null) {
+      var anyValue = Range.newBuilder().setOrder(step.getOrder());
+      var field =
+          Pattern.newBuilder()
+              .setChannel(step.getChannel())
+              .addConditions(
+                  Condition.newBuilder().addAllPath(step.getPathList()).setRange(anyValue))
+              .build();
+      var _ = build(() -> channels.lackingIndex(field, true));
     }
   }
 
