@@ -19,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,13 +138,25 @@ final class Documents {
         });
   }
 
+  /** Can be ordered, so that a hash map stays fast when tuples were chosen to have equal hashes. */
+  private record RowKey(String key, ByteString tuple) implements Comparable<RowKey> {
+    private static final Comparator<RowKey> ORDER =
+        Comparator.comparing(RowKey::key)
+            .thenComparing(RowKey::tuple, ByteString.unsignedLexicographicalComparator());
+
+    @Override
+    public int compareTo(RowKey other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
   /** Merges rows whose tuples differ only in a number's scale: stored apart, but equal as JSON. */
   private static Collection<Row> mergeEqual(List<Row> rows) {
-    var merged = new LinkedHashMap<Map.Entry<String, ByteString>, Row>();
+    var merged = new LinkedHashMap<RowKey, Row>();
     for (var row : rows) {
       var canonical = Json.withoutScale(row.getTuple());
       merged.merge(
-          Map.entry(row.getKey(), canonical),
+          new RowKey(row.getKey(), canonical),
           row,
           (a, b) ->
               a.toBuilder().setTuple(canonical).setCount(a.getCount() + b.getCount()).build());
