@@ -73,6 +73,9 @@ spec:
             - --log-json
             {{- if $security.insecure }}
             - --insecure
+            - --allow-host=$(POD_NAME).{{ .Release.Namespace }}.svc.cluster.local
+            - --allow-host={{ .Release.Name }}.{{ .Release.Namespace }}.svc
+            - --allow-host={{ .Release.Name }}.{{ .Release.Namespace }}.svc.cluster.local
             {{- else }}
             - --security=/etc/fermata/security/$(POD_NAME)
             {{- end }}

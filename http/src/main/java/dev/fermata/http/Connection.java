@@ -5,8 +5,14 @@ import io.netty.channel.ChannelFuture;
 
 /** One client's connection to a {@link Server}, and the memory that the client makes it hold. */
 final class Connection {
-  /** A request that is still arriving holds its headers and a few objects. */
+  /** A request that is still arriving holds a few objects, besides its headers. */
   private static final int UNFINISHED_REQUEST_BYTES = 2 << 10;
+
+  /** A decoded header is an entry of a map, two strings and their arrays. */
+  private static final int HEADER_OVERHEAD_BYTES = 160;
+
+  /** A connection may hold this much even on an overfull server, so small requests are served. */
+  private static final int ASSURED_BYTES = 16 << 10;
 
   private final Server server;
   private final Channel channel;
@@ -33,9 +39,32 @@ final class Connection {
     return heldBytes;
   }
 
-  /** Whether this connection holds over half of the memory allowed for all of its server's. */
-  boolean isFull() {
-    return heldBytes > server.limits.maxHeldBytes() / 2;
+  /** Returns the heap that one decoded header takes. */
+  static long bytesOf(CharSequence name, CharSequence value) {
+    return HEADER_OVERHEAD_BYTES + name.length() + value.length();
+  }
+
+  /**
+   * Whether so many more bytes may be held. One connection may not go on once it holds half of the
+   * memory allowed for all of its server's.
+   */
+  boolean hasRoomFor(long bytes) {
+    return heldBytes <= server.limits.maxHeldBytes() / 2 && !overfillsServer(bytes);
+  }
+
+  /**
+   * Whether the server holds too much, and with these bytes this connection is among the causes.
+   */
+  boolean overfillsServer(long moreBytes) {
+    return heldBytes + moreBytes > ASSURED_BYTES && server.isOverfull();
+  }
+
+  boolean isTrusted() {
+    return !server.strangers.contains(channel);
+  }
+
+  void trust() {
+    server.strangers.remove(channel);
   }
 
   /** Counts bytes of a response until their write has succeeded or failed. */
@@ -44,18 +73,23 @@ final class Connection {
     var _ = written.addListener(_ -> hold(-bytes));
   }
 
-  /** Starts the deadline for the remainder of a request that has begun to arrive. */
-  Deadlines.Deadline startDeadline(Runnable ifLate) {
-    hold(UNFINISHED_REQUEST_BYTES);
+  /**
+   * Starts the deadline for the remainder of a request that has begun to arrive, and counts the
+   * request and {@code headBytes} until then.
+   */
+  Deadlines.Deadline startDeadline(long headBytes, Runnable ifLate) {
+    long bytes = UNFINISHED_REQUEST_BYTES + headBytes;
+    hold(bytes);
     return server.deadlines.start(
         () -> {
           report(Server.Abuse.SLOW_REQUEST, "a request did not arrive in time");
           ifLate.run();
         },
-        () -> hold(-UNFINISHED_REQUEST_BYTES));
+        () -> hold(-bytes));
   }
 
-  private void hold(long bytes) {
+  /** Counts more bytes, or with a negative number fewer. */
+  void hold(long bytes) {
     heldBytes += bytes;
     server.held(this, bytes);
   }
@@ -64,8 +98,14 @@ final class Connection {
     server.report(abuse, channel, why);
   }
 
-  /** Closes the socket at once, bypassing any handler that would first wait for a write. */
-  void abort() {
-    var _ = channel.pipeline().firstContext().close();
+  /** Closes the socket at once, since it holds too much. */
+  void shed() {
+    if (!channel.isOpen()) {
+      return;
+    }
+    report(
+        Server.Abuse.UNREAD_RESPONSES,
+        "its unread responses and unfinished requests held " + heldBytes + " bytes");
+    Netty.closeAtOnce(channel);
   }
 }

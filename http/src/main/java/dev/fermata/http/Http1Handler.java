@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -29,8 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The server side of an HTTP/1.1 connection. It handles one request at a time. */
 final class Http1Handler extends ChannelInboundHandlerAdapter {
-  private static final HttpDecoderConfig LIMITS =
-      new HttpDecoderConfig().setMaxInitialLineLength(16 << 10).setMaxChunkSize(64 << 10);
+  private static final int MAX_LINE_BYTES = 16 << 10;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+  /** About what a decoded head or chunk takes, besides its text. */
+  private static final int PART_OVERHEAD_BYTES = 512;
+
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
 
   private final WriteBuffer writeBuffer;
@@ -51,6 +56,12 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   /** Whether the last part that was decoded ended a request, and more bytes have not come since. */
   private boolean betweenRequests = true;
 
+  /** The size of what has been decoded since all input was last dealt with. */
+  private long decodedBytes;
+
+  /** How much of that the connection counts. */
+  private long countedBytes;
+
   Http1Handler(WriteBuffer writeBuffer, Connection connection, boolean mayUpgrade) {
     this.writeBuffer = writeBuffer;
     this.connection = connection;
@@ -60,8 +71,14 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    var limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxChunkSize(MAX_CHUNK_BYTES)
+            .setHeadersFactory(counted(DefaultHttpHeadersFactory.headersFactory()))
+            .setTrailersFactory(counted(DefaultHttpHeadersFactory.trailersFactory()));
     var decoder =
-        new HttpRequestDecoder(LIMITS) {
+        new HttpRequestDecoder(limits) {
           @Override
           protected void decode(ChannelHandlerContext in, ByteBuf bytes, List<Object> parts)
               throws Exception {
@@ -70,6 +87,19 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
           }
         };
     context.pipeline().addBefore(context.name(), null, decoder);
+  }
+
+  private CountedHeaders counted(DefaultHttpHeadersFactory rules) {
+    return new CountedHeaders(rules, bytes -> decodedBytes += bytes);
+  }
+
+  /** Counts the heads of an unfinished request, and the input that waits behind a request. */
+  private void countInput(boolean isKept) {
+    long bytes = isKept ? decodedBytes : 0;
+    if (bytes != countedBytes) {
+      connection.hold(bytes - countedBytes);
+      countedBytes = bytes;
+    }
   }
 
   @Override
@@ -85,8 +115,9 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     if (!awaited || !writeBuffer.isOpen()) {
       cancelDeadline();
     } else if (deadline == null) {
-      deadline = connection.startDeadline(this::timeOut);
+      deadline = connection.startDeadline(0, this::timeOut);
     }
+    countInput(writeBuffer.isOpen() && (awaited || !pipelined.isEmpty()));
   }
 
   private void cancelDeadline() {
@@ -113,7 +144,21 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     } else {
       pipelined.add(part);
       context.channel().config().setAutoRead(false);
+      decodedBytes += bytesOf(part);
+      countInput(true);
+      if (connection.overfillsServer(0)) {
+        connection.shed();
+      }
     }
+  }
+
+  private static long bytesOf(HttpObject part) {
+    return PART_OVERHEAD_BYTES
+        + switch (part) {
+          case HttpRequest head -> head.uri().length();
+          case HttpContent more -> more.content().readableBytes();
+          default -> 0;
+        };
   }
 
   /** Whether input is handled now. Backpressure: a client that reads no responses must wait. */
@@ -157,6 +202,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();
+    countInput(false);
     cancelDeadline();
     if (current != null) {
       current.takeBody().cut();
@@ -238,6 +284,10 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     private void end() {
       receivedAll = true;
       cancelDeadline();
+      if (pipelined.isEmpty()) {
+        decodedBytes = 0;
+        countInput(false);
+      }
       if (answered) {
         takeBody().end();
         finish();
@@ -275,15 +325,39 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void trust() {
+      connection.trust();
+    }
+
+    @Override
+    public boolean hasRoomFor(long bytes) {
+      return stream == null
+          ? writeBuffer.isOpen() && !connection.overfillsServer(bytes)
+          : stream.hasRoomFor(bytes);
+    }
+
+    @Override
+    public void refuseForLackOfRoom() {
+      if (stream != null) {
+        stream.refuseForLackOfRoom();
+      } else if (writeBuffer.isOpen()) {
+        connection.shed();
+      }
+    }
+
+    @Override
     public void respond(Response response) {
       answered = true;
       if (stream != null) {
         stream.respond(response);
-      } else if (writeBuffer.isOpen()) {
+      } else if (!hasRoomFor(response.body().size())) {
+        refuseForLackOfRoom();
+      } else {
         writeBuffer.buffer().writeBytes(response.text(connectionHeader()));
         if (!method.equals("HEAD")) {
           writeBuffer.add(response.body());
         }
+        writeBuffer.flushIfLarge();
         if (receivedAll) {
           finish();
         }

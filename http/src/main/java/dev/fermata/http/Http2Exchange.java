@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One request and its response, on a stream of an {@link Http2Handler}. */
 final class Http2Exchange implements Request {
-  /** About what Netty keeps for one frame that waits for the socket. */
-  private static final int FRAME_OVERHEAD_BYTES = 256;
+  /** About what a stream and its frames keep while a response waits for the socket. */
+  private static final int STREAM_OVERHEAD_BYTES = 1 << 10;
 
   private static final Http2Headers CONTINUE =
       ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.CONTINUE.codeAsText());
@@ -64,12 +64,20 @@ final class Http2Exchange implements Request {
 
   void begin(boolean whole) {
     if (!whole) {
-      deadline = connection.startDeadline(this::timeOut);
+      deadline = connection.startDeadline(headBytes(), this::timeOut);
     }
     body = connection.handler().begin(this);
     if (!whole && written == null && headers.contains(EXPECT, HttpHeaderValues.CONTINUE, true)) {
       var _ = send(CONTINUE, ByteString.EMPTY, false);
     }
+  }
+
+  private long headBytes() {
+    long bytes = method.length() + target.length();
+    for (var header : headers) {
+      bytes += Connection.bytesOf(header.getKey(), header.getValue());
+    }
+    return bytes;
   }
 
   void add(ByteBuf chunk) {
@@ -126,12 +134,27 @@ final class Http2Exchange implements Request {
   }
 
   @Override
-  public void respond(Response response) {
-    if (!isOpen()) {
-      return;
-    }
-    if (connection.isFull()) {
+  public void trust() {
+    connection.trust();
+  }
+
+  @Override
+  public boolean hasRoomFor(long bytes) {
+    return isOpen() && connection.hasRoomFor(bytes);
+  }
+
+  @Override
+  public void refuseForLackOfRoom() {
+    if (isOpen()) {
+      connection.report(Server.Abuse.UNREAD_RESPONSES, "there was no room for a response");
       reset(Http2Error.ENHANCE_YOUR_CALM);
+    }
+  }
+
+  @Override
+  public void respond(Response response) {
+    if (!hasRoomFor(response.body().size())) {
+      refuseForLackOfRoom();
     } else {
       var bytes = method.equals("HEAD") ? ByteString.EMPTY : response.body();
       written = send(response.fields(), bytes, true);
@@ -149,7 +172,8 @@ final class Http2Exchange implements Request {
       sent = encoder.writeData(context, stream.id(), data, 0, last, context.newPromise());
     }
     codec.flushSoon();
-    connection.holdUntil(sent, FRAME_OVERHEAD_BYTES + bytes.size());
+    connection.holdUntil(
+        sent, STREAM_OVERHEAD_BYTES + method.length() + target.length() + bytes.size());
     return sent;
   }
 
@@ -169,6 +193,7 @@ final class Http2Exchange implements Request {
     if (isOpen()) {
       var context = codec.context();
       var _ = codec.resetStream(context, stream.id(), why.code(), context.newPromise());
+      codec.countControlFrame();
       codec.flushSoon();
     }
   }

@@ -10,6 +10,7 @@ import static io.netty.handler.codec.http2.Http2Exception.streamError;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
@@ -53,6 +54,9 @@ final class Http2Handler extends Http2ConnectionHandler {
    * but cancelling thousands of long polls is normal.
    */
   private static final long RAPID_RESET_NANOS = SECONDS.toNanos(1);
+
+  /** About what Netty keeps for a small frame that waits for the socket. */
+  private static final int CONTROL_FRAME_BYTES = 512;
 
   private static final long RESET_WINDOW_NANOS = SECONDS.toNanos(10);
 
@@ -157,6 +161,17 @@ final class Http2Handler extends Http2ConnectionHandler {
     }
   }
 
+  /**
+   * Counts the reset or acknowledgement that was just written, until the socket takes it. Netty
+   * allows 10,000 of these on each connection, however many connections there are.
+   */
+  void countControlFrame() {
+    connection.holdUntil(context().write(Unpooled.EMPTY_BUFFER), CONTROL_FRAME_BYTES);
+    if (connection.overfillsServer(0)) {
+      connection.shed();
+    }
+  }
+
   private void flushNow() {
     flushIsDue = false;
     if (context().channel().isActive()) {
@@ -188,6 +203,7 @@ final class Http2Handler extends Http2ConnectionHandler {
         || !(fault instanceof Http2Exception.HeaderListSizeException)
         || connection().streamMayHaveExisted(id)) {
       super.onStreamError(in, outbound, cause, fault);
+      countControlFrame();
       return;
     }
     try {
@@ -224,7 +240,7 @@ final class Http2Handler extends Http2ConnectionHandler {
         if (headers.method() == null || headers.path() == null || headers.scheme() == null) {
           throw streamError(id, PROTOCOL_ERROR, "a request needs a method, a scheme and a path");
         }
-        if (!last && connection.isFull()) {
+        if (!last && !connection.hasRoomFor(0)) {
           throw streamError(id, Http2Error.REFUSED_STREAM, "too much is unread or unfinished");
         }
         exchange = open(connection().stream(id), headers.method().toString(), headers);
@@ -247,6 +263,16 @@ final class Http2Handler extends Http2ConnectionHandler {
         }
       }
       return bytes;
+    }
+
+    @Override
+    public void onPingRead(ChannelHandlerContext in, long data) {
+      countControlFrame();
+    }
+
+    @Override
+    public void onSettingsRead(ChannelHandlerContext in, Http2Settings settings) {
+      countControlFrame();
     }
 
     /** The guard against CVE-2023-44487: a reset frees a stream, but not the work that it began. */

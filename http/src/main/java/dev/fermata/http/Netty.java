@@ -1,6 +1,7 @@
 package dev.fermata.http;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -56,6 +57,12 @@ public final class Netty {
   /** For connecting from one of the {@link #eventLoops}. It resolves names without blocking. */
   public static Bootstrap client(EventLoop loop) {
     return new Bootstrap().group(loop).channelFactory(SOCKETS).resolver(RESOLVERS);
+  }
+
+  /** Closes a socket, bypassing any handler that would first wait for a write. */
+  static void closeAtOnce(Channel channel) {
+    var first = channel.pipeline().firstContext();
+    var _ = first == null ? channel.close() : first.close();
   }
 
   /** Makes the sockets on which this loop can listen. */

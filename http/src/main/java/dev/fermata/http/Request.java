@@ -57,6 +57,22 @@ public interface Request {
     return null;
   }
 
+  /** Records that the caller has shown credentials, so its connection is no stranger's. */
+  default void trust() {}
+
+  /**
+   * Whether a response of about this size would be sent now. If not, {@link #respond} would call
+   * {@link #refuseForLackOfRoom}, so its body need not be built.
+   */
+  default boolean hasRoomFor(long bytes) {
+    return true;
+  }
+
+  /** Ends the exchange without a response, so the client does not learn the outcome. */
+  default void refuseForLackOfRoom() {
+    hangUp();
+  }
+
   /** Sends the response. Call it at most once. It does nothing if the client has gone. */
   void respond(Response response);
 

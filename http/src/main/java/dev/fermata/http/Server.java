@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final int IDLE_SECONDS = 600;
+
+  /** How many new connections may wait for a full server, to take the place of strangers. */
+  private static final int SPARE_SOCKETS = 16;
 
   /** The name of the handler that stays last in the pipeline, whatever the protocol. */
   private static final String LAST = "last";
@@ -40,13 +44,30 @@ public final class Server {
    *     connections that hold most are closed
    * @param requestTimeoutMillis how long a request may stall between its first byte and its last
    * @param maxRapidResets how many new HTTP/2 streams one connection may reset in ten seconds
+   * @param maxStrangers how many connections may be open on which no request has been {@linkplain
+   *     Request#trust trusted}. With 0, all are trusted from the start
    */
   public record Limits(
-      int maxSockets, long maxHeldBytes, long requestTimeoutMillis, int maxRapidResets) {
+      int maxSockets,
+      long maxHeldBytes,
+      long requestTimeoutMillis,
+      int maxRapidResets,
+      int maxStrangers) {
+    /** For a server that asks for no credentials. */
+    public Limits(
+        int maxSockets, long maxHeldBytes, long requestTimeoutMillis, int maxRapidResets) {
+      this(maxSockets, maxHeldBytes, requestTimeoutMillis, maxRapidResets, 0);
+    }
+
     /** For clients that may be hostile. */
     public static Limits of(int maxSockets) {
-      long heldBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 32 << 20, 256 << 20);
-      return new Limits(maxSockets, heldBytes, 20_000, 1_000);
+      return of(
+          maxSockets, Math.clamp(Runtime.getRuntime().maxMemory() / 16, 32 << 20, 256 << 20), 0);
+    }
+
+    /** The same, for a server that shares the heap with others. */
+    public static Limits of(int maxSockets, long maxHeldBytes, int maxStrangers) {
+      return new Limits(maxSockets, maxHeldBytes, 20_000, 1_000, maxStrangers);
     }
 
     /** For a stub, whose callers cancel calls by the thousand and are frozen by tests. */
@@ -59,16 +80,22 @@ public final class Server {
   public enum Abuse {
     PROTOCOL,
     SLOW_REQUEST,
-    UNREAD_RESPONSES
+    UNREAD_RESPONSES,
+    TOO_MANY_STRANGERS
   }
 
   final ConnectionLoop loop;
   final Request.Handler handler;
   final Limits limits;
   final Deadlines deadlines;
+  final Strangers strangers;
 
   private final @Nullable Supplier<SslHandler> tls;
   private final Set<Connection> connections = new LinkedHashSet<>();
+
+  /** The open sockets, with those that this thread has not seen yet. */
+  private final AtomicInteger sockets = new AtomicInteger();
+
   private long heldBytes;
   private @Nullable Connection largest;
   private boolean sheddingIsDue;
@@ -85,10 +112,17 @@ public final class Server {
     this.tls = tls;
     this.limits = limits;
     this.deadlines = new Deadlines(loop, limits.requestTimeoutMillis());
+    this.strangers = new Strangers(limits.maxStrangers());
   }
 
   /** May be called from any thread. */
   void take(Channel channel) {
+    // Counted here, since connections would pile up without limit while the thread is busy.
+    if (sockets.incrementAndGet() - SPARE_SOCKETS > limits.maxSockets()) {
+      sockets.decrementAndGet();
+      channel.unsafe().closeForcibly();
+      return;
+    }
     loop.thread().execute(() -> loop.run(() -> admit(channel)));
   }
 
@@ -96,9 +130,12 @@ public final class Server {
     var pipeline = channel.pipeline().addLast(LAST, new Last());
     // On its own thread a channel is registered at once, and is read only after this task.
     if (!loop.thread().register(channel).isSuccess()) {
+      sockets.decrementAndGet();
       return;
     }
-    if (connections.size() >= limits.maxSockets() || !sendsAtOnce(channel)) {
+    var _ = channel.closeFuture().addListener(_ -> sockets.decrementAndGet());
+    if (!sendsAtOnce(channel)
+        || (connections.size() >= limits.maxSockets() && !strangers.closeOne())) {
       var _ = channel.close();
       return;
     }
@@ -106,6 +143,9 @@ public final class Server {
       pipeline.addFirst(tls.get());
     }
     pipeline.addFirst(new IdleStateHandler(0, 0, IDLE_SECONDS));
+    if (limits.maxStrangers() > 0 && strangers.add(channel)) {
+      handler.gaveUp(Abuse.TOO_MANY_STRANGERS);
+    }
     serve(channel, next -> pipeline.addBefore(LAST, null, next));
   }
 
@@ -134,6 +174,14 @@ public final class Server {
   }
 
   /**
+   * Whether the limit is passed by half. Connections are shed only after the current turn, in which
+   * many of them may grow, so this stops them meanwhile.
+   */
+  boolean isOverfull() {
+    return heldByOthers() > limits.maxHeldBytes() / 2 * 3;
+  }
+
+  /**
    * Returns the bytes held without the largest connection, since one response may exceed the limit.
    */
   private long heldByOthers() {
@@ -142,20 +190,24 @@ public final class Server {
 
   /**
    * Closes connections until a quarter of the limit is free, so that this sort is seldom needed.
+   * Those of strangers go first.
    */
   private void shed() {
     sheddingIsDue = false;
     long excess = heldByOthers() - limits.maxHeldBytes() / 4 * 3;
     var largestFirst = Comparator.comparingLong(Connection::heldBytes).reversed();
-    for (var connection : connections.stream().sorted(largestFirst).skip(1).toList()) {
-      if (excess <= 0 || connection.heldBytes() == 0) {
+    var holders =
+        connections.stream()
+            .filter(connection -> connection.heldBytes() > 0)
+            .sorted(largestFirst)
+            .skip(1)
+            .sorted(Comparator.comparing(Connection::isTrusted));
+    for (var connection : holders.toList()) {
+      if (excess <= 0) {
         break;
       }
       excess -= connection.heldBytes();
-      connection.report(
-          Abuse.UNREAD_RESPONSES,
-          "its unread responses and unfinished requests held " + connection.heldBytes() + " bytes");
-      connection.abort();
+      connection.shed();
     }
   }
 

@@ -57,6 +57,16 @@ public final class WriteBuffer {
     }
   }
 
+  /**
+   * Writes a large buffer at once, so that it is counted. Thousands of connections may get a large
+   * response in one turn.
+   */
+  void flushIfLarge() {
+    if (gathered != null && gathered.readableBytes() > 2 * INITIAL_BYTES) {
+      flush();
+    }
+  }
+
   /** Whether more may be written now. If not, the channel signals when it is writable again. */
   boolean hasRoom() {
     if (gathered != null && gathered.readableBytes() > FULL.high()) {

@@ -16,6 +16,8 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,10 +53,14 @@ class HostileClientTest implements Request.Handler {
   private final EventLoop loop = Netty.eventLoops("server", 1).next();
   private final LinkedBlockingQueue<Server.Abuse> abuses = new LinkedBlockingQueue<>();
   private final List<Socket> sockets = new ArrayList<>();
+  private final LinkedBlockingQueue<Request> held = new LinkedBlockingQueue<>();
   private int port;
 
   private void serve(long requestTimeoutMillis) throws IOException {
-    var limits = new Server.Limits(100, 32 << 20, requestTimeoutMillis, 1_000);
+    serve(new Server.Limits(100, 32 << 20, requestTimeoutMillis, 1_000));
+  }
+
+  private void serve(Server.Limits limits) throws IOException {
     var servers = List.of(new Server(ConnectionLoop.on(loop), this, null, limits));
     port = Port.open(loop, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
   }
@@ -69,12 +76,19 @@ class HostileClientTest implements Request.Handler {
   /** Holds "/" for ever. */
   @Override
   public Request.Body begin(Request request) {
+    if (request.target().equals("/trusted")) {
+      request.trust();
+    }
     return new Request.Body() {
       @Override
       public void end() {
-        if (!request.target().equals("/")) {
+        if (request.target().equals("/little")) {
+          refuse(request, 404);
+        } else if (!request.target().equals("/")) {
           var body = request.target().equals("/large") ? LARGE : ByteString.EMPTY;
           request.respond(new Response(200, "text/plain", List.of(), body));
+        } else {
+          held.add(request);
         }
       }
 
@@ -230,5 +244,104 @@ class HostileClientTest implements Request.Handler {
     assertThat(send("GET /a HTTP/1.0\r\n\r\n").getInputStream().readAllBytes())
         .asString(ISO_8859_1)
         .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void unfinishedStreamsCountWithTheirHeaders() throws IOException {
+    serve(60_000);
+    var streams = streams(600, id -> frame(HEADERS, 4, id, GET_ROOT + TRAILER.repeat(230)));
+    var socket = send(PREFACE + streams + frame(PING, 0, 0, "12345678"));
+    assertThat(verdictOn(socket)).isEqualTo("reset 7");
+  }
+
+  @Test
+  void thousandsOfTinyHeadersAreRefused() throws IOException {
+    serve(60_000);
+    var socket = send("GET /a HTTP/1.0\r\n" + "a:b\r\n".repeat(1_500) + "\r\n");
+    assertThat(statusLineOn(socket)).isEqualTo("HTTP/1.1 431");
+  }
+
+  static List<Arguments> hoards() {
+    var headers = "a:b\r\n".repeat(250);
+    return List.of(
+        arguments("an unfinished head", "GET /a HTTP/1.1\r\n" + headers),
+        arguments("pipelined requests", "GET / HTTP/1.1\r\n\r\n".repeat(100)),
+        arguments(
+            "responses without a window",
+            PREFACE
+                + frame(SETTINGS, 0, 0, "\0\4\0\0\0\0")
+                + streams(40, id -> frame(HEADERS, 5, id, "\u0082\u0086\4\7/little"))));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("hoards")
+  void whatAConnectionKeepsIsCounted(String name, String bytes) throws Exception {
+    serve(new Server.Limits(100, 512 << 10, 600_000, 1_000));
+    for (int i = 0; i < 30; i++) {
+      send(bytes);
+    }
+    assertThat(abuses.take()).isEqualTo(Server.Abuse.UNREAD_RESPONSES);
+  }
+
+  @Test
+  void responsesAreCountedWithinTheTurnThatWritesThem() throws Exception {
+    serve(60_000);
+    var polls = new ArrayList<Request>();
+    while (polls.size() < 20) {
+      send("GET / HTTP/1.1\r\n\r\n");
+      polls.add(held.take());
+    }
+    var response = new Response(200, "text/plain", List.of(), LARGE);
+    Callable<Integer> closedInOneTurn =
+        () -> {
+          polls.forEach(poll -> poll.respond(response));
+          return abuses.size();
+        };
+    assertThat(loop.submit(closedInOneTurn).get()).isGreaterThan(10);
+  }
+
+  @Test
+  void connectionsDoNotPileUpWhileTheirThreadIsBusy() throws Exception {
+    var acceptor = Netty.eventLoops("acceptor", 1).next();
+    var servers = List.of(new Server(ConnectionLoop.on(loop), this, null, Server.Limits.of(3)));
+    port = Port.open(acceptor, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
+    var over = new CompletableFuture<Void>();
+    loop.execute(over::join);
+    try {
+      for (int i = 0; i < 30; i++) {
+        send("");
+      }
+      sockets.getLast().setSoTimeout(30_000);
+      assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      over.complete(null);
+      acceptor.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 5", "6, 100"})
+  void strangersDisplaceEachOtherAndNoTrustedClient(int maxSockets, int maxStrangers)
+      throws IOException {
+    serve(Server.Limits.of(maxSockets, 32 << 20, maxStrangers));
+    var trusted = send("GET /trusted HTTP/1.1\r\n\r\n");
+    assertThat(statusLineOn(trusted)).isEqualTo("HTTP/1.1 200");
+    var oldest = send("GET /a HTTP/1.1\r\n\r\n");
+    assertThat(statusLineOn(oldest)).isEqualTo("HTTP/1.1 200");
+    for (int i = 0; i < 20; i++) {
+      assertThat(statusLineOn(send("GET /a HTTP/1.1\r\n\r\n"))).isEqualTo("HTTP/1.1 200");
+    }
+
+    assertThat(oldest.getInputStream().readAllBytes())
+        .as("the rest, until it is closed")
+        .isNotEmpty();
+    trusted.getOutputStream().write("GET /a HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+    assertThat(trusted.getInputStream().readAllBytes())
+        .asString(ISO_8859_1)
+        .contains("HTTP/1.1 200");
+  }
+
+  private static String statusLineOn(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readNBytes(12), ISO_8859_1);
   }
 }

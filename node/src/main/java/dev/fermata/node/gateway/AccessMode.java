@@ -1,18 +1,16 @@
 package dev.fermata.node.gateway;
 
 import dev.fermata.node.security.Security;
+import java.util.List;
 
 /** Who may use the HTTP port. */
 public sealed interface AccessMode {
-  /** Anyone who can connect is allowed. */
-  record Open() implements AccessMode {}
-
   /**
-   * Programs on this machine are allowed, except web pages of other sites.
+   * Anyone who can connect is allowed, except web pages of other sites.
    *
-   * @param host this node's host name
+   * @param hosts this node's host names
    */
-  record Loopback(String host) implements AccessMode {}
+  record Open(List<String> hosts) implements AccessMode {}
 
   /** A client needs TLS and a token with the route's role. */
   record Locked(Security security) implements AccessMode {}

@@ -10,10 +10,14 @@ import java.util.SequencedSet;
 
 /**
  * Buffers the request bodies of one lane, with a limit for each body and one for the total. At the
- * total limit it drops the bodies that have stalled longest, so they cannot starve others.
+ * total limit it drops the bodies that have stalled longest, so they cannot starve others. A whole
+ * request is then charged to a budget until it is answered.
  */
 final class BodyAggregator {
-  private static final long MAX_GATHERED_BYTES = 128 << 20;
+  static final long USUAL_BYTES = 128 << 20;
+
+  /** About what an open request keeps in this node, besides its target and its body. */
+  private static final int REQUEST_OVERHEAD_BYTES = 2 << 10;
 
   /** A refused body is read and discarded up to this size: most clients send all before reading. */
   private static final long MAX_DISCARDED_BYTES = 256 << 20;
@@ -21,7 +25,14 @@ final class BodyAggregator {
   /** The incomplete bodies, ordered by when they last grew, oldest first. */
   private final SequencedSet<Body> unfinished = new LinkedHashSet<>();
 
+  private final long maxGatheredBytes;
+  private final RequestMemory.Budget openRequests;
   private long gatheredBytes;
+
+  BodyAggregator(long maxGatheredBytes, RequestMemory.Budget openRequests) {
+    this.maxGatheredBytes = maxGatheredBytes;
+    this.openRequests = openRequests;
+  }
 
   Request.Body gather(Request request, Route route, Exchange exchange) {
     return new Body(request, route, exchange);
@@ -53,7 +64,7 @@ final class BodyAggregator {
         gatheredBytes += chunk.readableBytes();
         bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
         unfinished.addLast(this);
-        while (gatheredBytes > MAX_GATHERED_BYTES) {
+        while (gatheredBytes > maxGatheredBytes) {
           unfinished.getFirst().drop();
         }
       }
@@ -69,8 +80,20 @@ final class BodyAggregator {
       } else {
         var whole = bytes;
         drop();
-        exchange.handle(whole, route.handler());
+        handle(whole);
       }
+    }
+
+    private void handle(ByteString whole) {
+      if (!route.isLiveness()) {
+        long cost = REQUEST_OVERHEAD_BYTES + request.target().length() + whole.size();
+        if (!openRequests.take(cost)) {
+          exchange.refuse(new Problem(429, "This node holds too many open requests."));
+          return;
+        }
+        exchange.onResponse(_ -> openRequests.giveBack(cost));
+      }
+      exchange.handle(whole, route.handler());
     }
 
     @Override

@@ -109,7 +109,9 @@ final class ClientRoutes {
   }
 
   static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {
-    return exchange.whenDone(status -> exchange.answer(code, Documents.status(status)));
+    return exchange.whenDone(
+        status ->
+            exchange.answer(code, status.getSerializedSize(), () -> Documents.status(status)));
   }
 
   private void reply(Exchange exchange) {

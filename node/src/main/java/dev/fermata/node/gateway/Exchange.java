@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,9 @@ final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final CharSequence JSON = AsciiString.cached("application/json");
   private static final CharSequence PROBLEM = AsciiString.cached("application/problem+json");
+
+  /** A smaller document is cheap to build, and the audit log may want it. */
+  private static final int LARGE_BYTES = 4 << 10;
 
   private final Request request;
   private final IntConsumer answered;
@@ -98,6 +102,19 @@ final class Exchange {
     answer(status, JSON, json);
   }
 
+  /**
+   * Answers with a document of about this size, which is built only if it can be sent. Thousands of
+   * polls may wait for one large result.
+   */
+  void answer(int status, long bytes, Supplier<ByteString> json) {
+    if (bytes < LARGE_BYTES || request.hasRoomFor(bytes)) {
+      answer(status, json.get());
+    } else if (!over) {
+      finish(new Response(status, "", headers, ByteString.EMPTY));
+      request.refuseForLackOfRoom();
+    }
+  }
+
   void refuse(Problem problem) {
     if (problem.invitesRetry()) {
       addHeader("retry-after", "1");
@@ -112,11 +129,15 @@ final class Exchange {
     if (over) {
       return;
     }
-    over = true;
-    answered.accept(status);
     var response = new Response(status, type, headers, content);
-    observer.accept(response);
+    finish(response);
     request.respond(response);
+  }
+
+  private void finish(Response response) {
+    over = true;
+    answered.accept(response.status());
+    observer.accept(response);
   }
 
   void answerInternalError(Throwable bug) {

@@ -12,6 +12,7 @@ import dev.fermata.http.Request;
 import dev.fermata.http.Server;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.security.AuditLogs;
+import dev.fermata.node.security.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,15 +22,14 @@ import java.util.function.Supplier;
  * read, routed and answered on one thread.
  */
 public final class Gateway implements Request.Handler {
-  private static final int MAX_OPEN_REQUESTS = 250_000;
-
   private final LaneLoop loop;
   private final AccessMode accessMode;
   private final RequestAudit audit;
   private final Meters meters;
-  private final BodyAggregator bodyAggregator = new BodyAggregator();
+  private final RequestMemory memory;
+  private final BodyAggregator bodies;
+  private final BodyAggregator bodiesOfStrangers;
   private final List<Route> routes = new ArrayList<>();
-  private int openRequests;
 
   /**
    * @param guards gives the calling thread's guard, for replaying programs
@@ -44,11 +44,16 @@ public final class Gateway implements Request.Handler {
       Migrator migrator,
       Triggers triggers,
       Meters meters,
+      RequestMemory memory,
       Supplier<Guard> guards) {
     this.loop = loop;
     this.accessMode = accessMode;
     audit = new RequestAudit(auditLogs, accessMode);
     this.meters = meters;
+    this.memory = memory;
+    bodies = new BodyAggregator(BodyAggregator.USUAL_BYTES, memory.openRequests);
+    bodiesOfStrangers =
+        new BodyAggregator(memory.bodyBytesOfStrangers(), memory.openRequestsOfStrangers);
     routes.addAll(new ClientRoutes(clientService, new BodyParser(loop, clientService)).routes());
     routes.addAll(new AdminRoutes(admin).routes());
     var inspectionExecutor = new InspectionExecutor(loop);
@@ -64,7 +69,9 @@ public final class Gateway implements Request.Handler {
   /** Creates this lane's server, which holds at most {@code maxSockets} connections. */
   public Server server(int maxSockets) {
     var tls = accessMode instanceof AccessMode.Locked(var security) ? security.forClients() : null;
-    return new Server(loop, this, tls, Server.Limits.of(maxSockets));
+    int maxStrangers = tls == null ? 0 : memory.connectionsOfStrangers();
+    return new Server(
+        loop, this, tls, Server.Limits.of(maxSockets, memory.heldBytes(), maxStrangers));
   }
 
   @Override
@@ -85,21 +92,27 @@ public final class Gateway implements Request.Handler {
         new Exchange(
             request,
             status -> {
-              openRequests--;
+              if (route.isReply() && status == 200) {
+                request.trust(); // A reply token is a credential too.
+              }
               meters.answered(route, status, System.nanoTime() - since);
             });
-    openRequests++;
     var refusalOf = RequestAuthorizer.refusalOf(accessMode, request, route.role());
     if (refusalOf != null) {
       audit.refused(request, route, refusalOf);
       exchange.refuse(refusalOf);
-    } else if (openRequests > MAX_OPEN_REQUESTS) {
-      exchange.refuse(new Problem(429, "This node holds too many open requests."));
-    } else {
-      audit.admitted(request, route, exchange);
-      return bodyAggregator.gather(request, route, exchange);
+      return Request.Body.IGNORED;
     }
-    return Request.Body.IGNORED;
+    if (route.role() == Role.ANYONE) {
+      return bodiesOfStrangers.gather(request, route, exchange);
+    }
+    request.trust();
+    if (!audit.hasRoomFor(route)) {
+      exchange.refuse(new Problem(429, "The audit log is behind. Try again shortly."));
+      return Request.Body.IGNORED;
+    }
+    audit.admitted(request, route, exchange);
+    return bodies.gather(request, route, exchange);
   }
 
   private void refuseUnrouted(Exchange exchange, String path) {

@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * it. No record holds a token or a request's body, which may be secret.
  */
 final class RequestAudit {
-  private static final int MAX_TARGET_CHARS = 2_000;
   private static final int MAX_RESULT_BYTES = 2_000;
   private static final AtomicLong REQUESTS = new AtomicLong();
 
@@ -35,12 +34,20 @@ final class RequestAudit {
     logs.refusals().add(record.put("status", problem.status()).put("why", problem.detail()));
   }
 
-  /** Records the request now, since it may take effect without an answer, and then its answer. */
+  /** Whether a request may be served now. One that needs a record waits until the log has room. */
+  boolean hasRoomFor(Route route) {
+    return route.role() != Role.ADMIN || logs.actions().isKeepingUp();
+  }
+
+  /**
+   * Records the request now, since it may take effect without an answer, and then its answer. The
+   * target is never cut, or padding could hide its end. HTTP limits it to 16 KiB.
+   */
   void admitted(Request request, Route route, Exchange exchange) {
     if (route.role() != Role.ADMIN) {
       return;
     }
-    var target = clipped(request.target());
+    var target = request.target();
     var path = Parameters.path(target);
     var facts = describe(request, path).put("request", REQUESTS.incrementAndGet());
     logs.actions().add(AuditLog.newRecord("requested").setAll(facts));
@@ -72,9 +79,5 @@ final class RequestAudit {
         .put("holder", RequestAuthorizer.holder(accessMode, request))
         .put("from", request.remoteHost());
     return facts.put("method", request.method()).put("path", path);
-  }
-
-  private static String clipped(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_TARGET_CHARS));
   }
 }

@@ -7,6 +7,7 @@ import dev.fermata.node.security.Tokens.Verdict;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.NetUtil;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,11 @@ final class RequestAuthorizer {
       return new Problem(403, "Pages of other sites may not use this cluster.");
     }
     return switch (accessMode) {
-      case AccessMode.Open _ -> null;
-      case AccessMode.Loopback(var host) ->
-          isRebound(request, host)
-              ? new Problem(403, "A node on loopback answers only to its address or its --host.")
+      case AccessMode.Open(var hosts) ->
+          isRebound(request, hosts)
+              ? new Problem(
+                  403,
+                  "A node without --security answers only to its address, its --host and the names of --allow-host.")
               : null;
       case AccessMode.Locked(var security) ->
           needed == Role.ANYONE ? null : tokenRefusal(request, security.tokens(), needed);
@@ -43,8 +45,8 @@ final class RequestAuthorizer {
     return origin != null && !origin.endsWith("://" + request.authority());
   }
 
-  /** Detects DNS rebinding: a site that points its name at loopback shares the node's origin. */
-  private static boolean isRebound(Request request, String ownHost) {
+  /** Detects DNS rebinding: a site that points its name at the node shares the node's origin. */
+  private static boolean isRebound(Request request, List<String> ownHosts) {
     var named = request.authority();
     if (named == null) {
       return false;
@@ -55,7 +57,7 @@ final class RequestAuthorizer {
       return true;
     }
     var host = authority.group(1);
-    return !host.equalsIgnoreCase(ownHost) && couldBePublicDomain(host);
+    return couldBePublicDomain(host) && ownHosts.stream().noneMatch(host::equalsIgnoreCase);
   }
 
   private static boolean couldBePublicDomain(String host) {

@@ -19,6 +19,15 @@ record Route(
     this(role, method, template, MAX_JSON_BYTES, handler);
   }
 
+  boolean isReply() {
+    return template.startsWith("/v1/replies/");
+  }
+
+  /** Whether this is the liveness probe, which is answered at once and must never be refused. */
+  boolean isLiveness() {
+    return template.equals("/health/live");
+  }
+
   boolean matches(String path) {
     int parameter = template.indexOf('{');
     if (parameter < 0) {

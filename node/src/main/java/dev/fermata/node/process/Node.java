@@ -3,7 +3,6 @@ package dev.fermata.node.process;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.CallTransport;
@@ -16,6 +15,7 @@ import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.gateway.AccessMode;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
+import dev.fermata.node.gateway.RequestMemory;
 import dev.fermata.node.loop.BatchWindow;
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.loop.Threads;
@@ -26,13 +26,13 @@ import dev.fermata.node.security.SecurityWatcher;
 import dev.fermata.node.storage.Storage;
 import dev.fermata.node.tracing.Tracing;
 import dev.fermata.node.transport.Address;
+import dev.fermata.node.transport.Descriptors;
 import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
 import dev.fermata.replication.Replicas;
 import dev.fermata.replication.host.Settings;
 import dev.fermata.warmup.Warmup;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -179,6 +179,7 @@ final class Node {
 
   private void serve(InetAddress own, Meters meters) throws IOException {
     var servers = new ArrayList<Server>();
+    var memory = new RequestMemory(Runtime.getRuntime().maxMemory(), lanes.size());
     for (int index = 0; index < lanes.size(); index++) {
       var loop = threads.loops().get(index);
       var lane = lanes.get(index);
@@ -194,6 +195,7 @@ final class Node {
               lane.migrator(),
               lane.triggers(),
               meters,
+              memory,
               containment.watchdog()::guard);
       servers.add(gateway.server(shareOfSockets()));
     }
@@ -204,13 +206,8 @@ final class Node {
     }
   }
 
-  /** Returns a lane's socket limit. Clients and outside calls each get 2/5 of the descriptors. */
   private int shareOfSockets() {
-    long descriptors =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : 16_384;
-    return Math.clamp(descriptors * 2 / 5 / threads.loops().size(), 16, 100_000);
+    return Descriptors.forOneLane(threads.loops().size());
   }
 
   private static IOException cannotListen(InetAddress own, int port, Throwable why) {

@@ -7,6 +7,9 @@ import dev.fermata.node.security.Security;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -22,6 +25,13 @@ final class SecurityOptions {
       names = "--insecure",
       description = "Listen beyond loopback with no security: whoever can connect can run code.")
   private boolean insecure;
+
+  @Option(
+      names = "--allow-host",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Without --security, a further name under which clients may ask this node.")
+  private List<String> allowedHosts = new ArrayList<>();
 
   @Option(
       names = "--service-headers",
@@ -59,7 +69,7 @@ final class SecurityOptions {
               + " is beyond loopback, and whoever can reach an open node can run code on it. Give"
               + " --security DIR, which 'fermata certify' makes, or else --insecure.");
     }
-    return insecure ? new AccessMode.Open() : new AccessMode.Loopback(host);
+    return new AccessMode.Open(Stream.concat(Stream.of(host), allowedHosts.stream()).toList());
   }
 
   ServiceHeaders serviceHeaders() throws IOException {

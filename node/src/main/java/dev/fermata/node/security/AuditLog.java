@@ -56,6 +56,11 @@ public final class AuditLog {
     return record.put("time", Instant.now().toString()).put("event", event);
   }
 
+  /** Whether over half of the queue is free. The rest is for the answers of open requests. */
+  public boolean isKeepingUp() {
+    return queue.remainingCapacity() > queue.size();
+  }
+
   public void add(ObjectNode record) {
     if (queue.offer(record)) {
       synchronized (queue) {

@@ -11,7 +11,9 @@ import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.List;
+import java.util.concurrent.Future;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** Handles a new connection at the peer port. It sends nothing until a valid hello has arrived. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do about a failed close.
@@ -26,6 +28,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
   private final Directory directory;
   private final Sockets sockets;
   private final Listener listener;
+  private @Nullable Future<?> timeout;
 
   InboundHandshake(Directory directory, Sockets sockets, Listener listener) {
     this.directory = directory;
@@ -35,13 +38,15 @@ final class InboundHandshake extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    Runnable giveUp =
-        () -> {
-          if (!context.isRemoved()) {
-            context.close();
-          }
-        };
-    context.executor().schedule(giveUp, SECONDS_TO_SAY_HELLO, SECONDS);
+    timeout = context.executor().schedule(() -> context.close(), SECONDS_TO_SAY_HELLO, SECONDS);
+  }
+
+  /** Cancels the timer, which would otherwise keep each closed connection of a flood in memory. */
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
   }
 
   @Override
@@ -57,6 +62,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
       var hello = Hello.parseFrom(frame.body());
       var name = directory.admit(hello);
       context.pipeline().remove(this);
+      sockets.admitted(context.channel());
       listener.admitted(context.channel(), name, hello);
     } catch (IOException refusal) {
       sockets.warnOf(context.channel().remoteAddress(), refusal);

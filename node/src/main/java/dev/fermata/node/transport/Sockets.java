@@ -31,6 +31,7 @@ final class Sockets {
   private static final WriteBufferWaterMark COUNT_EVERY_BYTE = new WriteBufferWaterMark(1, 1);
 
   private final InetAddress own;
+  private final Doorway doorway = new Doorway(Descriptors.forHandshakes());
   private final @Nullable Security security;
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
 
@@ -51,6 +52,9 @@ final class Sockets {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (doorway.enter(channel)) {
+                      warnOf("a connection", new IOException("too many have not said hello"));
+                    }
                     if (security != null) {
                       channel.pipeline().addLast(security.forIncomingPeer());
                     }
@@ -81,12 +85,18 @@ final class Sockets {
         connecting.addListener(
             done -> {
               if (done.isSuccess()) {
+                doorway.rememberPeerOf(connecting.channel());
                 loop.run(() -> connected.accept(connecting.channel()));
               } else {
                 // A failure to create the socket is reported on another thread.
                 loop.execute(() -> failed.accept(done.cause()));
               }
             });
+  }
+
+  /** Stops counting a connection as a stranger's. */
+  void admitted(Channel channel) {
+    doorway.admitted(channel);
   }
 
   /** Logs a peer's protocol violation, at most once every ten seconds. */

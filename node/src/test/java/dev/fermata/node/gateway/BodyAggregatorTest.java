@@ -8,6 +8,7 @@ import dev.fermata.node.security.Role;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,8 @@ class BodyAggregatorTest {
   private static final Route ROUTE =
       new Route(Role.ADMIN, HttpMethod.POST, "/", it -> it.refuse(new Problem(HANDLED, "")));
 
-  private final BodyAggregator bodyAggregator = new BodyAggregator();
+  private final BodyAggregator bodyAggregator =
+      new BodyAggregator(BodyAggregator.USUAL_BYTES, new RequestMemory.Budget(8 * MEBIBYTE));
 
   @Test
   void bodiesThatNeverEndLeaveRoomForOthers() {
@@ -43,13 +45,33 @@ class BodyAggregatorTest {
     assertThat(slow.end()).isEqualTo(HANDLED);
   }
 
+  @Test
+  void wholeRequestsAreLimitedByTheirBytesUntilTheyAreAnswered() {
+    var waiting = new ArrayList<Exchange>();
+    var slow = new Route(Role.READ, HttpMethod.POST, "/", waiting::add);
+    var statuses = Stream.generate(() -> new Upload(slow).add(MEBIBYTE).end()).limit(20).toList();
+    assertThat(waiting).hasSize(8);
+    assertThat(statuses.getLast()).isEqualTo(429);
+
+    waiting.getFirst().refuse(new Problem(HANDLED, ""));
+    assertThat(new Upload().add(MEBIBYTE).end()).isEqualTo(HANDLED);
+  }
+
   private List<Upload> stall(int uploads) {
     return Stream.generate(() -> new Upload().add(MEBIBYTE)).limit(uploads).toList();
   }
 
   private final class Upload implements Request {
-    private final Body body = bodyAggregator.gather(this, ROUTE, new Exchange(this, _ -> {}));
+    private final Body body;
     private int status;
+
+    Upload() {
+      this(ROUTE);
+    }
+
+    Upload(Route route) {
+      body = bodyAggregator.gather(this, route, new Exchange(this, _ -> {}));
+    }
 
     Upload add(int bytes) {
       body.add(Unpooled.wrappedBuffer(new byte[bytes]));

@@ -39,6 +39,17 @@ class AuditLogTest {
   }
 
   @Test
+  void aLogSaysThatItIsBehindWhileItStillHasRoom() {
+    var log = new AuditLog(dir.resolve("a"), 4, 1 << 20);
+    log.add(AuditLog.newRecord("first"));
+    assertThat(log.isKeepingUp()).isTrue();
+    log.add(AuditLog.newRecord("second"));
+    assertThat(log.isKeepingUp()).isFalse();
+    log.flush();
+    assertThat(log.isKeepingUp()).isTrue();
+  }
+
+  @Test
   void aFailedWriteIsReportedByTheNext() throws IOException {
     var file = dir.resolve("a");
     var log = new AuditLog(file, 2, 1 << 20);

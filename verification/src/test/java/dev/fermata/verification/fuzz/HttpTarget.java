@@ -10,6 +10,7 @@ import dev.fermata.memory.SoloCluster;
 import dev.fermata.node.gateway.AccessMode;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
+import dev.fermata.node.gateway.RequestMemory;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.security.AuditLogs;
@@ -194,7 +195,7 @@ final class HttpTarget implements Target {
     cluster = new SoloCluster(1, 2, shop::services);
     var lane = cluster.lane();
     shop.open(cluster.scheduler(), lane);
-    var door = new AccessMode.Loopback("127.0.0.1");
+    var door = new AccessMode.Open(List.of("127.0.0.1"));
     var gateway =
         new Gateway(
             loop(),
@@ -206,6 +207,7 @@ final class HttpTarget implements Target {
             lane.migrator(),
             lane.triggers(),
             METERS,
+            new RequestMemory(Runtime.getRuntime().maxMemory(), 1),
             () -> Guard.NONE);
     try {
       var anyPort = new InetSocketAddress("127.0.0.1", 0);
