@@ -1,5 +1,7 @@
 package dev.fermata.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.cli.backup.BackupCommand;
 import dev.fermata.cli.backup.RestoreCommand;
@@ -37,6 +39,8 @@ import dev.fermata.cli.workflows.StartCommand;
 import dev.fermata.cli.workflows.TakeCommand;
 import dev.fermata.core.control.Formats;
 import dev.fermata.node.process.NodeCommand;
+import java.io.PrintStream;
+import java.util.Arrays;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -100,10 +104,31 @@ import picocli.CommandLine.ScopeType;
       HelpCommand.class,
     })
 public final class Fermata {
+  /** What the JVM puts into an argument for bytes that it cannot decode. */
+  private static final String UNDECODABLE = Character.toString(0xfffd);
+
   private Fermata() {}
 
   public static void main(String[] arguments) {
-    System.exit(commandLine().execute(arguments));
+    // The locale's charset may lack characters, which would silently become question marks.
+    System.setOut(new PrintStream(System.out, true, UTF_8));
+    System.setErr(new PrintStream(System.err, true, UTF_8));
+    System.exit(run(arguments));
+  }
+
+  private static int run(String[] arguments) {
+    if (Arrays.stream(arguments).anyMatch(argument -> argument.contains(UNDECODABLE))) {
+      Output.tell(
+          "An argument is not text in this locale's charset, so nothing was done. Give it as"
+              + " UTF-8, and set LC_ALL=C.UTF-8.");
+      return CommandLine.ExitCode.USAGE;
+    }
+    int code = commandLine().execute(arguments);
+    if (code == CommandLine.ExitCode.OK && System.out.checkError()) {
+      Output.tell("The output could not be written in full. What the command did is not undone.");
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+    return code;
   }
 
   static CommandLine commandLine() {
@@ -112,6 +137,7 @@ public final class Fermata {
     ServiceLoader.load(IModelTransformer.class)
         .forEach(more -> more.transform(root.getCommandSpec()));
     return root.registerConverter(JsonNode.class, Output::parse)
+        .setExpandAtFiles(false)
         .setParameterExceptionHandler(ErrorReporter::ofCommandLine)
         .setExecutionExceptionHandler(ErrorReporter::ofExecution);
   }

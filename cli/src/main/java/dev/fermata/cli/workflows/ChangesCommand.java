@@ -49,9 +49,13 @@ public final class ChangesCommand implements Callable<Integer> {
     try (var client = cluster.connect()) {
       // A busy channel has no last page, so stop at the position at which the command began.
       var end = follow ? null : client.read().position();
-      while (!System.out.checkError()) {
+      while (true) {
         var page = client.changes(channel, after, follow ? LONG_POLL : Duration.ZERO);
         page.changes().forEach(change -> System.out.println(line(change)));
+        if (System.out.checkError()) {
+          throw new IllegalStateException(
+              "The output could not be written, so changes are missing from it.");
+        }
         after = page.next();
         if (end != null && page.next().compareTo(end) >= 0) {
           Output.tell("Go on with --after %s", after);

@@ -1,8 +1,10 @@
 package dev.fermata.client.json;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,8 +15,20 @@ import java.io.IOException;
 
 /** Parses JSON into Jackson's trees without losing anything about a number. */
 final class Trees {
+  /** Reads whatever a node accepts. Otherwise one tuple would make its whole page unreadable. */
+  private static final JsonFactory PARSERS =
+      JsonFactory.builder()
+          // Any writer chooses field names. A table of them would grow, or refuse equal hashes.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
   static final ObjectMapper JACKSON =
-      new ObjectMapper()
+      new ObjectMapper(PARSERS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
