@@ -41,7 +41,7 @@ final class Connection {
 
   /** Returns the heap that one decoded header takes. */
   static long bytesOf(CharSequence name, CharSequence value) {
-    return HEADER_OVERHEAD_BYTES + name.length() + value.length();
+    return (long) HEADER_OVERHEAD_BYTES + name.length() + value.length();
   }
 
   /**

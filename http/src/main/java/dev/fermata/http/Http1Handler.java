@@ -153,7 +153,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   }
 
   private static long bytesOf(HttpObject part) {
-    return PART_OVERHEAD_BYTES
+    return (long) PART_OVERHEAD_BYTES
         + switch (part) {
           case HttpRequest head -> head.uri().length();
           case HttpContent more -> more.content().readableBytes();

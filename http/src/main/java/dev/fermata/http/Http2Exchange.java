@@ -73,7 +73,7 @@ final class Http2Exchange implements Request {
   }
 
   private long headBytes() {
-    long bytes = method.length() + target.length();
+    long bytes = (long) method.length() + target.length();
     for (var header : headers) {
       bytes += Connection.bytesOf(header.getKey(), header.getValue());
     }
@@ -173,7 +173,7 @@ final class Http2Exchange implements Request {
     }
     codec.flushSoon();
     connection.holdUntil(
-        sent, STREAM_OVERHEAD_BYTES + method.length() + target.length() + bytes.size());
+        sent, (long) STREAM_OVERHEAD_BYTES + method.length() + target.length() + bytes.size());
     return sent;
   }
 

@@ -86,7 +86,7 @@ final class BodyAggregator {
 
     private void handle(ByteString whole) {
       if (!route.isLiveness()) {
-        long cost = REQUEST_OVERHEAD_BYTES + request.target().length() + whole.size();
+        long cost = (long) REQUEST_OVERHEAD_BYTES + request.target().length() + whole.size();
         if (!openRequests.take(cost)) {
           exchange.refuse(new Problem(429, "This node holds too many open requests."));
           return;
