@@ -17,6 +17,9 @@ public final class Admin {
   /** A program that the cluster has stored, the workflow types that it now runs, and any doubts. */
   public record Deployed(String hash, List<String> types, List<String> warnings) {}
 
+  /** The slowest upload of a restore's piece that is waited for. */
+  private static final int SLOWEST_BYTES_PER_SECOND = 10_000;
+
   private final Requests requests;
 
   Admin(Requests requests) {
@@ -108,7 +111,8 @@ public final class Admin {
 
   /** One step of a backup or a restore: a request of {@code backup.proto}, and its response. */
   public byte[] backupStep(byte[] step) {
-    return requests.send("POST", "/v1/admin/backups", "application/x-protobuf", step, TO_ANSWER);
+    var timeout = TO_ANSWER.plusSeconds(step.length / SLOWEST_BYTES_PER_SECOND);
+    return requests.send("POST", "/v1/admin/backups", "application/x-protobuf", step, timeout);
   }
 
   /**

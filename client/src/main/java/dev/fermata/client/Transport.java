@@ -1,5 +1,8 @@
 package dev.fermata.client;
 
+import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.io.ByteArrayOutputStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.ConnectException;
@@ -8,7 +11,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -47,14 +49,35 @@ final class Transport implements AutoCloseable {
       if (credentials.token() != null && isTls(url)) {
         built.header("Authorization", "Bearer " + credentials.token());
       }
-      var response = http.sendAsync(built.build(), BodyHandlers.ofByteArray());
+      var body = new ByteArrayOutputStream();
+      var response = http.sendAsync(built.build(), headers -> collectingInto(body));
       // The JDK's timeout ends when the headers arrive, so the body gets as long again.
-      var bounded = response.copy().orTimeout(2 * request.timeout().toMillis(), MILLISECONDS);
-      Futures.whenDone(bounded, () -> response.cancel(true));
+      cancelOnceStalled(response, body, request.timeout().multipliedBy(2));
       return response;
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private static BodySubscriber<byte[]> collectingInto(ByteArrayOutputStream body) {
+    return BodySubscribers.mapping(
+        BodySubscribers.ofByteArrayConsumer(chunk -> chunk.ifPresent(body::writeBytes)),
+        end -> body.toByteArray());
+  }
+
+  /** Cancels a response after a period in which its body has not grown. A slow link is no fault. */
+  private static void cancelOnceStalled(
+      CompletableFuture<?> response, ByteArrayOutputStream body, Duration period) {
+    int bytesBefore = body.size();
+    Futures.whenDone(
+        response.copy().orTimeout(period.toMillis(), MILLISECONDS),
+        () -> {
+          if (!response.isDone() && body.size() > bytesBefore) {
+            cancelOnceStalled(response, body, period);
+          } else {
+            response.cancel(true);
+          }
+        });
   }
 
   static String explain(Throwable failure) {

@@ -1,5 +1,7 @@
 package dev.fermata.cli.backup;
 
+import java.util.Set;
+import java.time.Duration;
 import static dev.fermata.cli.backup.Steps.on;
 
 import dev.fermata.client.Client;
@@ -26,14 +28,15 @@ import java.util.stream.IntStream;
  * that position, and then fetches the images in pieces.
  */
 public final class Backup {
-  /** Shards are read in rotation, so that no shard's image times out while others are read. */
-  private static final int PIECES_AT_ONCE = 4;
+  /** A node drops an image that nobody has asked for in a minute. */
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(5);
 
   private final Steps steps;
   private final LongConsumer progress;
   private final int shards;
   private final Map<Integer, BackupResponse> images = new ConcurrentHashMap<>();
-  private final Semaphore permits = new Semaphore(PIECES_AT_ONCE, true);
+  private final Set<Integer> copied = ConcurrentHashMap.newKeySet();
+  private final Semaphore permits = new Semaphore(Steps.PIECES_AT_ONCE, true);
   private volatile boolean failed;
 
   private Backup(Client client, LongConsumer progress) {
@@ -50,6 +53,7 @@ public final class Backup {
   }
 
   private Manifest writeTo(Archive.Writer archive) throws IOException {
+    var keeper = Thread.startVirtualThread(this::keepImagesAlive);
     try {
       var manifest = cut();
       archive.add(manifest);
@@ -57,7 +61,28 @@ public final class Backup {
       archive.finish();
       return manifest;
     } finally {
+      keeper.interrupt();
       release();
+    }
+  }
+
+  /**
+   * Asks for each image that is still needed, until it is interrupted. Failures are ignored, since
+   * the image's next fetch reports any that matters.
+   */
+  private void keepImagesAlive() {
+    try {
+      while (true) {
+        Thread.sleep(KEEP_ALIVE_INTERVAL);
+        for (int shard : images.keySet()) {
+          if (!copied.contains(shard)) {
+            var fetch = Fetch.newBuilder().setImage(imageOf(shard)).setNumber(-1);
+            var _ = Steps.begin(() -> steps.take(atImage(shard).setFetch(fetch)));
+          }
+        }
+      }
+    } catch (InterruptedException _) {
+      // The backup has ended.
     }
   }
 
@@ -103,6 +128,7 @@ public final class Backup {
         permits.release();
       }
     }
+    copied.add(shard);
     return piece;
   }
 

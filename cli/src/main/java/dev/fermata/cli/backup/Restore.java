@@ -1,5 +1,6 @@
 package dev.fermata.cli.backup;
 
+import java.util.concurrent.Semaphore;
 import dev.fermata.client.Client;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.schema.BackupRequest;
@@ -40,7 +41,7 @@ public record Restore(Path file, Manifest manifest) {
     return client.admin().foundFrom(origin, peers, manifest.getShards(), replicas);
   }
 
-  /** Loads the pieces, with at most one in flight for each shard. */
+  /** Loads the pieces, a few at a time, and at most one of each shard. */
   public void load(Client client, LongConsumer progress) throws IOException {
     int format = client.cluster().path("format").asInt();
     if (format < manifest.getFormat()) {
@@ -50,6 +51,7 @@ public record Restore(Path file, Manifest manifest) {
     }
     var steps = new Steps(client);
     var loading = new HashMap<Integer, CompletableFuture<?>>();
+    var permits = new Semaphore(Steps.PIECES_AT_ONCE);
     var splitter = new PieceSplitter();
     var read =
         Archive.read(
@@ -63,8 +65,9 @@ public record Restore(Path file, Manifest manifest) {
                           Steps.await(
                               loading.getOrDefault(
                                   shard, CompletableFuture.completedFuture(shard)));
-                          loading.put(
-                              shard, Steps.begin(() -> steps.take(Steps.on(shard).setLoad(piece))));
+                          permits.acquireUninterruptibly();
+var step = Steps.begin(() -> steps.take(Steps.on(shard).setLoad(piece)));
+loading.put(shard, step.whenComplete((_, _) -> permits.release()));
                           progress.accept(piece.getSerializedSize());
                         }));
     loading.values().forEach(Steps::await);

@@ -11,6 +11,9 @@ import java.util.function.Supplier;
 
 /** Sends the requests of a backup or a restore through a client, and runs them concurrently. */
 record Steps(Client client) {
+  /** The most pieces in flight, so that each has a good share of a slow link. */
+  static final int PIECES_AT_ONCE = 4;
+
   static BackupRequest.Builder on(int shard) {
     return BackupRequest.newBuilder().setShard(shard);
   }

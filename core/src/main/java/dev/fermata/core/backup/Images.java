@@ -130,7 +130,9 @@ public final class Images {
 
   private void fetch(Held held, long number, Consumer<BackupResponse> reply) {
     var last = held.lastPiece;
-    if (last != null && number == last.getNumber()) {
+    if (number < 0) {
+      reply.accept(BackupResponse.getDefaultInstance());
+    } else if (last != null && number == last.getNumber()) {
       reply.accept(BackupResponse.newBuilder().setPiece(last).build());
     } else if (!held.backup.isSealed() || number != (last == null ? 0 : last.getNumber() + 1)) {
       reply.accept(Backups.refusal("its pieces must be fetched in order, after the seal"));

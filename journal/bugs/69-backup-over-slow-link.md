@@ -1,0 +1,31 @@
+# A backup over a slow link never finished
+
+## How it showed
+
+With 64 shards and 0.8 MB/s, every try ended after a minute with "its image is gone".
+
+## Cause
+
+A node drops an image that nobody has asked for in 60 s, and the shards take turns. Two more fixed times lay behind that one: the client gave
+any response 30 s, and a restore sent a piece of every shard at once, with 15 s for each.
+
+## Fix
+
+The command asks for each unfinished image every 5 s. The client gives up a response only once its body has stopped growing. A restore has
+four pieces in flight, and waits for each by its size.
+
+What is left: a restore needs a link of 40 kB/s. On a slower one it fails and says so.
+
+## Test
+
+`BackupTest.anImageIsKeptAliveWhileNoPieceOfItIsFetched`, and the client's `TransportTest.aResponseThatKeepsArrivingMayTakeLongerThanItsTimeout`.
+Both failed before. No test covers a restore over a slow link.
+
+## Cost
+
+One small request for each shard every 5 s, which the audit log records. An older node keeps the image too, though it answers 409. The
+client copies each response once more. A restore waits about two minutes, and not 15 s, before it passes over a node that is frozen.
+
+## Review
+
+Not yet reviewed.
