@@ -1,7 +1,5 @@
 package dev.fermata.cli.backup;
 
-import java.util.Set;
-import java.time.Duration;
 import static dev.fermata.cli.backup.Steps.on;
 
 import dev.fermata.client.Client;
@@ -13,8 +11,10 @@ import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Seal;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;

@@ -1,6 +1,5 @@
 package dev.fermata.cli.backup;
 
-import java.util.concurrent.Semaphore;
 import dev.fermata.client.Client;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.schema.BackupRequest;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 
 /** Bootstraps a cluster, loads a backup, and starts serving. Each step can be retried. */
@@ -66,8 +66,8 @@ public record Restore(Path file, Manifest manifest) {
                               loading.getOrDefault(
                                   shard, CompletableFuture.completedFuture(shard)));
                           permits.acquireUninterruptibly();
-var step = Steps.begin(() -> steps.take(Steps.on(shard).setLoad(piece)));
-loading.put(shard, step.whenComplete((_, _) -> permits.release()));
+                          var step = Steps.begin(() -> steps.take(Steps.on(shard).setLoad(piece)));
+                          loading.put(shard, step.whenComplete((_, _) -> permits.release()));
                           progress.accept(piece.getSerializedSize());
                         }));
     loading.values().forEach(Steps::await);

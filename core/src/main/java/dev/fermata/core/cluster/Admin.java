@@ -252,7 +252,10 @@ public final class Admin {
       reasons.add(
           jobs.nodeState
               .duplicateNodeAddress()
-              .map(address -> "another machine is up under this node's id, at " + address)
+              .map(
+                  address ->
+                      "the control group does not answer, or another machine is up under this node's id, at "
+                          + address)
               .orElse("the control group does not answer"));
     }
     if (jobs.router.view().getRestoring()) {

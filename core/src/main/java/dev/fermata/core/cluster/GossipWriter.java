@@ -24,11 +24,16 @@ final class GossipWriter {
     return packet.setGossip(gossip).build();
   }
 
-  static Packet answer(NodeState nodeState, Packet question, boolean withView, List<String> seeds) {
+  static Packet answer(
+      NodeState nodeState,
+      Packet question,
+      boolean withView,
+      List<String> seeds,
+      List<String> movedTo) {
     var view = nodeState.view();
     var gossip =
         about(nodeState, view).setAskedAs(question.getGossip().getAskedAs()).setAnswer(true);
-    gossip.addAllSeeds(seeds);
+    gossip.addAllSeeds(seeds).addAllMovedTo(movedTo);
     if (withView) {
       gossip.setView(view);
     }

@@ -34,6 +34,7 @@ public final class Membership {
   private final Loop loop;
   private final ControlTimings timings;
   private final SeedDiscovery seeds;
+  private final MovedMembers moved;
 
   /**
    * The newest view that has arrived. It is ahead of {@link NodeState#view} while it is being
@@ -55,6 +56,7 @@ public final class Membership {
     this.loop = loop;
     this.timings = loop.timings().control();
     this.seeds = new SeedDiscovery(nodeState, loop.random());
+    this.moved = new MovedMembers(nodeState.settings().self().getPeer());
     this.silentTicks = timings.outOfTouchMemberTicks;
     this.newest = nodeState.view();
     loop.every(ControlTimings.MEMBER_TICK_MILLIS, this::tick);
@@ -71,11 +73,15 @@ public final class Membership {
           .ifPresent(
               address ->
                   LOG.warn(
-                      "Another machine is up under this node's id, at {}. The cluster ignores this"
-                          + " one until that has stopped",
+                      "The last view has this node's id up at {}. If another machine runs there, the"
+                          + " cluster ignores this one until that has stopped",
                       address));
     }
     seeds.due().forEach(this::ask);
+    if (nodeState.isViewCurrent()) {
+      moved.clear();
+    }
+    moved.takeIntroduced().forEach(this::ask);
     if (silentTicks >= timings.gossipMemberTicks) {
       askAnyPeer();
     } else {
@@ -182,6 +188,7 @@ public final class Membership {
   public void onGossip(String node, Packet packet) {
     var gossip = packet.getGossip();
     offer(gossip.getView());
+    moved.onGossip(gossip, nodeState.view());
     if (gossip.getAnswer()) {
       seeds.onAnswer(gossip);
       if (seeksThisCluster(gossip)) {
@@ -189,7 +196,9 @@ public final class Membership {
       }
     } else {
       var sought = Views.isBootstrapped(newest) ? List.<String>of() : nodeState.settings().seeds();
-      router.send(node, GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought));
+      var movedTo = moved.addresses(nodeState.view());
+      router.send(
+          node, GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought, movedTo));
       if (gossip.getCluster().equals(newest.getCluster())
           && gossip.getVersion() > newest.getVersion()) {
         ask(node);

@@ -73,6 +73,9 @@ public final class Formats {
   /** A restored cluster adds a random offset to both halves of its positions. */
   public static final int POSITION_OFFSETS = 7;
 
+  /** Gossip passes on the new addresses of members. */
+  public static final int MOVED_MEMBERS = 7;
+
   public static final int NEWEST = 7;
 
   private Formats() {}

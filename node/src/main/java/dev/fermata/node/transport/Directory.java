@@ -8,6 +8,7 @@ import dev.fermata.core.schema.View;
 import java.net.ProtocolException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,10 @@ public final class Directory {
   private final String self;
   private final Address advertised;
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
+
+  /** The address in each node's latest hello. */
+  private final Map<String, String> announced = new ConcurrentHashMap<>();
+
   private volatile String cluster = "";
 
   /** The address of each node that is up, by the view. */
@@ -74,7 +79,21 @@ public final class Directory {
   }
 
   @Nullable Address find(String name) {
-    var address = isAddress(name) ? name : addresses.get(name);
+    return parse(isAddress(name) ? name : addresses.get(name));
+  }
+
+  /**
+   * The address to try next. While the view cannot change, it may have an old address for a node
+   * that the control group is waiting for. A hello may be out of date too, so both get their turn.
+   */
+  @Nullable Address chooseToDial(String name) {
+    var heard = announced.get(name);
+    boolean tryHeard =
+        heard != null && !viewIsCurrent.getAsBoolean() && ThreadLocalRandom.current().nextBoolean();
+    return tryHeard ? parse(heard) : find(name);
+  }
+
+  private static @Nullable Address parse(@Nullable String address) {
     try {
       return address == null ? null : Address.parse(address);
     } catch (IllegalArgumentException _) {
@@ -119,6 +138,7 @@ public final class Directory {
     }
     if (addresses.size() < MAX_ADDRESSES) {
       addresses.putIfAbsent(from, hello.getAddress());
+      announced.put(from, hello.getAddress());
     }
     return from;
   }

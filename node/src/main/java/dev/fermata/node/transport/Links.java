@@ -121,7 +121,7 @@ final class Links implements Link.Owner {
   }
 
   private void dial(Link link) {
-    var address = directory.find(link.node);
+    var address = directory.chooseToDial(link.node);
     if (address == null) {
       link.close(new IOException("its address is not known"));
       return;

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -187,6 +188,24 @@ class TransportTest {
     b.send(a.address.toString(), GOSSIP);
     a.send(a.arrivals.take().node(), GOSSIP);
     assertThat(b.arrivals.take()).isEqualTo(new Arrival("a", 0, GOSSIP));
+  }
+
+  /** After a power cut the view cannot change until the nodes have found each other. */
+  @Test
+  void aSeedThatHasMovedIsDialledWhereItWasFound() throws Exception {
+    var old = b;
+    b = new Peer("b", Peer.freeAddress());
+    old.close();
+    b.join("ours", "a", a.address);
+    a.send(b.address.toString(), GOSSIP);
+    assertThat(b.arrivals.take().packet()).isEqualTo(GOSSIP);
+
+    Arrival arrival = null;
+    for (int tries = 0; tries < 100 && arrival == null; tries++) {
+      a.on(1, network -> network.send("b", packet(1, 1)));
+      arrival = b.arrivals.poll(200, TimeUnit.MILLISECONDS);
+    }
+    assertThat(arrival).isEqualTo(new Arrival("a", 1, packet(1, 1)));
   }
 
   @Test

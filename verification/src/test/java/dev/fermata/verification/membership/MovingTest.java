@@ -7,7 +7,9 @@ import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +37,29 @@ class MovingTest {
     fleet.awaitThat("it has a share", () -> !Views.groupsOn(fleet.view(), victim).isEmpty());
     fleet.awaitRest();
     load.verify();
+  }
+
+  /** The network in memory finds a node by its id, so the test keeps the two apart by hand. */
+  @Test
+  void nodesThatHaveAllMovedFindEachOtherThroughOneSeed() {
+    var fleet = Fleet.founded(1, 3, 1, 3);
+    fleet.machines.keySet().forEach(fleet::kill);
+    fleet.holes.add(Set.of("n2", "n3"));
+    var asked = new HashSet<String>();
+    fleet.observer = packet -> asked.add(packet.getGossip().getAskedAs());
+    fleet.dropped = (_, packet) -> !packet.hasGossip();
+    fleet.machines.forEach(
+        (id, machine) -> {
+          machine.info = machine.info.toBuilder().setPeer(id + ":8101").build();
+          machine.seeds = List.of("n1:8101");
+          fleet.start(id);
+        });
+
+    fleet.scheduler.runFor(10_000);
+    assertThat(asked).contains("n2:8101", "n3:8101");
+    fleet.holes.clear();
+    fleet.dropped = (_, _) -> false;
+    fleet.awaitRest();
   }
 
   @Test
