@@ -185,6 +185,7 @@ final class BranchScheduler {
     if (finding.hasSnapshot() && !channels.hasSnapshot()) {
       queues.readAgain(); // Blocked branches may have read before this snapshot.
     }
+    interpreter.carriedFields().matched(branch.number(), matching, finding);
     channels.apply(finding, matching.wants(), branch, number);
     Budget.TUPLE_BYTES.check(channels.sizeBytes(), branch::location);
     interpreter.run(

@@ -100,7 +100,11 @@ final class Interpreter {
 
   /** Returns the changes that a commit would make. */
   List<Delta> deltas() {
-    return channelTypes.keepUnknownFields(channels.deltas(), encoding());
+    return carriedFields().deltas();
+  }
+
+  CarriedFields carriedFields() {
+    return new CarriedFields(channels, channelTypes, encoding());
   }
 
   Queues queues() {

@@ -63,7 +63,12 @@ record RunningFlow(Interpreter interpreter) implements Flow {
     burn(bytes.size());
     if (Requests.copies(copies) > 0) {
       interpreter.channelTypes().puts(channel);
-      interpreter.put(Requests.channel(channel), channel.shared(), bytes, copies);
+      var id = Requests.channel(channel);
+      if (channel.shared()) {
+        int branch = interpreter.running().number();
+        bytes = interpreter.carriedFields().toPut(branch, id, channel.type(), bytes, copies);
+      }
+      interpreter.put(id, channel.shared(), bytes, copies);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow.binding;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.binding.JsonType.ListOf;
@@ -52,6 +53,30 @@ public final class UnknownFields {
 
   public UnknownFields(Encoding encoding) {
     this.encoding = encoding;
+  }
+
+  /** Whether the tuple has a field, at any depth, that this record would lose. */
+  public static boolean areIn(ByteString tuple, Class<?> record, Encoding encoding) {
+    var unknown = new UnknownFields(encoding);
+    var _ = unknown.find("", Json.parse(tuple), JsonType.of(record));
+    return !unknown.isEmpty();
+  }
+
+  /** What a program puts if it reads the tuple as this record and does not change it. */
+  public static ByteString without(ByteString tuple, Class<?> record, Encoding encoding) {
+    var type = JsonType.of(record);
+    try {
+      return Encoder.encode(Decoder.TUPLE.decode(Json.parse(tuple), type, encoding), type, encoding);
+    } catch (TypeMismatch | IllegalArgumentException _) {
+      return ByteString.EMPTY; // The program cannot read it, or cannot write it again.
+    }
+  }
+
+  /** Whether the tuple has just the fields that this record writes. */
+  public static boolean isWrittenBy(ByteString tuple, Class<?> record, Encoding encoding) {
+    return Json.parse(tuple) instanceof Json.Fields(var fields)
+        && fields.keySet().equals(Set.copyOf(RecordShape.of(record).names(encoding)))
+        && !areIn(tuple, record, encoding);
   }
 
   /** Whether no tuple that was taken has a field that could be lost. */

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow.matching;
 
+import java.util.SequencedMap;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
@@ -85,6 +86,13 @@ final class Bag {
       }
     }
     return found;
+  }
+
+  /** The oldest tuples, with their counts. */
+  SequencedMap<ByteString, Long> first(int most) {
+    var first = new LinkedHashMap<ByteString, Long>();
+    counts.entrySet().stream().limit(most).forEach(it -> first.put(it.getKey(), it.getValue()));
+    return first;
   }
 
   void forEach(ObjLongConsumer<ByteString> action) {

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow.matching;
 
+import java.util.SequencedMap;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
@@ -42,6 +43,15 @@ final class Deltas {
 
   boolean addsTo(ChannelId channel) {
     return added.containsKey(channel);
+  }
+
+  boolean isEmpty() {
+    return added.isEmpty() && removed.isEmpty();
+  }
+
+  SequencedMap<ByteString, Long> firstAdded(ChannelId channel, int most) {
+    var bag = added.get(channel);
+    return bag == null ? new LinkedHashMap<>() : bag.first(most);
   }
 
   Candidates gatherAdded(Pattern pattern, long enough) {

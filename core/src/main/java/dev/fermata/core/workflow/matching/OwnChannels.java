@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow.matching;
 
+import java.util.SequencedMap;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
@@ -33,6 +34,9 @@ public final class OwnChannels {
   private final Staging staging = new Staging(sizeEstimate);
   private final Claims claims = new Claims(sizeEstimate);
   private final PageCache pageCache;
+
+  /** Each note stems from a claim or a staged tuple, so notes are not counted in the size again. */
+  private final Staging notes = new Staging(new SizeEstimate());
 
   public OwnChannels(String workflow, boolean readOnly) {
     pageCache = new PageCache(workflow, staging, readOnly);
@@ -70,6 +74,46 @@ public final class OwnChannels {
     } else {
       privateTuples.change(channel, tuple, change);
     }
+  }
+
+  /** The net change that is staged for this tuple. */
+  public long staged(ChannelId channel, ByteString tuple) {
+    return staging.net.of(channel, tuple);
+  }
+
+  public List<Delta> stagedPuts(ChannelId channel) {
+    var puts = new ArrayList<Delta>();
+    var put = Delta.newBuilder().setChannel(channel);
+    staging
+        .net
+        .firstAdded(channel, Integer.MAX_VALUE)
+        .forEach((tuple, count) -> puts.add(put.setTuple(tuple).setChange(count).build()));
+    return puts;
+  }
+
+  public boolean hasStagedPuts(ChannelId channel) {
+    return staging.net.addsTo(channel);
+  }
+
+  /**
+   * Changes the count of a note. Notes pass to a branch's parent, or are dropped, together with its
+   * staged effects. No match sees them, and they are never committed.
+   */
+  public void note(int branch, ChannelId place, ByteString note, long change) {
+    notes.stage(branch, place, note, change);
+  }
+
+  public boolean hasNotes() {
+    return !notes.net.isEmpty();
+  }
+
+  public List<Delta> notes() {
+    return listOf(notes);
+  }
+
+  /** The oldest notes in this place that have a positive count. */
+  public SequencedMap<ByteString, Long> firstNotes(ChannelId place, int most) {
+    return notes.net.firstAdded(place, most);
   }
 
   /** Returns what these wants would find now. Nothing is claimed until {@link #apply}. */
@@ -122,14 +166,20 @@ public final class OwnChannels {
 
   public void merge(int branch, int parent) {
     staging.merge(branch, parent);
+    notes.merge(branch, parent);
   }
 
   /** Drops what these branches staged. Returns a surviving branch that depended on it, if any. */
   public Optional<Integer> drop(Set<Integer> branches, Consumer<ChannelId> changed) {
+    var _ = notes.drop(branches, _ -> {});
     return staging.drop(branches, changed);
   }
 
   public List<Delta> deltas() {
+    return listOf(staging);
+  }
+
+  private static List<Delta> listOf(Staging staging) {
     var deltas = new ArrayList<Delta>();
     staging.net.forEach(
         (channel, tuple, change) ->
@@ -141,6 +191,11 @@ public final class OwnChannels {
   public SavedChannels save() {
     var saved = SavedChannels.newBuilder().addAllPrivateChannels(privateTuples.save());
     staging.save(saved);
+    var savedNotes = SavedChannels.newBuilder();
+    notes.save(savedNotes);
+    if (savedNotes.getStagedCount() + savedNotes.getSharesCount() > 0) {
+      saved.setNotes(savedNotes);
+    }
     var snapshot = pageCache.snapshot();
     if (snapshot != null) {
       saved.setSnapshot(snapshot);
@@ -151,6 +206,7 @@ public final class OwnChannels {
   public void restore(SavedChannels saved) {
     privateTuples.restore(saved.getPrivateChannelsList());
     staging.restore(saved);
+    notes.restore(saved.getNotes());
     if (saved.hasSnapshot()) {
       pageCache.readAt(saved.getSnapshot());
     }

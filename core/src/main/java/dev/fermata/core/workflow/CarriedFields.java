@@ -1,0 +1,262 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.UnknownFields;
+import dev.fermata.core.workflow.matching.OwnChannels;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Carries the fields that a record does not declare from a workflow's takes to its puts, so that
+ * every record sees a staged tuple as it will be committed.
+ *
+ * <p>A tuple that is put back on its own channel gets its fields at once. Any other gets them at
+ * the commit, when all takes and puts are known. Until then, another record must not look at it.
+ *
+ * <p>The state is kept as notes in {@link OwnChannels}, where it follows joins and cancellations.
+ * Workflows of an encoding before {@link Encoding#V2} make no notes, and are judged by their net
+ * effects alone.
+ */
+final class CarriedFields {
+  private static final ByteString NO_FIELDS = ByteString.copyFromUtf8("{}");
+  private static final int DIGEST_CHARS = 64;
+
+  /** Has a note once any copies have been held. */
+  private static final ChannelId ANY_HELD = ChannelId.newBuilder().setName("ANY_HELD").build();
+
+  /** What a note says. Checkpoints hold these names. */
+  private enum Note {
+    /** These copies were taken with a record that lacks some of their fields. */
+    HELD,
+    /** Such copies were put back, and are no longer held. */
+    PUT_BACK,
+    /** Another record has looked at a channel on which this record had staged tuples. */
+    SEEN;
+
+    ChannelId about(Class<?> record, ChannelId channel, ByteString asRead) {
+      var digest = Digests.sha256(channel.toByteString().concat(asRead)).toByteArray();
+      return ChannelId.newBuilder()
+          .setName(name() + " " + record.getName())
+          .setKey(HexFormat.of().formatHex(digest) + channel.getName())
+          .build();
+    }
+
+    boolean isKindOf(Delta note) {
+      return note.getChannel().getName().startsWith(name() + " ");
+    }
+  }
+
+  private final OwnChannels channels;
+  private final ChannelTypes types;
+  private final Encoding encoding;
+
+  CarriedFields(OwnChannels channels, ChannelTypes types, Encoding encoding) {
+    this.channels = channels;
+    this.types = types;
+    this.encoding = encoding;
+  }
+
+  /**
+   * Call it before the finding is applied. Throws {@link Stop} if the match has looked at a staged
+   * tuple that still lacks a field.
+   */
+  void matched(int branch, Wait.Matching matching, Finding finding) {
+    if (!makesNotes()) {
+      return;
+    }
+    for (int i = 0; i < matching.asked().size(); i++) {
+      if (matching.wants().get(i).shared()) {
+        looked(branch, matching.wants().get(i).channel(), recordOf(matching, i));
+      }
+    }
+    for (var pick : finding.getPicksList()) {
+      var want = matching.wants().get(pick.getWant());
+      if (want.shared() && want.takes() && !pick.getTuple().equals(NO_FIELDS)) {
+        // A consumer's take comes before its program runs, so its input is the only record taken.
+        var records =
+            matching.asked().isEmpty()
+                ? types.takenFrom(want.channel().getName())
+                : List.<Class<?>>of(recordOf(matching, pick.getWant()));
+        records.forEach(it -> taken(branch, want.channel(), it, pick.getTuple(), pick.getCopies()));
+      }
+    }
+  }
+
+  /** Returns the tuple to stage: the one that was taken from this channel, if this puts it back. */
+  ByteString toPut(int branch, ChannelId channel, Class<?> record, ByteString tuple, long copies) {
+    if (!channels.hasNotes() || channels.staged(channel, tuple) < 0) {
+      return tuple;
+    }
+    var place = Note.HELD.about(record, channel, tuple);
+    var held = channels.firstNotes(place, 2);
+    if (held.size() != 1 || held.firstEntry().getValue() < copies) {
+      return tuple;
+    }
+    var original = held.firstEntry().getKey();
+    channels.note(branch, place, original, -copies);
+    channels.note(branch, Note.PUT_BACK.about(record, channel, tuple), original, 1);
+    return original;
+  }
+
+  /** The changes that a commit would make. Throws {@link Stop} if they might lose a field. */
+  List<Delta> deltas() {
+    var deltas = channels.deltas();
+    if (types.put().isEmpty() || (makesNotes() && !channels.hasNotes())) {
+      return deltas;
+    }
+    var unknown = unknownFields(deltas);
+    if (unknown.isEmpty()) {
+      return deltas;
+    }
+    var net = new LinkedHashMap<Delta, Long>();
+    for (var delta : deltas) {
+      var blank = delta.toBuilder().clearChange();
+      restore(delta, unknown)
+          .forEach((tuple, change) -> net.merge(blank.setTuple(tuple).build(), change, Long::sum));
+    }
+    var restored = new ArrayList<Delta>();
+    net.forEach(
+        (delta, change) -> {
+          if (change != 0) {
+            Limits.tuple(delta.getTuple());
+            restored.add(delta.toBuilder().setChange(change).build());
+          }
+        });
+    Budget.TUPLE_BYTES.check(restored.stream().mapToLong(it -> it.getTuple().size()).sum());
+    return restored;
+  }
+
+  private void taken(int branch, ChannelId from, Class<?> record, ByteString tuple, long copies) {
+    if (UnknownFields.areIn(tuple, record, encoding)) {
+      var asRead = UnknownFields.without(tuple, record, encoding);
+      channels.note(branch, Note.HELD.about(record, from, asRead), tuple, copies);
+      channels.note(branch, ANY_HELD, NO_FIELDS, 1);
+    }
+  }
+
+  private void looked(int branch, ChannelId channel, Class<?> record) {
+    var others = types.putOn(channel.getName()).stream().filter(it -> it != record).toList();
+    if (others.isEmpty() || !channels.hasStagedPuts(channel)) {
+      return;
+    }
+    others.forEach(it -> channels.note(branch, seen(it, channel), NO_FIELDS, 1));
+    if (channels.firstNotes(ANY_HELD, 1).isEmpty()) {
+      return;
+    }
+    var doubtful = channels.stagedPuts(channel);
+    doubtful.removeIf(put -> others.stream().noneMatch(it -> isWrittenBy(put, it)));
+    if (!doubtful.isEmpty()) {
+      var unknown = unknownFields(channels.deltas());
+      for (var put : doubtful) {
+        var _ = restore(put, unknown);
+      }
+    }
+  }
+
+  private UnknownFields unknownFields(List<Delta> deltas) {
+    var unknown = new UnknownFields(encoding);
+    for (var delta : deltas) {
+      if (delta.getChange() < 0 && !delta.getTuple().equals(NO_FIELDS)) {
+        var name = delta.getChannel().getName();
+        for (var record : types.takenFrom(name)) {
+          if (!makesNotes() || !UnknownFields.areIn(delta.getTuple(), record, encoding)) {
+            unknown.taken(name, record, delta.getTuple(), -delta.getChange());
+          }
+        }
+      }
+    }
+    for (var note : channels.notes()) {
+      if (Note.HELD.isKindOf(note) || Note.PUT_BACK.isKindOf(note)) {
+        add(note, unknown);
+      }
+    }
+    return unknown;
+  }
+
+  private void add(Delta note, UnknownFields unknown) {
+    var channel = note.getChannel().getKey().substring(DIGEST_CHARS);
+    if (note.getChange() < 0) {
+      throw stop(
+          "A tuple was put back on '%s' with the fields of one that a dropped branch had taken."
+              .formatted(channel));
+    }
+    for (var record : types.takenFrom(channel)) {
+      if (note.getChannel().getName().endsWith(" " + record.getName())) {
+        long held = Note.HELD.isKindOf(note) ? note.getChange() : 0;
+        unknown.taken(channel, record, note.getTuple(), held);
+      }
+    }
+  }
+
+  private Map<ByteString, Long> restore(Delta delta, UnknownFields unknown) {
+    var channel = delta.getChannel();
+    var unchanged = Map.of(delta.getTuple(), delta.getChange());
+    if (delta.getChange() < 0) {
+      return unchanged;
+    }
+    try {
+      for (var record : types.putOn(channel.getName())) {
+        if (makesNotes() && !isWrittenBy(delta, record)) {
+          continue;
+        }
+        var restored = unknown.restore(record, delta.getTuple(), delta.getChange());
+        if (changes(restored, delta.getTuple())) {
+          checkUnseen(record, channel);
+          return restored;
+        }
+      }
+      return unchanged;
+    } catch (UnknownFields.WouldBeLost e) {
+      throw stop(
+          "%s The workflow puts a changed one on '%s', which would lose that."
+              .formatted(e.getMessage(), channel.getName()));
+    }
+  }
+
+  private void checkUnseen(Class<?> record, ChannelId channel) {
+    if (!channels.firstNotes(seen(record, channel), 1).isEmpty()) {
+      throw stop(
+          """
+          The workflow puts a %s on '%s' that stands for a tuple with more fields, and then \
+          matches there with another record, which would not see those fields."""
+              .formatted(record.getSimpleName(), channel.getName()));
+    }
+  }
+
+  private boolean isWrittenBy(Delta put, Class<?> record) {
+    return UnknownFields.isWrittenBy(put.getTuple(), record, encoding);
+  }
+
+  private boolean makesNotes() {
+    return encoding.isAtLeast(Encoding.V2);
+  }
+
+  private static boolean changes(Map<ByteString, Long> restored, ByteString tuple) {
+    return restored.entrySet().stream().anyMatch(it -> it.getValue() > 0 && !tuple.equals(it.getKey()));
+  }
+
+  private static ChannelId seen(Class<?> record, ChannelId channel) {
+    return Note.SEEN.about(record, channel, ByteString.EMPTY);
+  }
+
+  private static Class<?> recordOf(Wait.Matching matching, int want) {
+    return matching.asked().get(want).pattern().channel().type();
+  }
+
+  private static Stop stop(String problem) {
+    return new Stop(
+        Stop.UNKNOWN_FIELD,
+        problem
+            + " Nothing was committed. Deploy a program whose record has the field, or names it in"
+            + " @Retired.");
+  }
+}
