@@ -1,5 +1,6 @@
 package dev.fermata.core.space;
 
+import dev.fermata.core.tuple.Patterns.Subject;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -30,7 +31,7 @@ public final class PatternMap<V> {
    * The patterns that are not exact, by the fields of their equality conditions and then by the
    * values of those.
    */
-  private final Map<List<List<String>>, Map<List<ByteString>, Map<Pattern, Filed<V>>>> others =
+  private final Map<List<Subject>, Map<List<ByteString>, Map<Pattern, Filed<V>>>> others =
       new LinkedHashMap<>(2);
 
   public boolean isEmpty() {
@@ -126,19 +127,19 @@ public final class PatternMap<V> {
     }
   }
 
-  private static List<List<String>> fields(Pattern pattern) {
-    return equalities(pattern).<List<String>>map(Condition::getPathList).toList();
+  private static List<Subject> fields(Pattern pattern) {
+    return equalities(pattern).map(Subject::of).toList();
   }
 
   private static List<ByteString> values(Pattern pattern) {
     return equalities(pattern).map(equality -> Json.canonical(equality.getEqual())).toList();
   }
 
-  private static List<ByteString> values(Change change, List<List<String>> fields) {
+  private static List<ByteString> values(Change change, List<Subject> fields) {
     var values = new ArrayList<ByteString>(fields.size());
-    for (var path : fields) {
-      var value = change.parsed().at(path);
-      values.add(value == null ? ByteString.EMPTY : value.canonical());
+    for (var field : fields) {
+      var value = field.in(change.parsed());
+      values.add(value == null ? ByteString.EMPTY : value);
     }
     return values;
   }

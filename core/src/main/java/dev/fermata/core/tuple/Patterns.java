@@ -1,5 +1,6 @@
 package dev.fermata.core.tuple;
 
+import dev.fermata.core.schema.Outline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -82,6 +83,7 @@ public final class Patterns {
   public static void checkConditions(Pattern pattern) {
     for (var condition : pattern.getConditionsList()) {
       var _ = test(condition);
+      Outlines.check(condition.getOutline());
     }
   }
 
@@ -104,10 +106,17 @@ public final class Patterns {
     };
   }
 
-  /** The canonical value of a tuple's field, if it has that field. */
-  public static @Nullable ByteString field(ByteString tuple, List<String> path) {
-    var value = Json.parse(tuple).at(path);
-    return value == null ? null : value.canonical();
+  /** What an equality compares: the value at a path, in the normal form of an outline. */
+  public record Subject(List<String> path, Outline outline) {
+    public static Subject of(Condition equality) {
+      return new Subject(equality.getPathList(), equality.getOutline());
+    }
+
+    /** Its canonical value in this tuple, if it has one. */
+    public @Nullable ByteString in(Json tuple) {
+      var value = Outlines.valueAt(tuple, path, outline);
+      return value == null ? null : value.canonical();
+    }
   }
 
   /** A tuple that lacks the field meets no condition on it, not even that it be null. */
@@ -128,7 +137,7 @@ public final class Patterns {
           case TEST_NOT_SET -> _ -> true;
         };
     return tuple -> {
-      var value = tuple.at(condition.getPathList());
+      var value = Outlines.valueAt(tuple, condition.getPathList(), condition.getOutline());
       return value != null && accepts.test(value);
     };
   }

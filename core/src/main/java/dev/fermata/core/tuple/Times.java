@@ -1,5 +1,9 @@
 package dev.fermata.core.tuple;
 
+import dev.fermata.core.schema.Outline;
+import java.time.Period;
+import java.time.ZoneId;
+import java.util.regex.Pattern;
 import dev.fermata.core.schema.Range.Order;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Orders times, which tuples hold as ISO 8601 strings that do not sort as the times do. */
 public final class Times {
   private static final int NANOS_SCALE = 9;
+  private static final Pattern FIXED_ZONE = Pattern.compile("(UTC|GMT|UT)?[+-]");
 
   private Times() {}
 
@@ -39,6 +44,42 @@ public final class Times {
     } catch (DateTimeException | ArithmeticException _) {
       return null;
     }
+  }
+
+  /**
+   * One spelling for all those that are read as the same value of this kind. Any other text stays as
+   * it is. No time-zone rules are used here either.
+   */
+  static String normal(String text, Outline.Kind kind) {
+    try {
+      return switch (kind) {
+        case INSTANT -> Instant.parse(text).toString();
+        case DURATION -> Duration.parse(text).toString();
+        case PERIOD -> Period.parse(text).toString();
+        case TIME -> LocalTime.parse(text).toString();
+        case DATE_TIME -> LocalDateTime.parse(text).toString();
+        case OFFSET_TIME -> OffsetTime.parse(text).toString();
+        case OFFSET_DATE_TIME -> OffsetDateTime.parse(text).toString();
+        case ZONED_DATE_TIME -> zoned(text);
+        case ZONE -> zone(text);
+        default -> text;
+      };
+    } catch (DateTimeException | ArithmeticException _) {
+      return text;
+    }
+  }
+
+  /** A zoned time is its instant and its zone, whatever offset it was written with. */
+  private static String zoned(String text) {
+    int bracket = text.endsWith("]") ? text.indexOf('[') : -1;
+    var time = OffsetDateTime.parse(bracket < 0 ? text : text.substring(0, bracket));
+    var zone =
+        bracket < 0 ? time.getOffset().getId() : zone(text.substring(bracket + 1, text.length() - 1));
+    return time.toInstant() + "[" + zone + "]";
+  }
+
+  private static String zone(String id) {
+    return FIXED_ZONE.matcher(id).lookingAt() ? ZoneId.of(id).getId() : id;
   }
 
   private static BigDecimal number(String text, Order order) {

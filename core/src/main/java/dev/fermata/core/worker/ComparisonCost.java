@@ -45,8 +45,9 @@ final class ComparisonCost {
       for (var condition : pattern.getConditionsList()) {
         if (condition.hasEqual()) {
           equalities++;
-          fields.append(condition.getPathList());
-          values.append(condition.getPathList()).append(condition.getEqual().toStringUtf8());
+          var subject = condition.getPathList() + " " + condition.getOutline().hashCode();
+          fields.append(subject);
+          values.append(subject).append(condition.getEqual().toStringUtf8());
         }
       }
       lookUps += fieldLists.add(fields.toString()) ? equalities : 0;

@@ -151,14 +151,13 @@ final class Requests {
     if (Patterns.isWildcard(literal)) {
       return literal;
     }
-    var type = asked.channel().type();
     var pattern = Pattern.newBuilder().setChannel(literal.getChannel());
     if (Patterns.isExact(literal)) {
-      var conditions = Conditions.exactly(type, literal.getExact(), encoding);
+      var conditions = Conditions.exactly(asked.channel(), literal.getExact(), encoding);
       return conditions.isEmpty() ? literal : pattern.addAllConditions(conditions).build();
     }
     for (var each : asked.conditions()) {
-      pattern.addAllConditions(Conditions.where(type, each.field(), each.test(), encoding));
+      pattern.addAllConditions(Conditions.where(asked.channel(), each.field(), each.test(), encoding));
     }
     return pattern.build();
   }

@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.core.workflow.binding.Conditions;
+import dev.fermata.core.schema.Condition;
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.continuations.runtime.Step;
@@ -111,7 +113,14 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
         exactly == null
             ? Patterns.ofMatch(channel(op), op.getOrDefault("match", ANY_TUPLE))
             : Patterns.exactly(channel(op), Limits.tuple(exactly));
-    return new Want(1, verb, pattern, true, count(op));
+    var want = new Want(1, verb, pattern, true, count(op));
+    return exactly != null && Conditions.hasNumber(exactly) ? byValue(want, exactly) : want;
+  }
+
+  /** Tuples that differ only in a number's scale are stored apart, but a read shows them as one. */
+  private static Want byValue(Want want, Json tuple) {
+    var equal = Condition.newBuilder().setEqual(tuple.canonical());
+    return want.translated(want.pattern().toBuilder().clearExact().addConditions(equal).build());
   }
 
   private static Delta put(Json json) {

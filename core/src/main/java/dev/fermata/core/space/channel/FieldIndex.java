@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import dev.fermata.core.tuple.Outlines;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -137,7 +138,7 @@ final class FieldIndex {
   }
 
   private @Nullable Json sortKeyIn(Json tuple) {
-    var value = tuple.at(record.getPathList());
+    var value = Outlines.valueAt(tuple, record.getPathList(), record.getOutline());
     return value == null ? null : Times.sortKey(value, record.getOrder());
   }
 

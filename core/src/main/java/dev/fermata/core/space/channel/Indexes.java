@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import dev.fermata.core.schema.Outline;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
@@ -41,9 +42,9 @@ final class Indexes {
   private static final int OBJECTS_BYTES = 256;
 
   /** What an index sorts by. */
-  private record Field(List<String> path, Range.Order order) {
+  private record Field(List<String> path, Range.Order order, Outline outline) {
     static Field of(Condition condition) {
-      return new Field(condition.getPathList(), condition.getRange().getOrder());
+      return new Field(condition.getPathList(), condition.getRange().getOrder(), condition.getOutline());
     }
 
     boolean isTooLong() {
@@ -56,11 +57,12 @@ final class Indexes {
      */
     Field standIn() {
       var digest = Digests.sha256(StoredIndex.newBuilder().addAllPath(path).build().toByteString());
-      return new Field(List.of("\0" + HexFormat.of().formatHex(digest.toByteArray())), order);
+      return new Field(List.of("\0" + HexFormat.of().formatHex(digest.toByteArray())), order, outline);
     }
 
     StoredIndex emptyIndex() {
-      return StoredIndex.newBuilder().addAllPath(path).setOrder(order).build();
+      var index = StoredIndex.newBuilder().addAllPath(path).setOrder(order);
+      return (outline.getTypesCount() > 0 ? index.setOutline(outline) : index).build();
     }
   }
 
@@ -114,11 +116,12 @@ final class Indexes {
       }
       var index = byField.get(field);
       if (index == null ? byField.size() < (forRead ? MAX_FOR_READS : MAX) : !index.isComplete()) {
-        return ExtendIndex.newBuilder()
-            .setChannel(channel)
-            .addAllPath(condition.getPathList())
-            .setOrder(condition.getRange().getOrder())
-            .build();
+        var step =
+            ExtendIndex.newBuilder()
+                .setChannel(channel)
+                .addAllPath(condition.getPathList())
+                .setOrder(condition.getRange().getOrder());
+        return (condition.hasOutline() ? step.setOutline(condition.getOutline()) : step).build();
       }
     }
     return null;
@@ -126,7 +129,7 @@ final class Indexes {
 
   /** Takes one step in building the index of a field. */
   void extend(ExtendIndex wanted, Function<byte[], StoredTuple> tupleNamed, Slice slice) {
-    var field = new Field(wanted.getPathList(), wanted.getOrder());
+    var field = new Field(wanted.getPathList(), wanted.getOrder(), wanted.getOutline());
     clearDropped();
     // Only the log of an earlier version has a field that is too long.
     var listed = field.isTooLong() ? field.standIn() : field;
@@ -223,7 +226,7 @@ final class Indexes {
 
   private FieldIndex open(StoredIndex record) {
     var prefix = Tables.within(Tables.INDEXES, channel).and(byField.size());
-    var field = new Field(record.getPathList(), record.getOrder());
+    var field = new Field(record.getPathList(), record.getOrder(), record.getOutline());
     if (field.isTooLong()) {
       var standIn = open(field.standIn().emptyIndex());
       dropped.add(standIn);

@@ -1,5 +1,9 @@
 package dev.fermata.core.workflow.binding;
 
+import java.util.TreeMap;
+import dev.fermata.core.tuple.Outlines;
+import dev.fermata.core.schema.Outline;
+import dev.fermata.api.Channel;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Is;
 import dev.fermata.core.schema.Condition;
@@ -28,7 +32,29 @@ public final class Conditions {
   /** Beyond this many, a value is compared as a whole, so that a pattern stays small. */
   private static final int MAX_CONDITIONS = 64;
 
-  private record Field(String title, List<String> path, JsonType type) {}
+  /**
+   * @param part how the enclosing object names it, or null if that is not known
+   * @param guards what must hold for the tuple to have this field at all
+   */
+  private record Field(
+      String title,
+      List<String> path,
+      JsonType type,
+      Outline.@Nullable Part part,
+      List<Condition> guards) {
+
+    Field inner(String title, String name, JsonType type, Outline.@Nullable Part part) {
+      return new Field(title, append(path, name), type, part, guards);
+    }
+  }
+
+  private static final ClassValue<Outline> OUTLINES =
+      new ClassValue<>() {
+        @Override
+        protected Outline computeValue(Class<?> record) {
+          return OutlineBuilder.of(JsonType.of(record));
+        }
+      };
 
   private final Encoding encoding;
   private final List<Condition> conditions = new ArrayList<>();
@@ -37,18 +63,27 @@ public final class Conditions {
     this.encoding = encoding;
   }
 
-  /** Returns conditions for the tuples equal to this one, or none if comparing bytes is enough. */
-  public static List<Condition> exactly(Class<?> record, ByteString tuple, Encoding encoding) {
+  /**
+   * Returns conditions for the tuples equal to this one, or none if comparing bytes is enough. A
+   * record without components stands for a counted unit, which is {@code {}} and nothing else.
+   */
+  public static List<Condition> exactly(Channel<?> channel, ByteString tuple, Encoding encoding) {
+    var record = channel.type();
     var json = Json.parse(tuple);
+    if (hasOutlines(channel, encoding) && !RecordShape.of(record).components.isEmpty()) {
+      return List.of(readAs(List.of(), OUTLINES.get(record), json));
+    }
     var all = new Conditions(encoding).equalTo(List.of(), JsonType.of(record), json);
     return all.size() == 1 && all.getFirst().hasEqual() && !hasNumber(json) ? List.of() : all;
   }
 
   /** Returns conditions for the tuples whose field passes the test. The name is a dotted path. */
-  public static List<Condition> where(Class<?> record, String name, Is test, Encoding encoding) {
+  public static List<Condition> where(Channel<?> channel, String name, Is test, Encoding encoding) {
     var builder = new Conditions(encoding);
-    var field = builder.find(record, name);
+    var field = builder.find(channel.type(), name);
     return switch (test) {
+      case Is.Equal(var value) when hasOutlines(channel, encoding) && field.part != null ->
+          readAs(field, field.part, builder.operand(field, value));
       case Is.Equal(var value) ->
           builder.equalTo(field.path, field.type, builder.operand(field, value));
       case Is.Within within ->
@@ -63,6 +98,29 @@ public final class Conditions {
     }
   }
 
+  /** Only the channel's own record writes to a private channel, so its values have one form. */
+  private static boolean hasOutlines(Channel<?> channel, Encoding encoding) {
+    return channel.shared() && encoding.isAtLeast(Encoding.V2);
+  }
+
+  /** A field that may be missing, or have another name, is looked for in the object around it. */
+  private static List<Condition> readAs(Field field, Outline.Part part, Json value) {
+    boolean mayBeMissing =
+        value == Json.Literal.NULL || value.canonical().equals(part.getWhenMissing());
+    if (!mayBeMissing && part.getNamesCount() == 1 && OutlineBuilder.hasOneForm(field.type)) {
+      return List.of(plain(field.path, value));
+    }
+    var around = field.path.subList(0, field.path.size() - 1);
+    var object = new Json.Fields(new TreeMap<>(Map.of(part.getNames(0), value)));
+    var conditions = new ArrayList<>(field.guards);
+    conditions.addFirst(readAs(around, OutlineBuilder.ofField(part, field.type), object));
+    return conditions;
+  }
+
+  private static Condition readAs(List<String> path, Outline outline, Json value) {
+    return plain(path, Outlines.normal(value, outline)).toBuilder().setOutline(outline).build();
+  }
+
   private static RecordShape.Component component(Class<?> record, String name) {
     var component = RecordShape.of(record).component(name);
     if (component == null) {
@@ -74,7 +132,7 @@ public final class Conditions {
   }
 
   private Field find(Class<?> record, String name) {
-    var field = new Field(record.getSimpleName(), List.of(), JsonType.of(record));
+    var field = new Field(record.getSimpleName(), List.of(), JsonType.of(record), null, List.of());
     for (var step : name.split("\\.", -1)) {
       field = inside(field, step);
     }
@@ -86,31 +144,40 @@ public final class Conditions {
     return switch (outer.type) {
       case RecordOf record -> {
         var component = component(record.type(), name);
-        var path = append(outer.path, component.name(encoding));
-        yield new Field(title, path, present(record.typeOf(component)));
+        var type = present(record.typeOf(component));
+        yield outer.inner(title, component.name(encoding), type, OutlineBuilder.partOf(component));
       }
-      case MapOf(_, var value) -> new Field(title, append(outer.path, name), present(value));
+      case MapOf(_, var value) ->
+          outer.inner(title, name, present(value), Outline.Part.newBuilder().addNames(name).build());
       case SealedOf sealed when name.equals(sealed.discriminator()) ->
-          new Field(title, append(outer.path, name), JsonType.of(String.class));
+          outer.inner(title, name, JsonType.of(String.class), null);
       case SealedOf sealed -> inVariants(outer, sealed, name);
-      case JsonType.Unsupported _ -> new Field(title, append(outer.path, name), JsonType.UNKNOWN);
+      case JsonType.Unsupported _ -> outer.inner(title, name, JsonType.UNKNOWN, null);
       default -> throw new IllegalArgumentException(outer.title + " has no fields.");
     };
   }
 
   private Field inVariants(Field outer, SealedOf sealed, String name) {
-    var fields =
-        sealed.records().stream()
-            .filter(variant -> variant.shape().component(name) != null)
-            .map(variant -> inside(new Field(outer.title, outer.path, variant), name))
-            .distinct()
-            .toList();
-    if (fields.isEmpty()) {
+    var variants =
+        sealed.records().stream().filter(it -> it.shape().component(name) != null).toList();
+    if (variants.isEmpty()) {
       throw new IllegalArgumentException(
           "No variant of %s has a field \"%s\".".formatted(outer.title, name));
     }
+    var names = Values.newBuilder();
+    variants.forEach(it -> names.addValues(new Json.Text(sealed.nameOf(it.type())).canonical()));
+    var guards = new ArrayList<>(outer.guards);
+    var discriminator = append(outer.path, sealed.discriminator());
+    guards.add(Condition.newBuilder().addAllPath(discriminator).setOneOf(names).build());
+    var fields =
+        variants.stream()
+            .map(it -> inside(new Field(outer.title, outer.path, it, null, guards), name))
+            .toList();
     var first = fields.getFirst();
-    return fields.size() == 1 ? first : new Field(first.title, first.path, JsonType.UNKNOWN);
+    boolean sameType = fields.stream().allMatch(it -> it.path.equals(first.path) && it.type.equals(first.type));
+    return fields.stream().allMatch(first::equals)
+        ? first
+        : new Field(first.title, first.path, sameType ? first.type : JsonType.UNKNOWN, null, guards);
   }
 
   /**
@@ -230,7 +297,7 @@ public final class Conditions {
     return type instanceof OptionalOf(var item) ? item : type;
   }
 
-  private static boolean hasNumber(Json json) {
+  public static boolean hasNumber(Json json) {
     return switch (json) {
       case Json.Fields(var fields) -> fields.values().stream().anyMatch(Conditions::hasNumber);
       case Json.Items(var items) -> items.stream().anyMatch(Conditions::hasNumber);

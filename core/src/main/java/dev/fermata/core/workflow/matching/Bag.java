@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow.matching;
 
+import dev.fermata.core.tuple.Patterns.Subject;
+import dev.fermata.core.tuple.Json;
 import java.util.SequencedMap;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
@@ -27,7 +29,7 @@ final class Bag {
   private final Map<ByteString, Long> counts = new LinkedHashMap<>(2);
   private final SizeEstimate sizeEstimate;
   private final int channelBytes;
-  private @Nullable Map<List<String>, Map<ByteString, Set<ByteString>>> indexes;
+  private @Nullable Map<Subject, Map<ByteString, Set<ByteString>>> indexes;
   private long total;
 
   Bag(ChannelId channel, SizeEstimate sizeEstimate) {
@@ -106,39 +108,39 @@ final class Bag {
     Collection<ByteString> narrowest = counts.keySet();
     for (var condition : pattern.getConditionsList()) {
       if (condition.hasEqual() && narrowest.size() > FEW) {
-        var equal = index(condition.getPathList()).getOrDefault(condition.getEqual(), Set.of());
+        var equal = index(Subject.of(condition)).getOrDefault(condition.getEqual(), Set.of());
         narrowest = equal.size() < narrowest.size() ? equal : narrowest;
       }
     }
     return narrowest;
   }
 
-  private Map<ByteString, Set<ByteString>> index(List<String> path) {
+  private Map<ByteString, Set<ByteString>> index(Subject subject) {
     if (indexes == null) {
       indexes = new HashMap<>();
     }
     return indexes.computeIfAbsent(
-        path,
+        subject,
         _ -> {
           var index = new HashMap<ByteString, Set<ByteString>>();
-          counts.keySet().forEach(tuple -> enter(index, path, tuple, true));
+          counts.keySet().forEach(tuple -> enter(index, subject, tuple, true));
           return index;
         });
   }
 
   private void reindex(ByteString tuple, boolean present) {
     if (indexes != null) {
-      indexes.forEach((path, index) -> enter(index, path, tuple, present));
+      indexes.forEach((subject, index) -> enter(index, subject, tuple, present));
     }
   }
 
   /** Adds a tuple to one field's index, or removes it if {@code present} is false. */
   private static void enter(
       Map<ByteString, Set<ByteString>> index,
-      List<String> path,
+      Subject subject,
       ByteString tuple,
       boolean present) {
-    var value = Patterns.field(tuple, path);
+    var value = subject.in(Json.parse(tuple));
     if (value == null) {
       return;
     }

@@ -1,0 +1,30 @@
+# 28. `where` and `exactly` missed a tuple that the workflow had just read
+
+## How it showed
+
+A client wrote `{"at": "2027-03-01T12:00:00Z"}`. A workflow read it, and then counted no tuple with that `OffsetDateTime`, none with
+its empty `Optional`, and none that was `exactly` it. A take would have waited for ever.
+
+## Cause
+
+A shard compares JSON, and knew of several spellings for only four types, and only outside lists. A missing field equalled nothing.
+
+## Fix
+
+An equality can carry an outline of the program's type. `Outlines` brings a stored value into one normal form by it: times, periods, zones, floating-point
+numbers, sets, other names of fields and constants, and fields that are missing or undeclared, at any depth. Indexes are kept on that form, so such a match is still one look-up.
+
+What is left: a shard cannot run a record's constructor, so a value that the constructor changes is compared as it is stored. `exactly` of a record
+without components still matches only `{}`, since stock and money are counted so. A range does not see a field that is left out.
+
+## Test
+
+`EqualValuesTest`.
+
+## Cost
+
+Patterns and indexes have a new field, used only by workflows of the third encoding (format 7). Those that were started earlier keep the old rules.
+`exactly` of a tuple without numbers was a look-up by bytes. It is now a condition, as it always was with numbers: it asks the shard in place of guessing,
+builds one index on a large channel, and counts towards the limit on counts with a condition. The purchase is not affected.
+
+## Review

@@ -1,0 +1,23 @@
+# 29. `absent` committed for a tuple that a read showed
+
+## How it showed
+
+After puts of the prices 10.50 and 10.500, a read showed two of `{"price": 10.5}`. A take of `exactly` that was `no-match`, and `absent` of it committed.
+
+## Cause
+
+A read merges tuples that are equal as JSON, while a transaction's `exactly` compared the stored bytes.
+
+## Fix
+
+A tuple that has a number is compared by value. The journal's digest of the match is unchanged, so running transactions go on.
+
+## Test
+
+`EqualValuesTest.aTransactionFindsAndTakesAnyValueAsAReadShowsIt`.
+
+## Cost
+
+Such a match asks the shard in place of guessing, and builds one index on a large channel. So do expiry and dead letters, which use it. No format changes.
+
+## Review

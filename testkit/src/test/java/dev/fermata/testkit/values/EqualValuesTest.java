@@ -1,0 +1,117 @@
+package dev.fermata.testkit.values;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.Encoder;
+import dev.fermata.memory.SoloCluster;
+import dev.fermata.testkit.values.Values.Everything;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever a read shows can be matched by that value, however a client has spelled it. */
+class EqualValuesTest {
+  private static final String FOREIGN =
+      """
+      {'at':'2027-03-01T12:00:00+00:00','zoned':'2027-03-01T11:00:00Z[Europe/Oslo]',
+       'opens':'09:00:00.000+01','period':'P2W','zone':'UTC+1','weight':0.123456789,'size':'MEDIUM',
+       'stops':[{'waits':['PT60M','PT1S','PT1H'],'new':1}],'rates':{'PT60S':0.10000000000000000001},
+       'payment':{'kind':'card'},'new':true}""";
+  private static final String AS_JAVA_WRITES_IT =
+      """
+      {'at':'2027-03-01T12:00Z','zoned':'2027-03-01T12:00+01:00[Europe/Oslo]',
+       'opens':'09:00+01:00','period':'P14D','zone':'UTC+01:00','weight':0.12345679,'size':'m',
+       'holder':null,'seats':0,'stops':[{'note':null,'waits':['PT1H','PT1S']}],'rates':{'PT1M':0.1},
+       'payment':{'kind':'card','last_four':null}}""";
+
+  /** Each field is close to the one above, but not equal to it. */
+  private static final String OTHER =
+      """
+      {'at':'2027-03-01T13:00+01:00','zoned':'2027-03-01T12:00+01:00[Europe/Rome]',
+       'opens':'08:00Z','period':'P%dM','zone':'+01:00','weight':0.1234567,'size':'SMALL',
+       'holder':'','seats':1,'stops':[{'note':'','waits':['PT1H','PT1S']}],'rates':{'PT1M':0.2},
+       'payment':%s}""";
+
+  private final SoloCluster cluster = new SoloCluster(1, 2, _ -> null);
+  private int ids;
+
+  EqualValuesTest() {
+    var jar = Program.pack(List.of(Lookups.class));
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200})
+  void aWorkflowFindsEverySpellingAndNothingElseWithOrWithoutAnIndex(int others) {
+    put("slots", FOREIGN);
+    put("slots", AS_JAVA_WRITES_IT);
+    for (int i = 0; i < others; i++) {
+      put("slots", OTHER.formatted(i, i % 2 == 0 ? "{'kind':'Cash'}" : "{'kind':'card','last4':'1'}"));
+    }
+
+    assertThat(run("slots", json("{'key':''}")).getResult().toStringUtf8())
+        .isEqualTo("[2,2,2,2,2,2,2,2,2,2,2,2,2,2]");
+  }
+
+  @Test
+  void aWorkflowTakesAnyValueThatWasWrittenWithAFurtherField() {
+    for (int seed = 0; seed < 100; seed++) {
+      var tuple = Encoder.encode(new RandomValues(seed).everything()).toStringUtf8();
+      transact("{'put':[{'channel':'all','key':'','tuple':", "{\"new\":1," + tuple.substring(1));
+    }
+    for (int seed = 99; seed >= 0; seed--) {
+      var value = new RandomValues(seed).everything();
+      var fetched = run("takeExactly", Encoder.encode(value)).getResult();
+      assertThat(Decoder.TUPLE.decode(fetched, Everything.class)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void aTransactionFindsAndTakesAnyValueAsAReadShowsIt() {
+    for (int seed = 0; seed < 100; seed++) {
+      var tuple = Encoder.encode(new RandomValues(seed).everything());
+      transact("{'put':[{'channel':'all','key':'','tuple':", tuple.toStringUtf8());
+    }
+    for (int seed = 0; seed < 100; seed++) {
+      var shown = Json.canonical(Encoder.encode(new RandomValues(seed).everything())).toStringUtf8();
+      var exactly = ":[{'channel':'all','key':'','exactly':";
+
+      assertThat(transact("{'absent'" + exactly, shown).getReason()).isEqualTo("no-match");
+      assertThat(transact("{'take'" + exactly, shown).getCommitted()).isTrue();
+      assertThat(transact("{'absent'" + exactly, shown).getCommitted()).isTrue();
+    }
+  }
+
+  private void put(String channel, String tuple) {
+    var head = "{'put':[{'channel':'%s','key':'','tuple':".formatted(channel);
+    assertThat(transact(head, json(tuple).toStringUtf8()).getCommitted()).isTrue();
+  }
+
+  private Ending transact(String head, String tuple) {
+    var body = json(head).concat(ByteString.copyFromUtf8(tuple + "}]}"));
+    var clients = cluster.lane().clientService();
+    return cluster.<Status>done(then -> clients.transact("t" + ++ids, body, then)).getEnding();
+  }
+
+  private Ending run(String type, ByteString input) {
+    var id = "w" + ++ids;
+    var clients = cluster.lane().clientService();
+    cluster.<Status>done(then -> clients.start(id, type, input, "", then));
+    var ending = cluster.<Status>done(then -> clients.status(id, 30_000, then)).getEnding();
+    assertThat(ending.getCommitted()).as(ending.getDetail()).isTrue();
+    return ending;
+  }
+
+  private static ByteString json(String text) {
+    return ByteString.copyFromUtf8(text.replace('\'', '"'));
+  }
+}

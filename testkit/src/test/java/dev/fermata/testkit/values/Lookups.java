@@ -1,0 +1,70 @@
+package dev.fermata.testkit.values;
+
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Omittable;
+import dev.fermata.api.Workflow;
+import dev.fermata.testkit.values.Values.Everything;
+import dev.fermata.testkit.values.Values.Payment;
+import dev.fermata.testkit.values.Values.Size;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** A program that reads a tuple, and then looks for it by what it has read. */
+final class Lookups {
+  record Key(String key) {}
+
+  record Stop(Optional<String> note, Set<Duration> waits) {}
+
+  record Slot(
+      OffsetDateTime at,
+      ZonedDateTime zoned,
+      OffsetTime opens,
+      Period period,
+      ZoneId zone,
+      float weight,
+      Size size,
+      Optional<String> holder,
+      @Omittable int seats,
+      List<Stop> stops,
+      Map<Duration, Double> rates,
+      Payment payment) {}
+
+  private Lookups() {}
+
+  /** Returns how many tuples equal the oldest one in each field, and then as a whole. */
+  @Workflow
+  static List<Long> slots(Flow flow, Key key) {
+    var slots = Channels.named("slots", Slot.class).at(key.key());
+    var slot = flow.read(slots);
+    var lastFour = slot.payment() instanceof Payment.Card card ? card.lastFour() : null;
+    return List.of(
+        flow.count(slots.where(Slot::at, slot.at())),
+        flow.count(slots.where(Slot::zoned, slot.zoned())),
+        flow.count(slots.where(Slot::opens, slot.opens())),
+        flow.count(slots.where(Slot::period, slot.period())),
+        flow.count(slots.where(Slot::zone, slot.zone())),
+        flow.count(slots.where(Slot::weight, slot.weight())),
+        flow.count(slots.where(Slot::size, slot.size())),
+        flow.count(slots.where(Slot::holder, slot.holder())),
+        flow.count(slots.where(Slot::seats, slot.seats())),
+        flow.count(slots.where(Slot::stops, slot.stops())),
+        flow.count(slots.where(Slot::rates, slot.rates())),
+        flow.count(slots.where(Slot::payment, slot.payment())),
+        flow.count(slots.where("payment.lastFour", lastFour)),
+        flow.count(slots.exactly(slot)));
+  }
+
+  @Workflow
+  static Everything takeExactly(Flow flow, Everything value) {
+    return flow.tryTake(Values.ALL.at("").exactly(value)).orElseThrow();
+  }
+}
