@@ -44,6 +44,12 @@ final class Indexer {
   static final long MAX_SCAN_COST = 1 << 16;
 
   /**
+   * A prepare with fewer conflicts than this is refused where it would queue for counters, since its
+   * attempt has holds on other shards meanwhile. Its worker then waits here without any.
+   */
+  private static final int CONFLICTS_FOR_QUEUEING = 2;
+
+  /**
    * The build of one index or counter.
    *
    * @param lacking returns the next step, or null once the build is complete
@@ -61,6 +67,7 @@ final class Indexer {
   private final SequencedMap<ChannelId, SequencedMap<ExtendIndex, Build>> builds =
       new LinkedHashMap<>();
 
+  private final CounterTurns counterTurns = new CounterTurns();
   private boolean stepping;
   private boolean closed;
 
@@ -72,7 +79,7 @@ final class Indexer {
 
   /**
    * Runs {@code task} once the request's indexes and counters exist, or {@code tooCostly} if the
-   * request exceeds the limits. Usually that happens before this method returns.
+   * request exceeds the limits or is a prepare that should not wait. Usually that happens before this method returns.
    */
   void whenReadyFor(SpaceRequest request, Runnable task, Runnable tooCostly) {
     var query = request.getRead().getQuery();
@@ -88,7 +95,10 @@ final class Indexer {
     if (patterns.isEmpty()) {
       task.run();
     } else {
-      new Preparation(patterns, counts, task, tooCostly).proceed();
+      boolean mayQueue =
+          !request.hasPrepare()
+              || request.getPrepare().getContender().getConflicts() >= CONFLICTS_FOR_QUEUEING;
+      new Preparation(patterns, counts, mayQueue, task, tooCostly).proceed();
     }
   }
 
@@ -116,7 +126,7 @@ final class Indexer {
   }
 
   void whenCountable(Pattern pattern, Runnable task) {
-    new Preparation(List.of(pattern), true, task, task).proceed();
+    new Preparation(List.of(pattern), true, true, task, task).proceed();
   }
 
   void close() {
@@ -127,6 +137,7 @@ final class Indexer {
   private final class Preparation {
     final List<Pattern> patterns;
     final boolean counts;
+    final boolean mayQueue;
     final Runnable task;
     final Runnable tooCostly;
 
@@ -135,10 +146,13 @@ final class Indexer {
 
     int next;
     long cost;
+    boolean hasTurn;
 
-    Preparation(List<Pattern> patterns, boolean counts, Runnable task, Runnable tooCostly) {
+    Preparation(
+        List<Pattern> patterns, boolean counts, boolean mayQueue, Runnable task, Runnable tooCostly) {
       this.patterns = patterns;
       this.counts = counts;
+      this.mayQueue = mayQueue;
       this.task = task;
       this.tooCostly = tooCostly;
     }
@@ -153,39 +167,62 @@ final class Indexer {
           scheduler.slice(ChannelHashes.of(pattern.getChannel()), this::proceed);
           return;
         }
-        var build = buildFor(pattern);
+        var build = build(() -> channels.lackingIndex(pattern, false));
+        if (build == null && counts && !addCost(pattern)) {
+          if (!hasTurn) {
+            awaitTurn(pattern.getChannel());
+            return;
+          }
+          build = build(() -> channels.lackingCounter(pattern));
+        }
         if (build != null) {
           build.waiting.add(this::proceed);
           return;
         }
         if (cost > MAX_SCAN_COST || needsTooManyCounters(pattern.getChannel())) {
-          tooCostly.run();
+          finish(tooCostly);
           return;
         }
       }
       if (counted.values().stream().flatMap(List::stream).allMatch(channels::hasCounter)) {
-        task.run();
-      } else { // One of the counters has been evicted meanwhile, so start again.
-        new Preparation(patterns, counts, task, tooCostly).proceed();
+        finish(task);
+      } else { // A counter has been evicted meanwhile. None that it builds in its turn can be.
+        startAgain();
       }
     }
 
-    /**
-     * Returns the build that the pattern must wait for. If there is none, adds the cost of counting
-     * the pattern and returns null.
-     */
-    private @Nullable Build buildFor(Pattern pattern) {
-      var index = build(() -> channels.lackingIndex(pattern, false));
-      if (index != null || !counts) {
-        return index;
+    private void awaitTurn(ChannelId channel) {
+      if (!mayQueue && counterTurns.wouldWait(patterns)) {
+        tooCostly.run();
+        return;
       }
+      hasTurn = true;
+      counterTurns.enter(patterns, () -> scheduler.slice(ChannelHashes.of(channel), this::startAgain));
+    }
+
+    private void startAgain() {
+      counted.clear();
+      next = 0;
+      cost = 0;
+      proceed();
+    }
+
+    private void finish(Runnable outcome) {
+      outcome.run();
+      if (hasTurn) {
+        counterTurns.leave(patterns);
+      }
+    }
+
+    /** Adds the cost of counting the pattern. Returns false if that needs a counter first. */
+    private boolean addCost(Pattern pattern) {
       if (channels.hasCounter(pattern)) {
         counted.computeIfAbsent(pattern.getChannel(), _ -> new ArrayList<>()).add(pattern);
-        return null;
+        return true;
       }
       var scan = scanCost(pattern);
       cost += scan.orElse(0);
-      return scan.isPresent() ? null : build(() -> channels.lackingCounter(pattern));
+      return scan.isPresent();
     }
 
     /**
