@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import java.util.LongSummaryStatistics;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
@@ -91,14 +92,33 @@ final class IndexedContents implements Contents {
 
   /** See {@link Channels#scanCost}. */
   OptionalLong scanCost(Pattern pattern, int maxTuples, int maxBytes) {
-    int affordable = Math.clamp(maxBytes / Math.max(largestBytes, 1), 1, maxTuples);
     long candidates =
-        distinct <= Math.min(affordable, Indexes.SHORT_SCAN)
+        distinct <= Math.min(maxTuples, Indexes.SHORT_SCAN)
             ? distinct
-            : indexes.candidates(pattern).sizeUpTo(affordable + 1);
-    return candidates > affordable
+            : indexes.candidates(pattern).sizeUpTo(maxTuples + 1);
+    if (candidates > maxTuples) {
+      return OptionalLong.empty();
+    }
+    return largestBytes < SMALL_TUPLE_BYTES && candidates * largestBytes <= maxBytes
+        ? OptionalLong.of(1 + candidates)
+        : measuredCost(pattern, maxBytes);
+  }
+
+  /** Fetches the candidates for their sizes, since the channel's largest tuple may be none of them. */
+  private OptionalLong measuredCost(Pattern pattern, int maxBytes) {
+    var sizes = new LongSummaryStatistics();
+    indexes
+        .candidates(pattern)
+        .visit(
+            0,
+            (_, name) -> {
+              sizes.accept(listed(name).getTuple().size());
+              return sizes.getCount() == 1 || sizes.getSum() <= maxBytes;
+            });
+    long larger = sizes.getMax() < SMALL_TUPLE_BYTES ? 0 : sizes.getSum() / SMALL_TUPLE_BYTES;
+    return sizes.getCount() > 1 && sizes.getSum() > maxBytes
         ? OptionalLong.empty()
-        : OptionalLong.of(1 + candidates * (1 + largestBytes / SMALL_TUPLE_BYTES));
+        : OptionalLong.of(1 + sizes.getCount() + larger);
   }
 
   void extendIndex(ExtendIndex index, Slice slice) {
