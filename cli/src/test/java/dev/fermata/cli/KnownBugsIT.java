@@ -68,13 +68,6 @@ class KnownBugsIT {
 
   @Test
   @Execution(CONCURRENT)
-  @KnownBug(number = 58, failsWith = "it starved", always = false)
-  void aSlowWorkflowCommitsOnABusyChannel() throws Exception {
-    Reproduction.run(scratch, "starved.py", "counter");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
   @KnownBug(number = 66, failsWith = "cannot be read for", always = false)
   void aShardOutlivesDamageOnEachReplica() throws Exception {
     Reproduction.run(scratch, "damage_on_each_replica.py");

@@ -76,6 +76,9 @@ public final class Formats {
   /** Gossip passes on the new addresses of members. */
   public static final int MOVED_MEMBERS = 7;
 
+  /** A contender may ask for a longer exclusive reservation. */
+  public static final int LONG_TURNS = 7;
+
   public static final int NEWEST = 7;
 
   private Formats() {}

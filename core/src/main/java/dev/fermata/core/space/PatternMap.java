@@ -1,6 +1,5 @@
 package dev.fermata.core.space;
 
-import dev.fermata.core.tuple.Patterns.Subject;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.Patterns.Subject;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Outline.Kind;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Outlines {
   private Outlines() {}
 
-  /** The value at this path in its normal form, if there is one. An empty outline changes nothing. */
+  /**
+   * The value at this path in its normal form, if there is one. An empty outline changes nothing.
+   */
   public static @Nullable Json valueAt(Json tuple, List<String> path, Outline outline) {
     var value = tuple.at(path);
     return value == null ? null : normal(value, outline);
@@ -66,10 +69,11 @@ public final class Outlines {
   }
 
   private static Json.Fields record(Json.Fields object, Outline outline, Outline.Type type) {
+    Map<String, Json> fields = object.fields();
     var normal = new TreeMap<String, Json>();
     for (var part : type.getPartsList()) {
-      var name = part.getNamesList().stream().filter(object.fields()::containsKey).findFirst();
-      var value = name.map(object.fields()::get).orElse(Json.Literal.NULL);
+      var name = part.getNamesList().stream().filter(fields::containsKey).findFirst();
+      var value = name.map(fields::get).orElse(Json.Literal.NULL);
       var read = normal(value, outline, part.getType());
       if (read != Json.Literal.NULL && !read.equals(whenMissing(part))) {
         normal.put(part.getNames(0), read);

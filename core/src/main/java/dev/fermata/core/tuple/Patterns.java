@@ -1,11 +1,11 @@
 package dev.fermata.core.tuple;
 
-import dev.fermata.core.schema.Outline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Range;

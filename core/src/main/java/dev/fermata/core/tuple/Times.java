@@ -1,9 +1,6 @@
 package dev.fermata.core.tuple;
 
 import dev.fermata.core.schema.Outline;
-import java.time.Period;
-import java.time.ZoneId;
-import java.util.regex.Pattern;
 import dev.fermata.core.schema.Range.Order;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -14,9 +11,12 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.OffsetTime;
+import java.time.Period;
 import java.time.YearMonth;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Orders times, which tuples hold as ISO 8601 strings that do not sort as the times do. */
@@ -47,8 +47,8 @@ public final class Times {
   }
 
   /**
-   * One spelling for all those that are read as the same value of this kind. Any other text stays as
-   * it is. No time-zone rules are used here either.
+   * One spelling for all those that are read as the same value of this kind. Any other text stays
+   * as it is. No time-zone rules are used here either.
    */
   static String normal(String text, Outline.Kind kind) {
     try {
@@ -74,7 +74,9 @@ public final class Times {
     int bracket = text.endsWith("]") ? text.indexOf('[') : -1;
     var time = OffsetDateTime.parse(bracket < 0 ? text : text.substring(0, bracket));
     var zone =
-        bracket < 0 ? time.getOffset().getId() : zone(text.substring(bracket + 1, text.length() - 1));
+        bracket < 0
+            ? time.getOffset().getId()
+            : zone(text.substring(bracket + 1, text.length() - 1));
     return time.toInstant() + "[" + zone + "]";
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.core.worker;
 
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Claim;
@@ -17,15 +18,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The worker's side of one workflow's conflicts. It keeps the workflow's age as a contender, and
- * asks the shard that refused an attempt for a reservation before the next attempt.
+ * asks the shard that refused an attempt for a reservation before the next attempt. So it does when
+ * checks keep failing, since a workflow that changes nothing makes no attempts.
  */
 final class ConflictRetry {
+  /** After this many checks have failed in a row, the next try needs a reservation. */
+  private static final int FAILED_CHECKS_FOR_QUEUEING = 3;
+
+  /** How much longer a turn may be than the one before, so that one stall counts for little. */
+  private static final int MAX_TURN_GROWTH = 4;
+
+  private static final long NO_TRY = -1;
 
   private final Loop loop;
   private final Router router;
   private Contender contender;
   private @Nullable Conflict conflict;
-  private @Nullable Part reservation;
+
+  /** By shard: its reservations, and its place in a queue. */
+  private final Map<Integer, Part> reservations = new TreeMap<>();
+
+  private int failedChecks;
+  private long tryBegan = NO_TRY;
+  private long triedMillis;
+  private long turnMillis;
   private Runnable stopQueueing = () -> {};
 
   ConflictRetry(String workflow, Loop loop, Router router) {
@@ -46,9 +62,11 @@ final class ConflictRetry {
     return parts.values().stream().map(Part.Builder::build).toList();
   }
 
+  /** The home has the contender of the last attempt, which may lack a conflict counted since. */
   void restore(Contender stored) {
     if (stored.getSince() != 0) {
-      contender = stored;
+      int conflicts = Math.max(stored.getConflicts(), contender.getConflicts());
+      contender = stored.toBuilder().setConflicts(conflicts).build();
     }
   }
 
@@ -57,18 +75,31 @@ final class ConflictRetry {
    * on one of the attempt's shards is left for the attempt to use.
    */
   Contender attempt(List<Part> parts, long wallMillis) {
-    if (contender.getSince() == 0) {
-      contender = contender.toBuilder().setSince(wallMillis).build();
-    }
-    var held = reservation;
-    if (held != null && parts.stream().anyMatch(part -> part.getShard() == held.getShard())) {
-      reservation = null;
+    fixAge(wallMillis);
+    endTry();
+    if (!reservations.isEmpty()) {
+      var used = new TreeMap<>(reservations);
+      used.keySet().retainAll(parts.stream().map(Part::getShard).toList());
+      reservations.keySet().removeAll(used.keySet());
+      giveUpReservations();
+      if (isSlow()) {
+        reservations.putAll(used); // A shard may keep it if the attempt fails, and it lapses late.
+      }
     }
     return contender;
   }
 
   void met(Conflict met) {
     conflict = met;
+  }
+
+  /** Counts a check that found false claims. Returns whether the next try needs a reservation. */
+  boolean checkFailed() {
+    return ++failedChecks >= FAILED_CHECKS_FOR_QUEUEING;
+  }
+
+  boolean hasReservation() {
+    return !reservations.isEmpty();
   }
 
   /** Returns and clears the last attempt's conflict, or null if the run has already handled it. */
@@ -83,29 +114,61 @@ final class ConflictRetry {
    * part's claims that the shard knows to be false.
    */
   void queue(Part part, Consumer<List<Claim>> granted) {
-    contender = contender.toBuilder().setConflicts(contender.getConflicts() + 1).build();
+    fixAge(loop.wallMillis());
+    int conflicts = Math.max(contender.getConflicts() + 1, failedChecks);
+    contender = contender.toBuilder().setConflicts(conflicts).build();
+    endTry();
+    // With several busy shards, the first reservation must outlast one lost try for each other one.
+    long usual = loop.timings().commit().conflictTurnMillis;
+    turnMillis = Math.min(2 * triedMillis, MAX_TURN_GROWTH * Math.max(usual, turnMillis));
     keepQueueing(part, loop.timings().commit().firstQueuePollMillis, granted);
   }
 
   /**
-   * Gives up the reservation or the place in the queue. A workflow must not keep either while it
+   * Gives up the reservations and the place in a queue. A workflow must not keep either while it
    * waits for something else.
    */
   void leave() {
     stopQueueing.run();
     stopQueueing = () -> {};
-    if (reservation != null) {
-      var done =
-          Reservation.newBuilder().setContender(contender).setPart(reservation).setDone(true);
-      router.askSpace(
-          reservation.getShard(), SpaceRequest.newBuilder().setReservation(done), 0, _ -> {});
-      reservation = null;
+    giveUpReservations();
+    failedChecks = 0;
+    tryBegan = NO_TRY;
+    triedMillis = 0;
+    turnMillis = 0;
+  }
+
+  private void giveUpReservations() {
+    for (var part : reservations.values()) {
+      var done = Reservation.newBuilder().setContender(contender).setPart(part).setDone(true);
+      router.askSpace(part.getShard(), SpaceRequest.newBuilder().setReservation(done), 0, _ -> {});
+    }
+    reservations.clear();
+  }
+
+  private void fixAge(long wallMillis) {
+    if (contender.getSince() == 0) {
+      contender = contender.toBuilder().setSince(wallMillis).build();
     }
   }
 
+  private void endTry() {
+    if (tryBegan != NO_TRY) {
+      triedMillis += loop.millis() - tryBegan;
+      tryBegan = NO_TRY;
+    }
+  }
+
+  private boolean isSlow() {
+    return turnMillis > loop.timings().commit().conflictTurnMillis;
+  }
+
   private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
-    reservation = part; // Set now, so that leave() also gives up a place in the queue.
+    reservations.put(part.getShard(), part); // Now, so that leave() gives up a place in the queue.
     var ask = Reservation.newBuilder().setContender(contender).setPart(part);
+    if (isSlow() && Formats.isOn(Formats.LONG_TURNS, router.view())) {
+      ask.setTurnMillis(turnMillis);
+    }
     var request =
         router.askSpace(
             part.getShard(),
@@ -114,6 +177,7 @@ final class ConflictRetry {
             response -> {
               stopQueueing = () -> {};
               if (response.getReservation().getGranted()) {
+                tryBegan = loop.millis();
                 var stale = response.getReservation().getStaleList();
                 granted.accept(
                     part.getClaimsList().stream()

@@ -25,6 +25,7 @@ import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -245,15 +246,15 @@ final class Run {
   }
 
   private void await(ExecutionHandle execution, List<Claim> blockedOn) {
-    conflictRetry.leave();
     if (!blockedOn.isEmpty()) {
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
       boolean recheck = mustRecheck && blocked.getClaimsCount() > 0;
       checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));
-    } else if (parkNow || execution.mustAppend()) {
+    } else if (parkNow || execution.mustAppend() || conflictRetry.hasReservation()) {
       int flow = Flows.of(execution.claims());
       checkAndAppend(execution, false, Append.newBuilder().setParked(true).setFlow(flow));
     } else {
+      conflictRetry.leave();
       permit.release();
       worker.parkLater(this);
     }
@@ -358,17 +359,23 @@ final class Run {
   }
 
   private void end(ExecutionHandle execution, Ending ending) {
+    conflictRetry.leave();
     end(execution, ending, Append.newBuilder());
   }
 
   private void end(ExecutionHandle execution, Ending ending, Append.Builder attempt) {
-    conflictRetry.leave();
     supervision.ended();
     append(attempt.setProgress(execution.drain()).setEnding(ending));
   }
 
   private void checkAndAppend(ExecutionHandle execution, boolean always, Append.Builder how) {
-    Runnable append = () -> append(how.setProgress(execution.drain()));
+    Runnable append =
+        () -> {
+          if (how.getParked()) {
+            conflictRetry.leave();
+          }
+          append(how.setProgress(execution.drain()));
+        };
     if (always || execution.needsCheck() || spaceReads.hasUncheckedSpeculation()) {
       verify(execution, append);
     } else {
@@ -401,9 +408,21 @@ final class Run {
       spaceReads.confirmed();
       execution.checked();
       ifTrue.run();
+    } else if (conflictRetry.checkFailed()) {
+      rewindInTurn(execution, stale);
     } else {
       rewind(execution, stale);
     }
+  }
+
+  /** Gets a reservation on a shard where claims keep turning false, and only then reads again. */
+  private void rewindInTurn(ExecutionHandle execution, List<Claim> stale) {
+    int shard = worker.router.shardOf(stale.getFirst().getPattern().getChannel().getKey());
+    var parts = conflictRetry.parts(execution.claims(), List.of());
+    permit.release();
+    conflictRetry.queue(
+        parts.stream().filter(part -> part.getShard() == shard).findFirst().orElseThrow(),
+        then(more -> rewind(execution, Stream.concat(stale.stream(), more.stream()).toList())));
   }
 
   /**

@@ -241,7 +241,8 @@ final class CarriedFields {
   }
 
   private static boolean changes(Map<ByteString, Long> restored, ByteString tuple) {
-    return restored.entrySet().stream().anyMatch(it -> it.getValue() > 0 && !tuple.equals(it.getKey()));
+    return restored.entrySet().stream()
+        .anyMatch(it -> it.getValue() > 0 && !tuple.equals(it.getKey()));
   }
 
   private static ChannelId seen(Class<?> record, ChannelId channel) {

@@ -1,15 +1,8 @@
 package dev.fermata.core.workflow;
 
-import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
-import dev.fermata.core.schema.Delta;
-import dev.fermata.core.tuple.Limits;
-import dev.fermata.core.workflow.binding.Encoding;
-import dev.fermata.core.workflow.binding.UnknownFields;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 

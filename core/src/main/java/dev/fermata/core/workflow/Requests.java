@@ -157,7 +157,8 @@ final class Requests {
       return conditions.isEmpty() ? literal : pattern.addAllConditions(conditions).build();
     }
     for (var each : asked.conditions()) {
-      pattern.addAllConditions(Conditions.where(asked.channel(), each.field(), each.test(), encoding));
+      pattern.addAllConditions(
+          Conditions.where(asked.channel(), each.field(), each.test(), encoding));
     }
     return pattern.build();
   }

@@ -1,15 +1,15 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.core.workflow.binding.Conditions;
-import dev.fermata.core.schema.Condition;
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.continuations.runtime.Step;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.binding.Conditions;
 import dev.fermata.core.workflow.matching.Want;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
     var transaction = new Transaction(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     forEach(body, "take", op -> transaction.takes.add(want(Want.Verb.TAKE, op)));
     forEach(body, "read", op -> transaction.takes.add(want(Want.Verb.READ, op)));
-    forEach(body, "absent", op -> transaction.absent.add(want(Want.Verb.COUNT, op)));
+    forEach(body, "absent", op -> transaction.absent.add(want(Want.Verb.COUNT, op).whetherAny()));
     forEach(body, "put", op -> transaction.puts.add(put(op)));
     long mostCopies = transaction.puts.stream().mapToLong(Delta::getChange).max().orElse(1);
     if (transaction.puts.size() > Limits.MAX_COPIES / mostCopies) {

@@ -23,7 +23,7 @@ class EqualValuesTest {
   private static final String FOREIGN =
       """
       {'at':'2027-03-01T12:00:00+00:00','zoned':'2027-03-01T11:00:00Z[Europe/Oslo]',
-       'opens':'09:00:00.000+01','period':'P2W','zone':'UTC+1','weight':0.123456789,'size':'MEDIUM',
+       'opens':'09:00:00.000+01:00','period':'P2W','zone':'UTC+1','weight':0.123456789,'size':'MEDIUM',
        'stops':[{'waits':['PT60M','PT1S','PT1H'],'new':1}],'rates':{'PT60S':0.10000000000000000001},
        'payment':{'kind':'card'},'new':true}""";
   private static final String AS_JAVA_WRITES_IT =
@@ -55,7 +55,9 @@ class EqualValuesTest {
     put("slots", FOREIGN);
     put("slots", AS_JAVA_WRITES_IT);
     for (int i = 0; i < others; i++) {
-      put("slots", OTHER.formatted(i, i % 2 == 0 ? "{'kind':'Cash'}" : "{'kind':'card','last4':'1'}"));
+      put(
+          "slots",
+          OTHER.formatted(i, i % 2 == 0 ? "{'kind':'Cash'}" : "{'kind':'card','last4':'1'}"));
     }
 
     assertThat(run("slots", json("{'key':''}")).getResult().toStringUtf8())
@@ -82,7 +84,8 @@ class EqualValuesTest {
       transact("{'put':[{'channel':'all','key':'','tuple':", tuple.toStringUtf8());
     }
     for (int seed = 0; seed < 100; seed++) {
-      var shown = Json.canonical(Encoder.encode(new RandomValues(seed).everything())).toStringUtf8();
+      var shown =
+          Json.canonical(Encoder.encode(new RandomValues(seed).everything())).toStringUtf8();
       var exactly = ":[{'channel':'all','key':'','exactly':";
 
       assertThat(transact("{'absent'" + exactly, shown).getReason()).isEqualTo("no-match");

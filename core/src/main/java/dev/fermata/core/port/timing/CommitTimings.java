@@ -12,10 +12,13 @@ public final class CommitTimings extends TimingGroup {
   public final long forgetGapMillis = vary(2_000);
 
   /**
-   * How long the head of a conflict queue has to check, rewind and prepare. Only a worker that has
-   * died uses it all.
+   * How long the head of a conflict queue has to check, rewind and prepare, unless it asks for
+   * more.
    */
   public final long conflictTurnMillis = vary(300);
+
+  /** The longest exclusive turn. A worker that dies may hold up its channels for this long. */
+  public final long maxConflictTurnMillis = 400 * conflictTurnMillis;
 
   /** The shortest backoff of a contender that its conflict queue has set aside. */
   public final long minAsideMillis = vary(500);

@@ -1,6 +1,5 @@
 package dev.fermata.core.space.channel;
 
-import java.util.LongSummaryStatistics;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
@@ -12,6 +11,7 @@ import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Patterns;
+import java.util.LongSummaryStatistics;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -104,7 +104,9 @@ final class IndexedContents implements Contents {
         : measuredCost(pattern, maxBytes);
   }
 
-  /** Fetches the candidates for their sizes, since the channel's largest tuple may be none of them. */
+  /**
+   * Fetches the candidates for their sizes, since the channel's largest tuple may be none of them.
+   */
   private OptionalLong measuredCost(Pattern pattern, int maxBytes) {
     var sizes = new LongSummaryStatistics();
     indexes

@@ -1,10 +1,10 @@
 package dev.fermata.core.space.channel;
 
-import dev.fermata.core.schema.Outline;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.ExtendIndex;
+import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.StoredIndex;
@@ -44,7 +44,8 @@ final class Indexes {
   /** What an index sorts by. */
   private record Field(List<String> path, Range.Order order, Outline outline) {
     static Field of(Condition condition) {
-      return new Field(condition.getPathList(), condition.getRange().getOrder(), condition.getOutline());
+      return new Field(
+          condition.getPathList(), condition.getRange().getOrder(), condition.getOutline());
     }
 
     boolean isTooLong() {
@@ -57,7 +58,8 @@ final class Indexes {
      */
     Field standIn() {
       var digest = Digests.sha256(StoredIndex.newBuilder().addAllPath(path).build().toByteString());
-      return new Field(List.of("\0" + HexFormat.of().formatHex(digest.toByteArray())), order, outline);
+      return new Field(
+          List.of("\0" + HexFormat.of().formatHex(digest.toByteArray())), order, outline);
     }
 
     StoredIndex emptyIndex() {

@@ -76,9 +76,19 @@ final class ConflictQueue {
           channelParts.stream().filter(channelPart -> isContested(contender, channelPart)).toList();
       long waitMillis =
           Math.min(reservation.getWaitMillis(), deadlines.timings().commit().maxQueueWaitMillis);
+      long exclusiveMillis =
+          Math.clamp(
+              reservation.getTurnMillis(),
+              deadlines.timings().commit().conflictTurnMillis,
+              deadlines.timings().commit().maxConflictTurnMillis);
       var queueEntry =
           new QueueEntry(
-              contender, channelParts, contested, deadlines.millis() + waitMillis, reply);
+              contender,
+              channelParts,
+              contested,
+              deadlines.millis() + waitMillis,
+              exclusiveMillis,
+              reply);
       queueEntries.put(contender.getWorkflow(), queueEntry);
       enter(queueEntry, QueueEntry.State.WAITING, waitMillis);
       consider(queueEntry);
@@ -131,10 +141,7 @@ final class ConflictQueue {
     if (committed || queueEntry.contender.getConflicts() < CONFLICTS_FOR_KEEPING) {
       end(queueEntry);
     } else {
-      move(
-          queueEntry,
-          queueEntry.wasExclusive ? QueueEntry.State.EXCLUSIVE : QueueEntry.State.SHARED,
-          deadlines.timings().commit().conflictTurnMillis);
+      reserve(queueEntry);
     }
   }
 
@@ -185,11 +192,16 @@ final class ConflictQueue {
     } else if (queueEntry.contested.stream()
         .noneMatch(channelPart -> mustWait(queueEntry, channelPart, exclusive))) {
       queueEntry.wasExclusive = exclusive;
-      move(
-          queueEntry,
-          exclusive ? QueueEntry.State.EXCLUSIVE : QueueEntry.State.SHARED,
-          deadlines.timings().commit().conflictTurnMillis);
+      reserve(queueEntry);
       queueEntry.grant(stalePatterns(queueEntry));
+    }
+  }
+
+  private void reserve(QueueEntry queueEntry) {
+    if (queueEntry.wasExclusive) {
+      move(queueEntry, QueueEntry.State.EXCLUSIVE, queueEntry.exclusiveMillis);
+    } else {
+      move(queueEntry, QueueEntry.State.SHARED, deadlines.timings().commit().conflictTurnMillis);
     }
   }
 

@@ -44,8 +44,8 @@ final class Indexer {
   static final long MAX_SCAN_COST = 1 << 16;
 
   /**
-   * A prepare with fewer conflicts than this is refused where it would queue for counters, since its
-   * attempt has holds on other shards meanwhile. Its worker then waits here without any.
+   * A prepare with fewer conflicts than this is refused where it would queue for counters, since
+   * its attempt has holds on other shards meanwhile. Its worker then waits here without any.
    */
   private static final int CONFLICTS_FOR_QUEUEING = 2;
 
@@ -79,7 +79,8 @@ final class Indexer {
 
   /**
    * Runs {@code task} once the request's indexes and counters exist, or {@code tooCostly} if the
-   * request exceeds the limits or is a prepare that should not wait. Usually that happens before this method returns.
+   * request exceeds the limits or is a prepare that should not wait. Usually that happens before
+   * this method returns.
    */
   void whenReadyFor(SpaceRequest request, Runnable task, Runnable tooCostly) {
     var query = request.getRead().getQuery();
@@ -149,7 +150,11 @@ final class Indexer {
     boolean hasTurn;
 
     Preparation(
-        List<Pattern> patterns, boolean counts, boolean mayQueue, Runnable task, Runnable tooCostly) {
+        List<Pattern> patterns,
+        boolean counts,
+        boolean mayQueue,
+        Runnable task,
+        Runnable tooCostly) {
       this.patterns = patterns;
       this.counts = counts;
       this.mayQueue = mayQueue;
@@ -197,7 +202,8 @@ final class Indexer {
         return;
       }
       hasTurn = true;
-      counterTurns.enter(patterns, () -> scheduler.slice(ChannelHashes.of(channel), this::startAgain));
+      counterTurns.enter(
+          patterns, () -> scheduler.slice(ChannelHashes.of(channel), this::startAgain));
     }
 
     private void startAgain() {

@@ -37,6 +37,7 @@ final class QueueEntry {
   final List<ChannelPart> contested;
 
   final long waitsUntilMillis;
+  final long exclusiveMillis;
   final Consumer<ReservationOutcome> reply;
   State state = State.WAITING;
   boolean wasExclusive;
@@ -47,11 +48,13 @@ final class QueueEntry {
       List<ChannelPart> channelParts,
       List<ChannelPart> contested,
       long waitsUntilMillis,
+      long exclusiveMillis,
       Consumer<ReservationOutcome> reply) {
     this.contender = contender;
     this.channelParts = channelParts;
     this.contested = contested;
     this.waitsUntilMillis = waitsUntilMillis;
+    this.exclusiveMillis = exclusiveMillis;
     this.reply = reply;
   }
 

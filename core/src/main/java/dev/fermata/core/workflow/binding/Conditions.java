@@ -1,15 +1,14 @@
 package dev.fermata.core.workflow.binding;
 
-import java.util.TreeMap;
-import dev.fermata.core.tuple.Outlines;
-import dev.fermata.core.schema.Outline;
-import dev.fermata.api.Channel;
 import com.google.protobuf.ByteString;
+import dev.fermata.api.Channel;
 import dev.fermata.api.Is;
 import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Values;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Outlines;
 import dev.fermata.core.workflow.binding.JsonType.EnumOf;
 import dev.fermata.core.workflow.binding.JsonType.MapOf;
 import dev.fermata.core.workflow.binding.JsonType.OptionalOf;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,8 @@ public final class Conditions {
         yield outer.inner(title, component.name(encoding), type, OutlineBuilder.partOf(component));
       }
       case MapOf(_, var value) ->
-          outer.inner(title, name, present(value), Outline.Part.newBuilder().addNames(name).build());
+          outer.inner(
+              title, name, present(value), Outline.Part.newBuilder().addNames(name).build());
       case SealedOf sealed when name.equals(sealed.discriminator()) ->
           outer.inner(title, name, JsonType.of(String.class), null);
       case SealedOf sealed -> inVariants(outer, sealed, name);
@@ -174,10 +175,12 @@ public final class Conditions {
             .map(it -> inside(new Field(outer.title, outer.path, it, null, guards), name))
             .toList();
     var first = fields.getFirst();
-    boolean sameType = fields.stream().allMatch(it -> it.path.equals(first.path) && it.type.equals(first.type));
+    boolean sameType =
+        fields.stream().allMatch(it -> it.path.equals(first.path) && it.type.equals(first.type));
     return fields.stream().allMatch(first::equals)
         ? first
-        : new Field(first.title, first.path, sameType ? first.type : JsonType.UNKNOWN, null, guards);
+        : new Field(
+            first.title, first.path, sameType ? first.type : JsonType.UNKNOWN, null, guards);
   }
 
   /**

@@ -124,7 +124,9 @@ final class OutlineBuilder {
       }
       case SealedOf sealed -> {
         outline.setKind(Kind.VARIANTS).setDiscriminator(sealed.discriminator());
-        sealed.records().forEach(it -> outline.addParts(part(it).addNames(sealed.nameOf(it.type()))));
+        sealed
+            .records()
+            .forEach(it -> outline.addParts(part(it).addNames(sealed.nameOf(it.type()))));
       }
       case OptionalOf _, JsonType.Unsupported _ -> {}
     }
@@ -157,7 +159,8 @@ final class OutlineBuilder {
       aliases.add(inJava.get(i));
       aliases.removeAll(written);
       if (!aliases.isEmpty()) {
-        constants.add(Outline.Part.newBuilder().addNames(written.get(i)).addAllNames(aliases).build());
+        constants.add(
+            Outline.Part.newBuilder().addNames(written.get(i)).addAllNames(aliases).build());
       }
     }
     return constants;

@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow.binding;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.binding.JsonType.ListOf;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 
@@ -66,7 +66,8 @@ public final class UnknownFields {
   public static ByteString without(ByteString tuple, Class<?> record, Encoding encoding) {
     var type = JsonType.of(record);
     try {
-      return Encoder.encode(Decoder.TUPLE.decode(Json.parse(tuple), type, encoding), type, encoding);
+      return Encoder.encode(
+          Decoder.TUPLE.decode(Json.parse(tuple), type, encoding), type, encoding);
     } catch (TypeMismatch | IllegalArgumentException _) {
       return ByteString.EMPTY; // The program cannot read it, or cannot write it again.
     }

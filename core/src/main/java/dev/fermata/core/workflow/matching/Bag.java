@@ -1,19 +1,19 @@
 package dev.fermata.core.workflow.matching;
 
-import dev.fermata.core.tuple.Patterns.Subject;
-import dev.fermata.core.tuple.Json;
-import java.util.SequencedMap;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.Patterns.Subject;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -136,10 +136,7 @@ final class Bag {
 
   /** Adds a tuple to one field's index, or removes it if {@code present} is false. */
   private static void enter(
-      Map<ByteString, Set<ByteString>> index,
-      Subject subject,
-      ByteString tuple,
-      boolean present) {
+      Map<ByteString, Set<ByteString>> index, Subject subject, ByteString tuple, boolean present) {
     var value = subject.in(Json.parse(tuple));
     if (value == null) {
       return;

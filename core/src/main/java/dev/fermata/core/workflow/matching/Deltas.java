@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow.matching;
 
-import java.util.SequencedMap;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.ToLongFunction;
 
 /** Net changes to the counts of tuples. Those of private channels start from nothing. */

@@ -37,6 +37,7 @@ final class Matcher {
     var first = wants.getFirst();
     switch (first.verb()) {
       case COUNT -> count(first);
+      case EXISTS -> exists(first);
       case TAKE_ALL, READ_ALL -> pickAll();
       case TAKE, READ -> choose();
     }
@@ -51,6 +52,16 @@ final class Matcher {
     pinMalformed(0, sample);
     finding.setAlternative(1).setCount(Math.max(0, count - sample.malformedTotal()));
     finding.addFloors(exactly).addCeilings(exactly);
+  }
+
+  private void exists(Want want) throws PageWanted {
+    long count = pageCache.count(want.pattern());
+    finding.setAlternative(1).setCount(count);
+    if (count > 0) {
+      finding.addFloors(seenCopies(0, ByteString.EMPTY, 1, count));
+    } else {
+      finding.addCeilings(seenCopies(0, ByteString.EMPTY, 0, 0));
+    }
   }
 
   private void pickAll() throws PageWanted {

@@ -23,7 +23,9 @@ public record Want(
     READ,
     TAKE_ALL,
     READ_ALL,
-    COUNT
+    COUNT,
+    /** A count of which it matters only whether it is zero. */
+    EXISTS
   }
 
   public ChannelId channel() {
@@ -33,6 +35,11 @@ public record Want(
   /** Returns the same want with another pattern and an unchanged digest. */
   public Want translated(Pattern other) {
     return new Want(alternative, verb, other, shared, copies, digest);
+  }
+
+  /** Returns this count as one that claims only whether it is zero. The digest is unchanged. */
+  public Want whetherAny() {
+    return new Want(alternative, Verb.EXISTS, pattern, shared, copies, digest);
   }
 
   public boolean takes() {

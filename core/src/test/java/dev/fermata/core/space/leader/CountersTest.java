@@ -82,7 +82,9 @@ class CountersTest {
 
   private void check(List<Claim> claims) {
     rig.snapshots.check(
-        claims, (_, stale) -> answers.add(stale.size() + " stale"), () -> answers.add("too costly"));
+        claims,
+        (_, stale) -> answers.add(stale.size() + " stale"),
+        () -> answers.add("too costly"));
   }
 
   private static List<Claim> ranges(String channel, int first, int count, int width) {

@@ -1,0 +1,27 @@
+# 58. A workflow that needed over 300 ms starved
+
+## How it showed
+
+Beside 20 small commits a second, a `takeAll` of 40,000 tuples had not ended after 60 s. A workflow that computed for half a second was paused as a runaway, when its lost tries added up.
+
+## Cause
+
+An exclusive turn always lapsed after 300 ms. A rewind that loaded the journal forgot the last conflict, so a long workflow might never earn a turn.
+A workflow that only read, aborted or called never got a turn at all, and a turn was given up before the check that precedes a call.
+
+## Fix
+
+A worker asks for a turn of twice the time that its lost tries took, and at most four times the last one. So a turn also outlasts the tries that are lost on other busy shards.
+After three failed checks in a row, a workflow queues for a turn as a refused attempt does. It keeps its turns until its check has passed, and gives all of them up before it waits.
+
+What is left: a turn lasts at most two minutes. A workflow that runs for longer than that without waiting can still be overtaken.
+
+## Test
+
+`StarvationTest`.
+
+## Cost
+
+Writers to a channel wait while a slow workflow has its turn there, and until the turn lapses or the workflow is resumed if its worker dies. A reservation has a new field (format 7).
+
+## Review

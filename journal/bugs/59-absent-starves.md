@@ -1,0 +1,23 @@
+# 59. A transaction with `absent` starved on a busy channel
+
+## How it showed
+
+Beside 1,200 puts a second, `absent` on that channel was rewound a thousand times, and its client got 503 in place of `no-match`.
+
+## Cause
+
+`absent` was a count, which claims the exact number. An abort had to find the same number again at its position.
+
+## Fix
+
+It claims only that there is at least one, or none. A workflow's count does claim its number, and now gets a turn ([58](58-slow-workflows-starve.md)).
+
+## Test
+
+`StarvationTest.absentIsRefusedAtOnceOnAChannelThatKeepsGrowing`.
+
+## Cost
+
+None. The journal's form is unchanged.
+
+## Review
