@@ -42,8 +42,10 @@ What else has to survive for the same calls to be made again:
   But after a rewind that is true of the approver's call too, until the program gets back to it. So only an explicit
   cancellation cancels, and a call that the new run never makes again stays open until the workflow ends.
 
-Timers are the one exception to "never again". A timed take that succeeded has cancelled its timer, and if it is rewound and
-now has to wait, the timer starts afresh. A cancelled *call* that is wanted again is `LOST`, even a keyed one.
+A cancellation is no answer. A timed take that succeeded has cancelled its timer, and if it is rewound and
+now has to wait, the timer starts afresh. A cancelled keyed call that is wanted again is sent again, and a once call is `LOST`.
+
+A branch's place in the tree proved not to be enough, since a rewind can move it. [Bug 1](bugs/01-rewind-repeats-a-call.md) says what was added.
 
 `ExecutionTest` shows the answers, their order, time and chance surviving a rewind, and a changed request being a new call.
 `ProbesTest` rewinds twenty increments of one counter and counts twenty calls.

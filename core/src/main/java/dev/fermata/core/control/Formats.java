@@ -79,6 +79,12 @@ public final class Formats {
   /** A contender may ask for a longer exclusive reservation. */
   public static final int LONG_TURNS = 7;
 
+  /**
+   * Workflows note what their keys stand for, and journal renamings after a rewind. Homes keep the
+   * worker's order of answers, and open cancelled calls again.
+   */
+  public static final int STABLE_REWINDS = 7;
+
   public static final int NEWEST = 7;
 
   private Formats() {}

@@ -287,6 +287,7 @@ public final class ClientService {
         Input.newBuilder()
             .setWorkflow(id)
             .setArrivedWallMillis(loop.arrivalWallMillis())
+            .setPosted(Formats.isOn(Formats.STABLE_REWINDS, router.view()))
             .addAnswers(Caller.answer(parsed.get().call(), status, body));
     begin(
         id,

@@ -117,10 +117,7 @@ final class Migration {
     } else if (found.getCommitting() && !options.dryRun()) {
       migrator.loop.after(migrator.loop.timings().rpc().retryPauseMillis, this::attempt);
     } else {
-      // The replay comes after all the lane's work for running workflows.
-      migrator.programLoader.load(
-          latest,
-          program -> migrator.scheduler.slice(latest.hashCode(), () -> check(found, program)));
+      migrator.programLoader.load(latest, program -> check(found, program));
     }
   }
 
@@ -149,13 +146,42 @@ final class Migration {
             .setFacts(options.allowRepeats() ? facts.toBuilder().clearCalls().build() : facts)
             .setFailed(found.getStatus().getPaused().getReason().equals("failed"))
             .setWallMillis(migrator.loop.wallMillis());
-    migrator.supervisor.checkMigration(
-        program,
-        question.build(),
-        verdict ->
-            verdict.ifPresentOrElse(
-                given -> onVerdict(found, program.hash(), given),
-                () -> release(found, () -> end(Kind.UNKNOWN, "Its replay was interrupted."))));
+    Runnable decide =
+        () -> replay(found, program, question.build(), it -> onVerdict(found, program.hash(), it));
+    if (question.getFacts().getCallsCount() == 0) {
+      decide.run(); // No call can be repeated, so a rewind after the migration does no harm.
+      return;
+    }
+    var claimsOnly = question.clone().setClaimsOnly(true).build();
+    migrator.programLoader.load(
+        found.getHistory().getStart().getProgram(),
+        old ->
+            replay(
+                found,
+                old,
+                claimsOnly,
+                verdict -> {
+                  question.addAllOldClaims(verdict.getClaimsList());
+                  decide.run();
+                }));
+  }
+
+  /** The replay comes after all the lane's work for running workflows. */
+  private void replay(
+      Extracted found,
+      Program program,
+      MigrationQuestion question,
+      Consumer<MigrationVerdict> then) {
+    Runnable interrupted =
+        () -> release(found, () -> end(Kind.UNKNOWN, "Its replay was interrupted."));
+    migrator.scheduler.slice(
+        program.hash().hashCode(),
+        () -> {
+          if (!abandoned) {
+            migrator.supervisor.checkMigration(
+                program, question, verdict -> verdict.ifPresentOrElse(then, interrupted));
+          }
+        });
   }
 
   private void onVerdict(Extracted found, ByteString program, MigrationVerdict verdict) {

@@ -4,6 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
 import dev.fermata.core.schema.Append;
@@ -454,7 +455,7 @@ final class Run {
   private void appendInOrder(List<Append> pieces) {
     var builder = pieces.getFirst().toBuilder();
     builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
-    builder.setStartNonce(startNonce);
+    builder.setStartNonce(startNonce).setSeenInOrder(hasStableRewinds());
     var append = pendingAppend.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
     pendingAppend = new PendingAppend();
     worker.appending(this);
@@ -582,11 +583,18 @@ final class Run {
             program ->
                 skippingDamage(
                     () -> {
-                      execution = supervision.open(program, history);
+                      execution =
+                          supervision.open(
+                              program,
+                              history.toBuilder().setTakesNotes(hasStableRewinds()).build());
                       if (load != null) {
                         pendingAppend.resumed(execution.replayed());
                       }
                     })));
+  }
+
+  private boolean hasStableRewinds() {
+    return Formats.isOn(Formats.STABLE_REWINDS, worker.router.view());
   }
 
   private void skippingDamage(Runnable restoring) {

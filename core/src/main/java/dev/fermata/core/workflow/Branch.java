@@ -1,14 +1,17 @@
 package dev.fermata.core.workflow;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.CommitActions;
+import dev.fermata.core.schema.journal.MatchNote;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One branch of a workflow. It stays in its {@link Tree} until it is joined or cancelled. */
@@ -28,9 +31,53 @@ final class Branch implements OwnChannels.Observer {
       @Nullable Reply outcome,
       long endedAs) {}
 
+  /** What a checkpoint holds of a branch from format 7, besides {@link Saved}. */
+  record Marks(
+      long site,
+      long content,
+      int[] parts,
+      boolean hasItem,
+      int latestCall,
+      int draws,
+      int waitsForSpace,
+      long[] repeats) {}
+
+  private static final int MAX_REPEATS_COUNTED = 256;
+  private static final int[] NO_PARTS = {};
+
   private final int number;
   final int parentNumber;
-  final long path;
+
+  /** It is final from the branch's first step. */
+  long path;
+
+  /** Hashes of its code and of what it was given, by which it is known after a rewind; or 0. */
+  long site;
+
+  long content;
+  int[] parts = NO_PARTS;
+
+  /** Whether it is a member of a {@code forkEach}. */
+  boolean hasItem;
+
+  /** Whether its path is known to be in the notes. Not saved. */
+  boolean noted;
+
+  /** How many of its draws have been noted. */
+  int draws;
+
+  /** The order of the last call or timer whose answer has come before its present step. */
+  int latestCall;
+
+  /** How many of its blocking matches on the space have ended. */
+  int waitsForSpace;
+
+  /** While it waits for the space: the last answer before that, and how it ended in another run. */
+  ByteString answerBeforeWait = ByteString.EMPTY;
+
+  @Nullable MatchNote earlierWait;
+
+  private @Nullable Map<Long, Integer> repeats;
 
   /** Null for the root, and once this branch has left the tree. */
   @Nullable Branch parent;
@@ -115,12 +162,51 @@ final class Branch implements OwnChannels.Observer {
     return count(asked, 1) - 1;
   }
 
+  /** Counts a fork or a draw, by its hash, and returns how often it was made before, if known. */
+  int repeatsOf(long hash) {
+    if (repeats == null || (repeats.size() >= MAX_REPEATS_COUNTED && !repeats.containsKey(hash))) {
+      repeats = new LinkedHashMap<>(2);
+    }
+    return repeats.merge(hash, 1, Integer::sum) - 1;
+  }
+
+  /** Notes that its next steps come after the answer to the call or timer of this order. */
+  void follow(int order) {
+    latestCall = Math.max(latestCall, order);
+  }
+
+  Marks marks() {
+    var counts = repeats == null ? Map.<Long, Integer>of() : repeats;
+    long[] pairs =
+        counts.entrySet().stream()
+            .flatMapToLong(count -> LongStream.of(count.getKey(), count.getValue()))
+            .toArray();
+    return new Marks(site, content, parts, hasItem, latestCall, draws, waitsForSpace, pairs);
+  }
+
+  Branch with(Marks marks) {
+    site = marks.site();
+    content = marks.content();
+    parts = marks.parts();
+    hasItem = marks.hasItem();
+    latestCall = marks.latestCall();
+    draws = marks.draws();
+    waitsForSpace = marks.waitsForSpace();
+    var counts = new LinkedHashMap<Long, Integer>(2);
+    for (int i = 0; i < marks.repeats().length; i += 2) {
+      counts.put(marks.repeats()[i], (int) marks.repeats()[i + 1]);
+    }
+    repeats = counts;
+    return this;
+  }
+
   void end(Reply outcome, long endedAs) {
     this.outcome = outcome;
     this.endedAs = endedAs;
     routine = null;
     waitingFor = null;
     timesAsked = null;
+    repeats = null;
   }
 
   Location location() {

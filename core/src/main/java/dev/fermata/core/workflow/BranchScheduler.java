@@ -67,10 +67,12 @@ final class BranchScheduler {
   private boolean runNextReady(long wallMillis) throws PageWanted {
     var branch = queues.nextReady();
     if (branch == null) {
+      interpreter.names().allStarted();
       return false;
     }
     var wait = branch.waitingFor;
     if (wait == null) {
+      interpreter.names().starting(branch);
       interpreter.run(branch, null);
     } else if (!tryInner(branch, wait, wallMillis)) {
       queues.park(branch, wait);
@@ -94,9 +96,15 @@ final class BranchScheduler {
         if (reply == null) {
           return false;
         }
+        for (var member : joining.members()) {
+          if (!(member.outcome instanceof Reply.Cancelled)) {
+            branch.follow(member.latestCall);
+          }
+        }
         finish(branch, joining.event(), reply);
       }
       case Wait.Closing(var result) -> {
+        branch.children().forEach(child -> branch.follow(child.latestCall));
         var outcome = interpreter.tree().close(branch, result);
         if (outcome == null) {
           return false;
@@ -106,7 +114,9 @@ final class BranchScheduler {
       }
       case Wait.ReadingClock clock -> {
         var recorded = journal.expected();
-        long now = recorded == null ? memo(clock, wallMillis) : recorded.getWallMillis();
+        // A replay makes the memo too, since older versions did not store all of them.
+        long remembered = memo(clock, recorded == null ? wallMillis : recorded.getWallMillis());
+        long now = recorded == null ? remembered : recorded.getWallMillis();
         calls.checkBudget(branch);
         finish(
             branch, clock.event().setWallMillis(now), new Reply.Value(Instant.ofEpochMilli(now)));
@@ -119,9 +129,28 @@ final class BranchScheduler {
   }
 
   private boolean outer() throws PageWanted {
-    var reader = queues.nextToRead();
+    // A branch that polls must not keep the others waiting for ever, whatever their turns are.
+    boolean polls = interpreter.readsInARow >= MAX_READS_IN_A_ROW;
+    var reader = queues.nextToRead(true);
+    if (polls
+        && reader != null
+        && reader.waitingFor instanceof Wait.Matching it
+        && !it.blocking()) {
+      reader = queues.nextToRead(false);
+    }
+    boolean answersFirst = reader == null || polls;
+    var move = answersFirst ? interpreter.cutOffCalls().nextMove() : null;
+    if (move != null) {
+      rekey(move.branch(), move.key());
+      return true;
+    }
+    if (reader == null) {
+      // The answer that a reader was behind may have been a cancellation, which is now undone.
+      reader = queues.nextToRead(true);
+      answersFirst = reader == null || polls;
+    }
     var answered = calls.nextAnswered();
-    if (answered != null && (reader == null || interpreter.readsInARow >= MAX_READS_IN_A_ROW)) {
+    if (answered != null && answersFirst) {
       deliverAnswer(answered);
     } else if (reader != null && reader.waitingFor instanceof Wait.Matching matching) {
       var finding = channels.match(matching.wants(), fitFor(matching));
@@ -161,6 +190,8 @@ final class BranchScheduler {
         throw journal.diverged(recorded, "the workflow is " + mode, branch.location());
       }
       readSpace(branch, matching, recorded.getFinding());
+    } else if (call != null && recorded.getVerb() == Event.Verb.RENAME) {
+      rekey(branch, recorded.getName());
     } else if (call != null && calls.answerTo(call.getCall()) != null) {
       deliverAnswer(branch);
     } else {
@@ -168,6 +199,14 @@ final class BranchScheduler {
       throw journal.diverged(recorded, "the program waits for another " + asked, branch.location());
     }
     return true;
+  }
+
+  private void rekey(Branch branch, ByteString key) {
+    var wait = Objects.requireNonNull(branch.waitingFor);
+    interpreter.names().rename(branch, Objects.requireNonNull(wait.awaitedCall()).getCall(), key);
+    interpreter.keyListener.accept(key);
+    queues.rekey(branch, wait, key);
+    calls.checkBudget(branch);
   }
 
   private void readSpace(Branch branch, Wait.Matching matching, Finding finding) {
@@ -186,6 +225,11 @@ final class BranchScheduler {
       queues.readAgain(); // Blocked branches may have read before this snapshot.
     }
     interpreter.carriedFields().matched(branch.number(), matching, finding);
+    for (var pick : finding.getPicksList()) {
+      if (!matching.wants().get(pick.getWant()).shared()) {
+        branch.follow(interpreter.names().latestOnPrivateChannels);
+      }
+    }
     channels.apply(finding, matching.wants(), branch, number);
     Budget.TUPLE_BYTES.check(channels.sizeBytes(), branch::location);
     interpreter.run(
@@ -194,6 +238,8 @@ final class BranchScheduler {
 
   private void deliverAnswer(Branch branch) {
     interpreter.readsInARow = 0;
+    var awaited = Objects.requireNonNull(branch.waitingFor).awaitedCall();
+    interpreter.cutOffCalls().answered(branch, Objects.requireNonNull(awaited).getCall());
     switch (branch.waitingFor) {
       case Wait.Calling calling -> {
         var answer = Objects.requireNonNull(calls.answerTo(calling.intent().getCall()));

@@ -40,12 +40,20 @@ final class Checkpoints implements HostObjects {
 
   /** Throws an {@link UnsavableException} if a branch holds something that cannot be saved. */
   static ByteString save(Interpreter interpreter) {
-    var state = interpreter.program().code().save(interpreter.save(), new Checkpoints(interpreter));
+    var whole =
+        interpreter.takesNotes()
+            ? List.of(interpreter.save(), interpreter.names().save())
+            : interpreter.save();
+    var state = interpreter.program().code().save(whole, new Checkpoints(interpreter));
     return UnsafeByteOperations.unsafeWrap(state);
   }
 
   static void restore(Interpreter blank, ByteString state) {
     var saved = blank.program().code().restore(state.toByteArray(), new Checkpoints(blank));
+    if (saved instanceof List<?> parts && parts.getLast() instanceof Names.Saved names) {
+      blank.names().restore(names);
+      saved = parts.getFirst();
+    }
     if (!(saved instanceof Interpreter.Saved whole)) {
       throw new IllegalArgumentException("it is not a workflow's");
     }
@@ -65,6 +73,7 @@ final class Checkpoints implements HostObjects {
   public @Nullable List<?> takeApart(Object object) {
     return switch (object) {
       case Interpreter _ -> List.of();
+      case Branch branch when interpreter.takesNotes() -> List.of(branch.save(), branch.marks());
       case Branch branch -> List.of(branch.save());
       case ByteString bytes -> List.of(bytes.toByteArray());
       case CallFailed failed ->
@@ -86,6 +95,8 @@ final class Checkpoints implements HostObjects {
       return interpreter;
     }
     return switch (parts.getFirst()) {
+      case Branch.Saved saved when parts.getLast() instanceof Branch.Marks marks ->
+          Branch.restore(saved).with(marks);
       case Branch.Saved saved -> Branch.restore(saved);
       case byte[] bytes -> ByteString.copyFrom(bytes);
       case CallFailed.Kind kind -> failure(kind, parts);

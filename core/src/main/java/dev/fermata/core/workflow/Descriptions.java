@@ -54,6 +54,7 @@ final class Descriptions {
       case MATCH -> event.hasFinding() ? finding(event.getFinding()) : "";
       case NOW -> Instant.ofEpochMilli(event.getWallMillis()).toString();
       case EXPIRE -> "its time is up";
+      case RENAME -> "it goes on under another key, after a rewind";
       case SLEEP, JOIN, UNRECOGNIZED -> "";
     };
   }

@@ -93,7 +93,7 @@ public final class Execution {
    * @throws DamagedCheckpoint if the checkpoint cannot be restored
    */
   public static Execution resume(Program program, History history) {
-    var calls = new KnownCalls();
+    var calls = new KnownCalls(new Notes(history.getTakesNotes()));
     history.getAnswersList().forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
     long from = history.getCheckpoint().getAt();
@@ -189,6 +189,8 @@ public final class Execution {
         takeCheckpoint(progress);
       }
     }
+    // An ended run can still be rewound, after a conflict or a pause, and then needs its memos.
+    progress.addAllIntents(calls.drainMemos());
     return progress.build();
   }
 
@@ -416,7 +418,7 @@ public final class Execution {
   }
 
   private Interpreter restore(Start start, KnownCalls known) {
-    var restored = new Interpreter(program, start, known);
+    var restored = new Interpreter(program, start, known, journal);
     restored.keyListener = keyListener;
     if (checkpoint.getAt() > 0) {
       try {

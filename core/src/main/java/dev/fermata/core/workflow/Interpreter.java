@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.api.Fork;
 import dev.fermata.continuations.library.Formats;
 import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Frames;
@@ -41,6 +42,9 @@ final class Interpreter {
   private final Program program;
   private final Start start;
   private final OwnChannels channels;
+  private final Notes notes;
+  private final Names names;
+  private final CutOffCalls cutOffCalls;
   private final Queues queues;
   private final Tree tree;
   private final MalformedTuples malformed;
@@ -58,12 +62,15 @@ final class Interpreter {
 
   Consumer<ByteString> keyListener = _ -> {};
 
-  Interpreter(Program program, Start start, KnownCalls calls) {
+  Interpreter(Program program, Start start, KnownCalls calls, JournalTail journal) {
     this.program = program;
     this.start = start;
     channels = new OwnChannels(start.getWorkflow(), program.isReadOnly(start.getType()));
     malformed = new MalformedTuples(Encoding.of(start));
-    queues = new Queues(calls);
+    notes = calls.notes();
+    names = new Names(notes, journal, start.getSecret(), program.hash());
+    cutOffCalls = new CutOffCalls(calls, names, start.getSecret());
+    queues = new Queues(calls, cutOffCalls, new ReadOrder(calls, names));
     tree = new Tree(channels, queues);
   }
 
@@ -109,6 +116,18 @@ final class Interpreter {
 
   Queues queues() {
     return queues;
+  }
+
+  boolean takesNotes() {
+    return notes.isEnabled();
+  }
+
+  Names names() {
+    return names;
+  }
+
+  CutOffCalls cutOffCalls() {
+    return cutOffCalls;
   }
 
   Tree tree() {
@@ -194,6 +213,7 @@ final class Interpreter {
     if (shared) {
       queues.signalStaged(channel);
     } else {
+      names.latestOnPrivateChannels = Math.max(names.latestOnPrivateChannels, running().latestCall);
       queues.signalPrivatePut(channel);
     }
   }
@@ -203,7 +223,9 @@ final class Interpreter {
    */
   Branch fork(Class<?> kind, Object task, @Nullable Object... arguments) {
     var continuation = program.entryOf(kind).startOn(Objects.requireNonNull(task), arguments);
-    return tree.fork(running(), new Routine.Code(continuation));
+    var child = tree.fork(running(), new Routine.Code(continuation));
+    names.forked(running(), child, task, kind == Fork.Each.class ? arguments[1] : task);
+    return child;
   }
 
   <T extends @Nullable Object> T copy(T value) {
@@ -211,9 +233,17 @@ final class Interpreter {
   }
 
   ByteString nextKey(String purpose, ByteString request) {
-    var key = Keys.next(start.getSecret(), running(), purpose, request);
+    names.derivesKey(running());
+    var key = names.untaken(Keys.next(start.getSecret(), running(), purpose, request));
     keyListener.accept(key);
     return key;
+  }
+
+  /** Returns the key for a reading of the clock, or for a random number, which is unique. */
+  ByteString nextDraw(String purpose, boolean unique) {
+    names.derivesKey(running());
+    var key = Keys.next(start.getSecret(), running(), purpose, ByteString.EMPTY);
+    return names.draw(running(), key, unique);
   }
 
   long nextPrivateChannel() {
@@ -234,6 +264,7 @@ final class Interpreter {
 
   void restore(Saved saved) {
     tree.restore(saved.tree());
+    tree.branches().forEach(names::restored);
     queues.restore(saved.queues());
     channels.restore(saved.channels());
     channelTypes = saved.channelTypes();

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 /**
  * Derives call keys, ids and random numbers from a workflow's secret. They depend on the branch's
  * place in the tree and on what it asks, but not on how branches interleave, so a rewind finds the
- * same ones again.
+ * same ones again. If it has moved them, {@link Names} and {@link CutOffCalls} find them.
  */
 final class Keys {
   private static final int KEY_BYTES = 16;
@@ -45,7 +45,16 @@ final class Keys {
    * Hashes a branch's path from the root, so that it takes constant space however deep forks nest.
    */
   static long childPath(long parentPath, int ordinal) {
-    long mixed = (parentPath + ordinal + 1) * 0x9e3779b97f4a7c15L;
+    return scramble(parentPath + ordinal + 1);
+  }
+
+  /** Adds a value to a hash. */
+  static long mix(long hash, long value) {
+    return scramble(scramble(hash + 1) + value);
+  }
+
+  private static long scramble(long value) {
+    long mixed = value * 0x9e3779b97f4a7c15L;
     mixed = (mixed ^ (mixed >>> 32)) * 0xd6e8feb86659fd93L;
     return mixed ^ (mixed >>> 32);
   }

@@ -32,13 +32,21 @@ final class KnownCalls {
     /** What the waiter asked. */
     @Nullable Intent intent;
 
+    /** The waiter may yet move to another key, so nothing is sent or delivered. */
+    boolean held;
+
+    /** It is a cancelled keyed call, and its waiter needs its answer after all. */
+    boolean wantedAgain;
+
+    /** Runs when the waiter's intent is drained. */
+    Runnable onDrain = () -> {};
+
     Entry(ByteString key) {
       this.key = key;
     }
 
-    /** Whether this is a cancelled timer. Unlike a call, a timer can safely be started again. */
-    boolean isCancelledTimer() {
-      return answer != null && answer.getKind() == Answer.Kind.CANCELLED && isTimer();
+    boolean isCancelled() {
+      return answer != null && answer.getKind() == Answer.Kind.CANCELLED;
     }
 
     boolean isTimer() {
@@ -46,10 +54,13 @@ final class KnownCalls {
     }
 
     boolean needsIntent() {
-      return waiter != null && (!recorded || isCancelledTimer());
+      return waiter != null
+          && !held
+          && (!recorded || (isCancelled() && (isTimer() || wantedAgain)));
     }
   }
 
+  private final Notes notes;
   private final Map<ByteString, Entry> entries = new LinkedHashMap<>();
   private final PriorityQueue<Entry> deliverable =
       new PriorityQueue<>(Comparator.comparingInt(entry -> entry.answeredAs));
@@ -60,9 +71,17 @@ final class KnownCalls {
   private int waiters;
   private long awaitedBytes;
 
+  KnownCalls(Notes notes) {
+    this.notes = notes;
+  }
+
+  Notes notes() {
+    return notes;
+  }
+
   /** The same calls and answers, with no branch attached. */
   KnownCalls detachedCopy() {
-    var copy = new KnownCalls();
+    var copy = new KnownCalls(notes);
     for (var entry : entries.values()) {
       var same = copy.entry(entry.key);
       same.recorded = entry.recorded;
@@ -82,14 +101,19 @@ final class KnownCalls {
     if (answer.getKind() == Answer.Kind.ACCEPTED) {
       return;
     }
+    if (Notes.isKeyOfNotes(answer.getCall())) {
+      notes.read(answer.getBody());
+      return;
+    }
     var entry = entry(answer.getCall());
-    // A restarted timer may get its old cancellation again. Its expiry then replaces that.
+    // A reopened call or timer may get its old cancellation again. Its answer then replaces that.
     boolean outdated =
-        entry.answer != null
-            && entry.answer.getKind() == Answer.Kind.CANCELLED
-            && answer.getKind() == Answer.Kind.TIMED_OUT
-            && (entry.intent == null || entry.isCancelledTimer());
+        entry.isCancelled() && (answer.getKind() != Answer.Kind.CANCELLED || answer.getWithdrawn());
+    if (outdated) {
+      deliverable.remove(entry);
+    }
     if (entry.answer == null || outdated) {
+      entry.wantedAgain = false;
       entry.recorded = true;
       entry.answer = answer;
       entry.answeredAs = ++answers;
@@ -100,6 +124,17 @@ final class KnownCalls {
   @Nullable Answer answerTo(ByteString key) {
     var entry = entries.get(key);
     return entry == null ? null : entry.answer;
+  }
+
+  boolean isRecorded(ByteString key) {
+    var entry = entries.get(key);
+    return entry != null && entry.recorded;
+  }
+
+  /** Returns the call's place in the order of answers. An open call comes last. */
+  int answeredAs(ByteString key) {
+    var entry = entries.get(key);
+    return entry == null || entry.answer == null ? Integer.MAX_VALUE : entry.answeredAs;
   }
 
   /**
@@ -115,12 +150,32 @@ final class KnownCalls {
     return fresh;
   }
 
-  void attach(Intent intent, Branch waiter) {
+  /**
+   * @param held whether to do nothing about the call until it is {@linkplain #release released}
+   * @param onDrain runs whenever the call is handed to the home
+   */
+  void attach(Intent intent, Branch waiter, boolean held, Runnable onDrain) {
     var entry = entry(intent.getCall());
+    entry.held = held;
+    entry.onDrain = onDrain;
     entry.waiter = waiter;
     entry.intent = intent;
     waiters++;
     awaitedBytes += bytesOf(intent);
+    enqueue(entry);
+  }
+
+  void release(ByteString key) {
+    var entry = entry(key);
+    entry.held = false;
+    enqueue(entry);
+  }
+
+  /** Has a cancelled keyed call sent again, in place of delivering its cancellation. */
+  void reopen(ByteString key) {
+    var entry = entry(key);
+    deliverable.remove(entry);
+    entry.wantedAgain = true;
     enqueue(entry);
   }
 
@@ -130,6 +185,7 @@ final class KnownCalls {
     awaitedBytes -= entry.intent == null ? 0 : bytesOf(entry.intent);
     entry.waiter = null;
     entry.intent = null;
+    entry.onDrain = () -> {};
     if (!entry.recorded) {
       entries.remove(key);
     } else if (entry.answer == null) {
@@ -169,12 +225,25 @@ final class KnownCalls {
     return !entries.isEmpty() && entries.stream().anyMatch(test);
   }
 
-  List<Intent> drainIntents() {
-    var intents = new ArrayList<>(memos);
+  /** Returns the new readings of the clock, and the notes, including those on drained intents. */
+  List<Intent> drainMemos() {
+    var drained = new ArrayList<>(memos);
     memos.clear();
+    var noted = notes.drain();
+    if (noted != null) {
+      drained.add(noted);
+    }
+    return drained;
+  }
+
+  List<Intent> drainIntents() {
+    var intents = new ArrayList<Intent>();
     for (var entry : unrecorded) {
       if (entry.needsIntent()) {
-        intents.add(Objects.requireNonNull(entry.intent));
+        var intent = Objects.requireNonNull(entry.intent);
+        boolean reopens = entry.recorded && notes.isEnabled();
+        intents.add(reopens ? intent.toBuilder().setReopen(true).build() : intent);
+        entry.onDrain.run();
         entry.recorded = true;
         entry.answer = null;
       }
@@ -197,7 +266,7 @@ final class KnownCalls {
   private void enqueue(Entry entry) {
     if (entry.needsIntent()) {
       unrecorded.add(entry);
-    } else if (entry.waiter != null && entry.answer != null) {
+    } else if (entry.waiter != null && entry.answer != null && !entry.held) {
       deliverable.add(entry);
     }
   }

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
 import java.util.ArrayDeque;
@@ -33,14 +34,18 @@ final class Queues {
   record Saved(List<Branch> ready, List<Branch> parked, List<Signal> raised) {}
 
   private final KnownCalls calls;
+  private final CutOffCalls cutOffCalls;
+  private final ReadOrder readOrder;
   private final ArrayDeque<Branch> ready = new ArrayDeque<>();
   private final Map<Signal, Set<Branch>> listeners = new HashMap<>();
   private final SequencedSet<Signal> raised = new LinkedHashSet<>();
   private final Set<Branch> onSpace = new LinkedHashSet<>();
   private long parkings;
 
-  Queues(KnownCalls calls) {
+  Queues(KnownCalls calls, CutOffCalls cutOffCalls, ReadOrder readOrder) {
+    this.readOrder = readOrder;
     this.calls = calls;
+    this.cutOffCalls = cutOffCalls;
   }
 
   void makeReady(Branch branch) {
@@ -63,15 +68,32 @@ final class Queues {
     }
     if (wait instanceof Wait.Matching matching && matching.involvesSpace()) {
       onSpace.add(branch);
+      readOrder.parked(branch, matching);
     }
     var intent = wait.awaitedCall();
     if (intent != null) {
-      calls.attach(intent, branch);
+      cutOffCalls.attach(branch, wait, intent);
     }
+  }
+
+  /** Makes a parked branch wait under another key. It keeps its place in the other queues. */
+  void rekey(Branch branch, Wait wait, ByteString key) {
+    calls.detach(Objects.requireNonNull(wait.awaitedCall()).getCall());
+    var moved = wait.under(key);
+    branch.waitingFor = moved;
+    cutOffCalls.attach(branch, moved, Objects.requireNonNull(moved.awaitedCall()));
   }
 
   /** Unparks a branch, if it is parked. */
   void remove(Branch branch) {
+    remove(branch, false);
+  }
+
+  void removeCancelled(Branch branch) {
+    remove(branch, true);
+  }
+
+  private void remove(Branch branch, boolean cancelled) {
     var wait = branch.waitingFor;
     if (branch.parkedAs == 0 || wait == null) {
       return;
@@ -82,7 +104,9 @@ final class Queues {
       listeners.computeIfPresent(
           signal, (_, all) -> all.remove(branch) && all.isEmpty() ? null : all);
     }
-    onSpace.remove(branch);
+    if (onSpace.remove(branch) && wait instanceof Wait.Matching matching) {
+      readOrder.unparked(branch, matching, cancelled);
+    }
     var intent = wait.awaitedCall();
     if (intent != null) {
       calls.detach(intent.getCall());
@@ -117,17 +141,30 @@ final class Queues {
     return listeners.getOrDefault(signal, Set.of());
   }
 
-  /** Returns the first branch that waits on the space and is not known to be blocked, or null. */
-  @Nullable Branch nextToRead() {
+  /**
+   * Returns the first branch that waits on the space and is not known to be blocked, or null.
+   *
+   * @param patient whether to keep the {@link ReadOrder}. If not, the longest wait goes first.
+   */
+  @Nullable Branch nextToRead(boolean patient) {
     if (onSpace.isEmpty()) {
       return null;
     }
+    Branch first = null;
+    var firstTurn = ReadOrder.Turn.AFTER_THE_NEXT_ANSWER;
+    int nextAnswer = cutOffCalls.nextAnswer();
     for (var branch : onSpace) {
       if (branch.blockedOn == null) {
-        return branch;
+        var turn = patient ? readOrder.turnOf(branch.earlierWait, nextAnswer) : ReadOrder.Turn.NOW;
+        if (turn == ReadOrder.Turn.NOW) {
+          return branch;
+        } else if (turn.compareTo(firstTurn) < 0) {
+          first = branch;
+          firstTurn = turn;
+        }
       }
     }
-    return null;
+    return first;
   }
 
   void readAgain() {
@@ -161,7 +198,10 @@ final class Queues {
 
   void restore(Saved saved) {
     ready.addAll(saved.ready());
-    saved.parked().forEach(branch -> park(branch, Objects.requireNonNull(branch.waitingFor)));
+    for (var branch : saved.parked()) {
+      park(branch, Objects.requireNonNull(branch.waitingFor));
+      branch.answerBeforeWait = ByteString.EMPTY; // Any answer so far may have come meanwhile.
+    }
     raised.addAll(saved.raised());
   }
 

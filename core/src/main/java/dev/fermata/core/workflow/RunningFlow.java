@@ -196,7 +196,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
 
   @Override
   public Instant now() {
-    return interpreter.suspend(new Wait.ReadingClock(interpreter.nextKey("now", ByteString.EMPTY)));
+    return interpreter.suspend(new Wait.ReadingClock(interpreter.nextDraw("now", false)));
   }
 
   @Override
@@ -205,8 +205,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
       throw new IllegalArgumentException("The bound must be positive, but is " + bound + ".");
     }
     burn(0);
-    return Math.unsignedMultiplyHigh(
-        Keys.number(interpreter.nextKey("random", ByteString.EMPTY)), bound);
+    return Math.unsignedMultiplyHigh(Keys.number(interpreter.nextDraw("random", true)), bound);
   }
 
   @Override

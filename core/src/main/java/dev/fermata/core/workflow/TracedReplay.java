@@ -48,7 +48,7 @@ public final class TracedReplay {
 
   private final History history;
   private final int maxEntries;
-  private final KnownCalls calls = new KnownCalls();
+  private final KnownCalls calls = new KnownCalls(new Notes(false));
   private final JournalTail journal;
   private final Interpreter interpreter;
   private final Deque<WorkflowSummary.Entry> entries = new ArrayDeque<>();
@@ -61,10 +61,13 @@ public final class TracedReplay {
   private TracedReplay(Program program, History history, int maxEntries) {
     this.history = history;
     this.maxEntries = maxEntries;
-    history.getAnswersList().forEach(calls::answer);
+    // Without the notes nothing is renamed, other than by the journal.
+    history.getAnswersList().stream()
+        .filter(answer -> !Notes.isKeyOfNotes(answer.getCall()))
+        .forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
     journal = JournalTail.of(history);
-    interpreter = new Interpreter(program, history.getStart(), calls);
+    interpreter = new Interpreter(program, history.getStart(), calls, journal);
   }
 
   /** Replays to the end of the history, and describes the last {@code maxEntries} events. */

@@ -52,6 +52,7 @@ final class Tree {
         parent == null
             ? new Branch(forked++, Branch.NO_PARENT, 0, routine)
             : new Branch(forked++, parent.number(), parent.nextChildPath(), routine);
+    branch.follow(parent == null ? 0 : parent.latestCall);
     add(branch);
     queues.makeReady(branch);
     return branch;
@@ -175,7 +176,7 @@ final class Tree {
       numbers.add(branch.number());
       pending.addAll(branch.children());
       beneath.addAll(branch.children());
-      queues.remove(branch);
+      queues.removeCancelled(branch);
       queues.signalJoinersOf(branch);
       branch.commitActions = CommitActions.getDefaultInstance();
       if (!(branch.outcome instanceof Reply.Failure)) {

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.workflow.matching.Want;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a suspended branch waits for. */
@@ -121,6 +122,17 @@ sealed interface Wait {
       case Sleeping sleeping -> sleeping.timer();
       case Matching matching -> matching.timer();
       case ReadingClock _, Joining _, Closing _ -> null;
+    };
+  }
+
+  /** Returns the same wait, with another key for its call or timer. */
+  default Wait under(ByteString key) {
+    var intent = Objects.requireNonNull(awaitedCall()).toBuilder().setCall(key).build();
+    return switch (this) {
+      case Calling calling -> new Calling(intent, calling.answerType());
+      case Sleeping _ -> new Sleeping(intent);
+      case Matching it -> new Matching(it.wants(), it.asked(), it.form(), it.blocking(), intent);
+      case ReadingClock _, Joining _, Closing _ -> this;
     };
   }
 

@@ -40,4 +40,15 @@ final class Buggy {
     flow.sleep(Duration.ofHours(1));
     return "old " + flow.startAfterCommit("chain", link);
   }
+
+  @Workflow
+  static Verdict sum(Flow flow, Claim claim) {
+    return Expenses.approveSum(flow, claim, 5, 0);
+  }
+
+  @Workflow(pauseOnFailure = true)
+  static Verdict dated(Flow flow, Claim claim) {
+    flow.take(BUDGETS.at(claim.name()));
+    throw new IllegalStateException("a bug at " + flow.now());
+  }
 }

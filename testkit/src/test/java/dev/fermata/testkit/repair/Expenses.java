@@ -31,4 +31,16 @@ final class Expenses {
     }
     flow.sleep(Duration.ofMillis(1));
   }
+
+  /** Puts a fee, asks for the sum of all that is paid, and then puts a tip. */
+  static Verdict approveSum(Flow flow, Claim claim, int fee, int tip) {
+    var paid = PAID.at(claim.name());
+    flow.put(paid, new Verdict(fee));
+    int sum = 0;
+    for (var each : flow.readAll(paid)) {
+      sum += each.tuple().granted();
+    }
+    flow.put(paid, new Verdict(tip));
+    return flow.call(APPROVE, new Claim("sum", sum));
+  }
 }

@@ -54,4 +54,15 @@ final class Fixed {
   static String chain(Flow flow, Link link) {
     return "new";
   }
+
+  @Workflow
+  static Verdict sum(Flow flow, Claim claim) {
+    return Expenses.approveSum(flow, claim, claim.name().equals("before") ? 4 : 5, 1);
+  }
+
+  @Workflow(pauseOnFailure = true)
+  static Verdict dated(Flow flow, Claim claim) {
+    flow.take(BUDGETS.at(claim.name()));
+    return flow.call(APPROVE, new Claim(flow.now().toString(), 0));
+  }
 }

@@ -103,6 +103,42 @@ class MigrationTest {
   }
 
   @Test
+  void aFixMayNotChangeWhatAMatchBeforeACallHasSeen() {
+    var before = cluster.start("sum", new Claim("before", 0));
+    var first = boss.next();
+    var after = cluster.start("sum", new Claim("after", 0));
+    var second = boss.next();
+
+    cluster.redeploy(Fixed.class);
+    assertThatThrownBy(before::migrate).hasMessageContaining("other tuples before a match");
+    after.migrate();
+    first.answer(new Verdict(1));
+    second.answer(new Verdict(2));
+
+    assertThat(before.result(Verdict.class)).isEqualTo(new Verdict(1));
+    assertThat(after.result(Verdict.class)).isEqualTo(new Verdict(2));
+    assertThat(boss.requests()).hasSize(2);
+  }
+
+  @Test
+  void theTimeThatWasReadBeforeAPauseSurvivesARewind() {
+    cluster.put(BUDGETS.at("ann"), new Budget(1));
+    var run = cluster.start("dated", new Claim("ann", 0));
+    run.paused();
+    cluster.skip(Duration.ofMinutes(1));
+    cluster.redeploy(Fixed.class);
+    run.migrate();
+    var approval = boss.next();
+    cluster.put(BUDGETS.at("ann"), new Budget(2));
+    cluster.take(BUDGETS.at("ann"), new Budget(1), 1);
+    approval.answer(new Verdict(1));
+    cluster.skip(Duration.ofMinutes(1));
+
+    assertThat(boss.requests()).hasSize(1);
+    assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(1));
+  }
+
+  @Test
   void aLongJournalGetsACheckpointOfTheNewProgram() {
     var run = cluster.start("marathon", new Rounds(5_500));
     var approval = boss.next();

@@ -278,6 +278,9 @@ public final class Home {
     var response = HomeResponse.newBuilder();
     for (var answer : input.getAnswersList()) {
       response.setReceipt(workflow.record(answer, time));
+      if (input.getPosted() && response.getReceipt() == Receipt.TOO_LATE) {
+        workflow.withdraw(answer.getCall());
+      }
       if (response.getReceipt() == Receipt.RECORDED && answer.getKind() != Answer.Kind.ACCEPTED) {
         workflow.answeredAt(input.getArrivedWallMillis());
       }

@@ -75,7 +75,7 @@ final class WorkflowScheduler implements LeaderTask {
       assignment.timeoutMillis = loop.timings().workflow().remindAfterMillis;
       assignment.readAgain = false;
       assignment.woken &= workflow.conflict() == null;
-      // A timer can be answered again after it was cancelled.
+      // A call or a timer can be answered again after it was cancelled.
       assignment.sentAnswers.retainAll(callsOf(workflow.calls().unseen()));
     }
     if (workflow.hasEnded()) {
@@ -217,7 +217,8 @@ final class WorkflowScheduler implements LeaderTask {
   private void sendWake(WorkflowState workflow, Assignment assignment, List<Answer> answers) {
     var wake = Wake.newBuilder();
     for (var answer : answers) {
-      if (assignment.sentAnswers.add(answer.getCall())) {
+      // A withdrawal replaces a cancellation, which may have been sent.
+      if (assignment.sentAnswers.add(answer.getCall()) || answer.getWithdrawn()) {
         wake.addAnswers(answer);
       }
     }

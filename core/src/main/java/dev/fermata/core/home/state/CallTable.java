@@ -18,9 +18,11 @@ import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.workflow.Notes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,14 +35,14 @@ import org.jspecify.annotations.Nullable;
  * not change it.
  *
  * <p>Invariant: the first answer recorded for a call is final. That keeps promise 4: a recorded
- * response is never fetched twice.
+ * response is never fetched twice. A cancellation is no response, and a rewind may undo it.
  */
 public final class CallTable {
   private static final class Entry {
     final int number;
     final ByteString call;
-    final Intent.Kind kind;
-    final long deadline;
+    Intent.Kind kind;
+    long deadline;
 
     /** Null for timers and memos, and for some calls that have their answer. */
     @Nullable Delivery delivery;
@@ -69,6 +71,10 @@ public final class CallTable {
 
     boolean isDetached() {
       return delivery != null && delivery.isDetached();
+    }
+
+    boolean isCancelled() {
+      return answer != null && answer.getKind() == Answer.Kind.CANCELLED;
     }
 
     Answer answer() {
@@ -103,6 +109,9 @@ public final class CallTable {
 
   private static final int BYTES_OF_A_CALL = 32;
 
+  /** How far apart the generations of a reopened call's deliveries begin. */
+  private static final int GENERATIONS_APART = 1 << 12;
+
   private final CallPages pages;
   private final CallQueue queue;
   private final String workflow;
@@ -112,6 +121,9 @@ public final class CallTable {
   private final List<Entry> answered = new ArrayList<>();
   private final List<Entry> unseen = new ArrayList<>();
   private long answerBytes;
+
+  /** The part of those bytes that is the interpreter's notes, and so counts towards no limit. */
+  private long noteBytes;
 
   /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
   private final List<Entry> detached = new ArrayList<>();
@@ -129,7 +141,7 @@ public final class CallTable {
     }
     answered.sort(Comparator.comparingInt(entry -> entry.answeredAs));
     for (var entry : answered) {
-      answerBytes += entry.storedBytes + Answers.bytes(entry.answer());
+      count(entry, entry.storedBytes + Answers.bytes(entry.answer()));
       if (!entry.seen) {
         entry.answer = answerOf(entry);
         unseen.add(entry);
@@ -140,7 +152,7 @@ public final class CallTable {
   /** Whether the workflow's limit on answers allows this one too. */
   public boolean hasRoomFor(Answer answer) {
     int bytes = Answers.bytes(answer);
-    return bytes == 0 || answerBytes + bytes <= Limits.MAX_ANSWER_BYTES;
+    return bytes == 0 || answerBytes - noteBytes + bytes <= Limits.MAX_ANSWER_BYTES;
   }
 
   /** Whether the call is unanswered and not detached, so that a branch may be waiting for it. */
@@ -311,17 +323,9 @@ public final class CallTable {
   private @Nullable Delivery enter(Intent intent, long time) {
     var entry = entries.get(intent.getCall());
     if (entry != null) {
-      reopenIfCancelledTimer(entry);
-      return null;
+      return entry.isCancelled() ? reopen(entry, intent, time) : null;
     }
-    long timeout = Math.min(intent.getTimeoutMillis(), Long.MAX_VALUE - time);
-    boolean timed = (timeout > 0 && !intent.getDetached()) || intent.getKind() == Intent.Kind.TIMER;
-    entry =
-        new Entry(
-            numbered.size(),
-            intent.getCall(),
-            intent.getKind(),
-            timed ? Math.max(1, time + timeout) : 0);
+    entry = new Entry(numbered.size(), intent.getCall(), intent.getKind(), deadline(intent, time));
     numbered.add(entry);
     changed(entry);
     entries.put(entry.call, entry);
@@ -336,6 +340,12 @@ public final class CallTable {
     }
     (entry.isDetached() ? detached : open).add(entry);
     return entry.delivery;
+  }
+
+  private static long deadline(Intent intent, long time) {
+    long timeout = Math.min(intent.getTimeoutMillis(), Long.MAX_VALUE - time);
+    boolean timed = (timeout > 0 && !intent.getDetached()) || intent.getKind() == Intent.Kind.TIMER;
+    return timed ? Math.max(1, time + timeout) : 0;
   }
 
   Receipt record(Answer answer, long time) {
@@ -409,6 +419,42 @@ public final class CallTable {
     return entry != null
         && entry.answer != null
         && Answers.checksum(answerOf(entry)) == seen.getChecksum();
+  }
+
+  /**
+   * Puts the unseen answers in the order in which a worker has acted on them, followed by those
+   * that it has not had. Answers reach a worker ahead of the log, and its wakes can be lost, so its
+   * order may differ from the log's. A rewind must repeat the worker's.
+   */
+  void orderAs(List<Seen> answers) {
+    var ordered = new LinkedHashSet<Entry>();
+    for (var seen : answers) {
+      var entry = Objects.requireNonNull(entries.get(seen.getCall()));
+      if (!entry.seen) {
+        ordered.add(entry);
+      }
+    }
+    ordered.addAll(unseen);
+    if (!List.copyOf(ordered).equals(unseen)) {
+      int last = answered.getLast().answeredAs;
+      answered.removeIf(ordered::contains);
+      for (var entry : ordered) {
+        entry.answeredAs = ++last;
+        answered.add(entry);
+        changed(entry);
+      }
+      unseen.clear();
+      unseen.addAll(ordered);
+    }
+  }
+
+  /** Marks a cancelled call as one whose service knows that. */
+  void withdraw(ByteString call) {
+    var entry = entries.get(call);
+    if (entry != null && entry.isCancelled()) {
+      entry.answer = entry.answer().toBuilder().setWithdrawn(true).build();
+      changed(entry);
+    }
   }
 
   void markSeen(List<Seen> answers) {
@@ -530,7 +576,7 @@ public final class CallTable {
     pages.delete();
     entries.clear();
     List.of(numbered, open, answered, unseen, detached).forEach(List::clear);
-    answerBytes = 0;
+    answerBytes = noteBytes = 0;
   }
 
   /** Must follow every change of an entry, or the change may not be stored. */
@@ -560,21 +606,39 @@ public final class CallTable {
         : answer;
   }
 
-  /** After a rewind a program may wait for a timer that it once cancelled. The deadline is kept. */
-  private void reopenIfCancelledTimer(Entry entry) {
-    if (entry.kind == Intent.Kind.TIMER
-        && entry.answer != null
-        && entry.answer.getKind() == Answer.Kind.CANCELLED) {
-      answered.remove(entry);
-      unseen.remove(entry);
-      entry.answer = null;
-      entry.seen = false;
-      changed(entry);
-      open.add(entry);
-      // Keep the order that a load from the store gives, since calls that end together are answered
-      // in this order.
-      open.sort(Comparator.comparingInt(other -> other.number));
+  /**
+   * Opens a cancelled timer or keyed call that a rewound program waits for, and returns the call's
+   * delivery. If the service knows of the cancellation, it would not answer that key again. The
+   * call is then answered as withdrawn, and the program makes a new one.
+   */
+  private @Nullable Delivery reopen(Entry entry, Intent intent, long time) {
+    boolean timer = entry.kind == Intent.Kind.TIMER;
+    if (!timer && !intent.getReopen()) {
+      return null;
     }
+    var cancellation = entry.answer();
+    answered.remove(entry);
+    unseen.remove(entry);
+    entry.answer = null;
+    entry.seen = false;
+    changed(entry);
+    if (cancellation.getWithdrawn() || entries.containsKey(Delivery.keyOfNotice(entry.call))) {
+      addAnswer(entry, cancellation.toBuilder().setWithdrawn(true).build());
+      return null;
+    }
+    if (intent.getReopen()) { // Before format 7, a timer kept its deadline.
+      entry.deadline = deadline(intent, time);
+    }
+    open.add(entry);
+    // Keep the order that a load from the store gives, since calls that end together are answered
+    // in this order.
+    open.sort(Comparator.comparingInt(other -> other.number));
+    if (!timer) {
+      entry.kind = intent.getKind();
+      entry.delivery = new Delivery(queue, workflow, intent.toBuilder().clearReopen().build());
+      entry.delivery.startAtGeneration(entry.answeredAs * GENERATIONS_APART);
+    }
+    return entry.delivery;
   }
 
   private void close(Entry entry, Answer answer, long time) {
@@ -585,11 +649,16 @@ public final class CallTable {
     }
   }
 
+  private void count(Entry entry, long bytes) {
+    answerBytes += bytes;
+    noteBytes += Notes.isKeyOfNotes(entry.call) ? bytes : 0;
+  }
+
   private void addAnswer(Entry entry, Answer answer) {
     entry.answer = answer;
     entry.storedBytes = 0;
     entry.answeredAs = answered.isEmpty() ? 1 : answered.getLast().answeredAs + 1;
-    answerBytes += Answers.bytes(answer);
+    count(entry, Answers.bytes(answer));
     changed(entry);
     answered.add(entry);
     if (!entry.seen) {

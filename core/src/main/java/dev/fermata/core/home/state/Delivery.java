@@ -306,7 +306,7 @@ final class Delivery {
     }
     var notice =
         Intent.newBuilder()
-            .setCall(ByteString.copyFrom(Digests.sha256(call).substring(16).toByteArray()))
+            .setCall(keyOfNotice(call))
             .setKind(Intent.Kind.KEYED)
             .setService(intent.getService())
             .setOperation(intent.getOnCancel())
@@ -315,6 +315,15 @@ final class Delivery {
             .setCancelledCall(call);
     intent = intent.toBuilder().clearOnCancel().build();
     return notice.build();
+  }
+
+  static ByteString keyOfNotice(ByteString call) {
+    return ByteString.copyFrom(Digests.sha256(call).substring(16).toByteArray());
+  }
+
+  /** Counts generations from here, so that no request for an earlier delivery fits this one. */
+  void startAtGeneration(int first) {
+    generation = first;
   }
 
   String idempotencyKey() {

@@ -325,6 +325,9 @@ public final class WorkflowState {
       record.setLastCallAt(journal.length());
     }
     progress.getLogList().forEach(this::noteLogLine);
+    if (append.getSeenInOrder()) {
+      calls.orderAs(append.getSeenList());
+    }
     calls.markSeen(append.getSeenList());
     calls.intend(append, time);
     progress.getCancelsList().forEach(call -> calls.cancel(call, time));
@@ -461,6 +464,13 @@ public final class WorkflowState {
     // answer is too late.
     boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.isRecorded(answer);
     return late ? Receipt.TOO_LATE : receipt;
+  }
+
+  /** Notes that a service's answer to this call was refused, if the call was cancelled. */
+  public void withdraw(ByteString call) {
+    if (!hasEnded()) {
+      calls.withdraw(call);
+    }
   }
 
   /** Notes when a recorded answer reached the cluster, so that any leader can time the ack. */

@@ -1,0 +1,293 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.journal.NameNote;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the branches and the <em>draws</em> (readings of the clock, and random numbers) of one run.
+ * A branch's name is its path, and a draw's is its key.
+ *
+ * <p>The usual name follows from a position: the third fork, the second draw. A rewind can shift
+ * positions, so a fork or a draw that the {@link Notes} know under another name takes that one.
+ * Each such renaming is an event. So a replay never depends on the notes, which grow, or on the
+ * lines and lambdas that they speak of, which a migration changes.
+ *
+ * <p>The steps after the last event are replayed without the journal's help. They keep their usual
+ * names then too, since those are preferred, and are noted as soon as anything depends on them.
+ */
+final class Names {
+  record Saved(long[] used, long[] taken, int latestOnPrivateChannels, ByteString lastAnswer) {}
+
+  /** A branch's later draws are known by their position alone, since finding a line is slow. */
+  private static final int MAX_NOTED_DRAWS = 200;
+
+  private final Notes notes;
+  private final JournalTail journal;
+  private final ByteString secret;
+  private final int program;
+
+  /** The noted paths and call keys that this run has used. All others were cut off. */
+  private final Set<Long> used = new LinkedHashSet<>();
+
+  /** The names that this run has given by an event. They are skipped as usual names. */
+  private final Set<Long> taken = new LinkedHashSet<>();
+
+  /** The branches that are forked and have not started, by their {@link #identity}. */
+  private final Set<Long> unstarted = new HashSet<>();
+
+  /** The highest {@link Branch#latestCall} of any branch at a put on a private channel. */
+  int latestOnPrivateChannels;
+
+  /** The key of the last call or timer whose answer was delivered. */
+  ByteString lastAnswer = ByteString.EMPTY;
+
+  Names(Notes notes, JournalTail journal, ByteString secret, ByteString programHash) {
+    this.notes = notes;
+    this.journal = journal;
+    this.secret = secret;
+    program = programHash.hashCode();
+  }
+
+  /** A short hash of the program. Lines and lambdas can be compared only within one program. */
+  int program() {
+    return program;
+  }
+
+  boolean isUsed(ByteString name) {
+    return used.contains(Keys.number(name));
+  }
+
+  void use(ByteString name) {
+    used.add(Keys.number(name));
+  }
+
+  /** Returns the usual key, or its first successor that this run has not given to another. */
+  ByteString untaken(ByteString key) {
+    return untaken(key, this::successor);
+  }
+
+  ByteString successor(ByteString key) {
+    return Keys.derive(secret, 0, "instead", key);
+  }
+
+  /** Records that the branch uses another name in place of the usual one. */
+  void rename(Branch branch, ByteString usual, ByteString name) {
+    var event = Event.newBuilder().setVerb(Event.Verb.RENAME).setDigest(usual.hashCode());
+    journal.record(branch, event.setName(name));
+    taken.add(Keys.number(name));
+  }
+
+  /**
+   * @param given what tells this fork from others of the same task: its item, or what it captures
+   */
+  void forked(Branch parent, Branch child, Object task, @Nullable Object given) {
+    if (notes.isEnabled()) {
+      child.site = Keys.mix(program, task.getClass().getName().hashCode());
+      child.hasItem = given != task;
+      var fingerprint = Fingerprints.of(given, task);
+      int repeats = parent.repeatsOf(Keys.mix(child.site, fingerprint.whole()));
+      child.content = Keys.mix(fingerprint.whole(), repeats);
+      child.parts = Arrays.copyOf(fingerprint.parts(), fingerprint.parts().length + 1);
+      child.parts[fingerprint.parts().length] = repeats;
+      unstarted.add(identity(note(parent, child)));
+    }
+  }
+
+  /** No branch is ready, so any that has not started was cancelled. */
+  void allStarted() {
+    if (!unstarted.isEmpty()) {
+      unstarted.clear();
+    }
+  }
+
+  /** Settles a branch's path, before its first step. */
+  void starting(Branch branch) {
+    var parent = branch.parent;
+    if (parent == null) {
+      return;
+    }
+    var wanted = note(parent, branch);
+    unstarted.remove(identity(wanted));
+    var usual = untaken(wanted.getName(), Names::nextPath);
+    var name =
+        journal.expected() == null && branch.site != 0
+            ? choosePath(wanted, usual, branch.hasItem)
+            : usual;
+    name = settle(branch, usual, name);
+    branch.path = Keys.number(name);
+    if (!notes.usesOf(name).isEmpty()) {
+      use(name);
+    }
+  }
+
+  /** Notes the paths of a branch and its ancestors, since a key now depends on them. */
+  void derivesKey(Branch branch) {
+    for (var next = branch; next.parent != null && !next.noted; next = next.parent) {
+      next.noted = true;
+      if (next.site != 0) {
+        var note = note(next.parent, next);
+        notes.add(note);
+        if (!notes.usesOf(note.getName()).isEmpty()) {
+          use(note.getName());
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the key of a draw: the one that it had at this line in an earlier run, if it had one.
+   *
+   * @param unique whether it must differ from all others. Two readings of the clock may be equal.
+   */
+  ByteString draw(Branch branch, ByteString key, boolean unique) {
+    var usual = untaken(key);
+    if (!notes.isEnabled() || branch.draws >= MAX_NOTED_DRAWS) {
+      return settle(branch, usual, usual);
+    }
+    branch.draws++;
+    long site = Keys.mix(Keys.mix(program, unique ? 1 : 0), Location.here().toString().hashCode());
+    var wanted = note(branch.path, site, branch.repeatsOf(site), usual);
+    var name = usual;
+    var own = notes.namesOf(wanted);
+    if (journal.expected() == null && !own.contains(usual)) {
+      name = !own.isEmpty() ? own.getFirst() : unique ? unnoted(usual, this::successor) : usual;
+    }
+    name = settle(branch, usual, name);
+    notes.add(wanted.toBuilder().setName(name).build());
+    return name;
+  }
+
+  Saved save() {
+    return new Saved(toArray(used), toArray(taken), latestOnPrivateChannels, lastAnswer);
+  }
+
+  void restore(Saved saved) {
+    Arrays.stream(saved.used()).forEach(used::add);
+    Arrays.stream(saved.taken()).forEach(taken::add);
+    latestOnPrivateChannels = saved.latestOnPrivateChannels();
+    lastAnswer = saved.lastAnswer();
+  }
+
+  void restored(Branch branch) {
+    if (branch.parent != null && branch.waitingFor == null && branch.outcome == null) {
+      unstarted.add(identity(note(branch.parent, branch)));
+    }
+  }
+
+  /**
+   * Prefers a cut-off branch with the same code and values. Next is one with the same code that a
+   * value singles out, since the others may have changed with the match. An item must also resemble
+   * the old one, or it is another item.
+   */
+  private ByteString choosePath(NameNote wanted, ByteString usual, boolean hasItem) {
+    var own = notes.namesOf(wanted);
+    if (own.contains(usual)) {
+      return usual;
+    }
+    for (var name : own) {
+      if (isFree(name)) {
+        return name;
+      }
+    }
+    for (int part : wanted.getPartsList()) {
+      var name = notes.onlyNameWith(wanted, part);
+      if (name != null && isSpare(name) && (!hasItem || resembles(wanted, name))) {
+        return name;
+      }
+    }
+    return unnoted(usual, Names::nextPath);
+  }
+
+  /** Whether at least half of the values are the same. The last part is no value. */
+  private boolean resembles(NameNote wanted, ByteString name) {
+    var values = wanted.getPartsList().subList(0, wanted.getPartsCount() - 1);
+    return notes.usesOf(name).stream()
+        .anyMatch(
+            use ->
+                2 * values.stream().filter(use.getPartsList()::contains).count() >= values.size());
+  }
+
+  /** Whether the path is free, and no sibling that is about to start has had it. */
+  private boolean isSpare(ByteString name) {
+    return isFree(name)
+        && notes.usesOf(name).stream().noneMatch(use -> unstarted.contains(identity(use)));
+  }
+
+  /** Journals the chosen name if it is not the usual one. In a replay, the journal decides. */
+  private ByteString settle(Branch branch, ByteString usual, ByteString chosen) {
+    var recorded = journal.expected();
+    boolean renamed =
+        recorded != null
+            && recorded.getVerb() == Event.Verb.RENAME
+            && recorded.getBranch() == branch.number()
+            && recorded.getDigest() == usual.hashCode();
+    var name = recorded != null && renamed ? recorded.getName() : chosen;
+    if (!name.equals(usual)) {
+      rename(branch, usual, name);
+    }
+    return name;
+  }
+
+  private boolean isFree(ByteString name) {
+    return !isUsed(name) && !taken.contains(Keys.number(name));
+  }
+
+  private ByteString untaken(ByteString first, UnaryOperator<ByteString> next) {
+    var name = first;
+    while (!taken.isEmpty() && taken.contains(Keys.number(name))) {
+      name = next.apply(name);
+    }
+    return name;
+  }
+
+  /** Skips the names that belong to something else in this program, which may yet come for them. */
+  private ByteString unnoted(ByteString first, UnaryOperator<ByteString> next) {
+    var name = first;
+    while (notes.usesOf(name).stream().anyMatch(use -> use.getProgram() == program)
+        || !isFree(name)) {
+      name = next.apply(name);
+    }
+    return name;
+  }
+
+  private NameNote note(Branch parent, Branch child) {
+    var note = note(parent.path, child.site, child.content, nameOf(child.path)).toBuilder();
+    Arrays.stream(child.parts).forEach(note::addParts);
+    return note.build();
+  }
+
+  private NameNote note(long scope, long site, long content, ByteString name) {
+    return NameNote.newBuilder()
+        .setScope(scope)
+        .setSite(site)
+        .setContent(content)
+        .setName(name)
+        .setProgram(program)
+        .build();
+  }
+
+  private static long identity(NameNote note) {
+    return Keys.mix(Keys.mix(note.getScope(), note.getSite()), note.getContent());
+  }
+
+  private static ByteString nextPath(ByteString name) {
+    return nameOf(Keys.mix(Keys.number(name), Long.MIN_VALUE));
+  }
+
+  private static ByteString nameOf(long path) {
+    return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(path).array());
+  }
+
+  private static long[] toArray(Set<Long> numbers) {
+    return numbers.stream().mapToLong(Long::longValue).toArray();
+  }
+}

@@ -1,0 +1,177 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.port.Invariants;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.journal.CallNote;
+import dev.fermata.core.schema.journal.MatchNote;
+import dev.fermata.core.schema.journal.NameNote;
+import dev.fermata.core.schema.journal.NoteBatch;
+import dev.fermata.core.tuple.Digests;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a workflow has used each of its keys for, in any of its runs. After a rewind, {@link Names}
+ * finds here what was cut off. Notes are stored as memos in the call table, which outlives rewinds.
+ * A replay makes the notes that are missing, as after an upgrade or a migration.
+ */
+public final class Notes {
+  /**
+   * Beyond this many, only new calls and timers get a note, and their number has a limit of its
+   * own. Forks and draws are then known by their position alone.
+   */
+  private static final int MAX_NOTES = 60_000;
+
+  /** How the key of a memo of notes begins. */
+  private static final ByteString MARK = ByteString.copyFromUtf8("\0notes\0\0");
+
+  /** A branch, a lambda that it forks, and one of the values given to that. */
+  private record Place(long scope, long site, int part) {}
+
+  private record Identity(long scope, long site, long content) {}
+
+  private final Map<ByteString, CallNote> calls = new HashMap<>();
+  private final Map<Long, List<ByteString>> callsByRequest = new HashMap<>();
+  private final Map<Identity, List<ByteString>> namesByIdentity = new HashMap<>();
+  private final Map<Place, Optional<ByteString>> onlyNames = new HashMap<>();
+  private final Map<ByteString, List<NameNote>> usesByName = new HashMap<>();
+  private final Map<Long, MatchNote> matches = new HashMap<>();
+  private final NoteBatch.Builder undrained = NoteBatch.newBuilder();
+  private int count;
+  private int lastOrder;
+  private boolean enabled;
+
+  /**
+   * @param enabled whether the cluster's format allows notes
+   */
+  Notes(boolean enabled) {
+    this.enabled = enabled;
+  }
+
+  public static boolean isKeyOfNotes(ByteString key) {
+    return key.startsWith(MARK);
+  }
+
+  boolean isEnabled() {
+    return enabled;
+  }
+
+  /** Reads a stored memo. That it was stored shows that the format is on. */
+  void read(ByteString memo) {
+    enabled = true;
+    try {
+      var batch = NoteBatch.parseFrom(memo);
+      batch.getCallsList().forEach(this::index);
+      batch.getMatchesList().forEach(this::index);
+      batch.getNamesList().forEach(this::index);
+    } catch (InvalidProtocolBufferException e) {
+      throw new Invariants.Broken("a workflow's notes cannot be read: " + e.getMessage());
+    }
+  }
+
+  /** Returns the memo that holds the new notes, if there are any. */
+  @Nullable Intent drain() {
+    if (undrained.getCallsCount() + undrained.getNamesCount() + undrained.getMatchesCount() == 0) {
+      return null;
+    }
+    var memo = undrained.build().toByteString();
+    undrained.clear();
+    var key = MARK.concat(Digests.sha256(memo).substring(0, MARK.size()));
+    return Intent.newBuilder().setCall(key).setKind(Intent.Kind.MEMO).setRequest(memo).build();
+  }
+
+  @Nullable CallNote call(ByteString key) {
+    return calls.get(key);
+  }
+
+  List<ByteString> callsAsking(long request) {
+    return callsByRequest.getOrDefault(request, List.of());
+  }
+
+  /** Notes that a call or a timer starts now, after all that have a note already. */
+  void started(CallNote call) {
+    add(call.toBuilder().setOrder(lastOrder + 1).build());
+  }
+
+  void add(CallNote call) {
+    if (count < MAX_NOTES || !calls.containsKey(call.getCall())) {
+      index(call);
+      undrained.addCalls(call);
+    }
+  }
+
+  @Nullable MatchNote match(long identity) {
+    return matches.get(identity);
+  }
+
+  void add(MatchNote match) {
+    if (count < MAX_NOTES && !match.equals(matches.get(match.getMatch()))) {
+      index(match);
+      undrained.addMatches(match);
+    }
+  }
+
+  /** Returns the names that were given to just this fork or draw. */
+  List<ByteString> namesOf(NameNote wanted) {
+    return namesByIdentity.getOrDefault(identity(wanted), List.of());
+  }
+
+  /**
+   * Looks among the forks that the same branch has made with the same code. Returns the name of the
+   * one that has this part, or null unless there is exactly one.
+   */
+  @Nullable ByteString onlyNameWith(NameNote wanted, int part) {
+    var place = new Place(wanted.getScope(), wanted.getSite(), part);
+    return onlyNames.getOrDefault(place, Optional.empty()).orElse(null);
+  }
+
+  List<NameNote> usesOf(ByteString name) {
+    return usesByName.getOrDefault(name, List.of());
+  }
+
+  void add(NameNote name) {
+    if (count < MAX_NOTES && !namesOf(name).contains(name.getName())) {
+      index(name);
+      undrained.addNames(name);
+    }
+  }
+
+  private void index(MatchNote match) {
+    count++;
+    matches.put(match.getMatch(), match);
+  }
+
+  private void index(CallNote call) {
+    count++;
+    lastOrder = Math.max(lastOrder, call.getOrder());
+    if (calls.put(call.getCall(), call) == null) {
+      callsByRequest
+          .computeIfAbsent(call.getRequest(), _ -> new ArrayList<>(1))
+          .add(call.getCall());
+    }
+  }
+
+  private void index(NameNote name) {
+    count++;
+    namesByIdentity.computeIfAbsent(identity(name), _ -> new ArrayList<>(1)).add(name.getName());
+    name.getPartsList().forEach(part -> index(name, part));
+    usesByName.computeIfAbsent(name.getName(), _ -> new ArrayList<>(1)).add(name);
+  }
+
+  private void index(NameNote name, int part) {
+    onlyNames.merge(
+        new Place(name.getScope(), name.getSite(), part),
+        Optional.of(name.getName()),
+        (one, other) -> one.equals(other) ? one : Optional.empty());
+  }
+
+  private static Identity identity(NameNote name) {
+    return new Identity(name.getScope(), name.getSite(), name.getContent());
+  }
+}

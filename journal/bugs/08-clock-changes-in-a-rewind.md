@@ -1,0 +1,25 @@
+# 8. `now()` changed in a rewind
+
+## How it showed
+
+A workflow read the clock, was paused on a failure, and was migrated. It charged with that time in the request, was rewound, and charged again with a later time.
+
+## Cause
+
+An append that paused a workflow or tried to commit it left out the new readings of the clock. A replay took them from the journal, which a rewind cuts.
+
+## Fix
+
+Every append carries the readings. A replay also enters those that the table lacks, for workflows of earlier versions.
+
+## Test
+
+`MigrationTest.theTimeThatWasReadBeforeAPauseSurvivesARewind`.
+
+## Cost
+
+A few bytes in a workflow's last append.
+
+## Review
+
+Not yet reviewed.

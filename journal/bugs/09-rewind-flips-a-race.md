@@ -1,0 +1,29 @@
+# 9. A rewind changed the winner of a race
+
+## How it showed
+
+An answer came within milliseconds of a timer. The workflow told a service "approved", and after an unrelated rewind "too late".
+
+## Cause
+
+An answer is shown to the worker ahead of the log, and so overtook an expiry that was in the log already. The worker's order differed from the
+call table's, which a rewind after a reload uses. A lost or late wake could do the same.
+
+## Fix
+
+The home puts the answers in the order in which the accepted append lists them as seen.
+
+A race could flip in a second way. A take that had lost would win after a rewind, if its tuple had come meanwhile, since reads went before answers.
+`ReadOrder` now notes where a waiting match ended among the answers, and keeps it there.
+
+## Test
+
+`AnswerOrderTest`, and `RewindsTest.aTakeThatLostARaceLosesItAgain`.
+
+## Cost
+
+Format 7: a flag in each append, and a note for each match that waited while an answer came or that was cancelled.
+
+## Review
+
+Not yet reviewed.

@@ -1,0 +1,26 @@
+# 24. A timer was early after a rewind
+
+## How it showed
+
+After a rewind, a wait of 8 s for another tuple ended in 0.08 s. So did a sleep between two new calls.
+
+## Cause
+
+A timer's key was its length and its occurrence, so a new wait found an old timer that had expired. A cancelled timer kept its first deadline.
+
+## Fix
+
+A timer's [note](01-rewind-repeats-a-call.md) has its match, its line, and its place in the order in which calls and timers were started. It is reused only for the same
+wait, and only if its branch has waited for nothing that was started later. Otherwise the wait moves to a new key. A cancelled timer gets a new deadline.
+
+## Test
+
+`RewindsTest.aNewWaitTakesItsWholeTime` and `aTimeoutThatWasCancelledStartsAfresh`. `theSameSleepIsNotSleptTwice` guards the other side.
+
+## Cost
+
+Format 7. A wait that follows a new call starts again, so a deadline can be later than it would have been. It counts anew towards the limit on calls and timers.
+
+## Review
+
+Not yet reviewed.

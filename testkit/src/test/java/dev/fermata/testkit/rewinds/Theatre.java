@@ -1,0 +1,183 @@
+package dev.fermata.testkit.rewinds;
+
+import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Fork;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Programs whose forks, timers and races depend on what they match. Each ends at a gate. */
+final class Theatre {
+  record Show(String variant) {}
+
+  record Item(int number) {}
+
+  record Leg(String name, Item seat) {}
+
+  record Ask(String text) {}
+
+  static final Channels<Item> ITEMS = Channels.named("items", Item.class);
+  static final Channel<Item> SEATS = ITEMS.at("seats");
+  static final Channel<Item> LIST = ITEMS.at("list");
+  static final Channel<Item> FIRST = ITEMS.at("first");
+  static final Channel<Item> SECOND = ITEMS.at("second");
+  static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
+  static final Operation<Ask, Ask> QUOTE = Operation.of("shop", "quote", Ask.class);
+  static final Operation<Ask, Ask> AGENCY = Operation.of("agency", "find", Ask.class).keyed();
+  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
+  static final Duration HOUR = Duration.ofHours(1);
+
+  private Theatre() {}
+
+  @Workflow
+  static String quotesThenPays(Flow flow, Show show) {
+    for (var supplier : list(flow)) {
+      var _ = flow.fork(branch -> branch.call(QUOTE, new Ask("from " + supplier.number())));
+    }
+    var paid = flow.fork(branch -> branch.fork(inner -> pay(inner, "all")).join());
+    return pass(flow, paid.join());
+  }
+
+  @Workflow
+  static String paysEach(Flow flow, Show show) {
+    if (show.variant().equals("forkEach")) {
+      flow.forkEach(list(flow), (branch, item) -> pay(branch, "" + item.number())).join();
+    } else {
+      var forks = new ArrayList<Fork<String>>();
+      for (var item : list(flow)) {
+        forks.add(flow.fork(branch -> pay(branch, "" + item.number())));
+      }
+      for (var fork : forks) {
+        fork.join();
+      }
+    }
+    return pass(flow, "");
+  }
+
+  /** Its forks are given the seat, but their requests do not depend on that. */
+  @Workflow
+  static String capturesTheSeat(Flow flow, Show show) {
+    var seat = flow.take(SEATS);
+    var _ = flow.fork(branch -> pay(branch, "fee") + seat);
+    for (var what : seat.number() == 1 ? List.of("a", "b") : List.of("b", "a")) {
+      var _ = flow.fork(branch -> pay(branch, what) + seat);
+    }
+    var legs = List.of(new Leg("out", seat), new Leg("back", seat));
+    flow.forkEach(legs, (branch, leg) -> pay(branch, leg.name())).join();
+    return pass(flow, "");
+  }
+
+  /** Each branch asks the same, and then pays its own item with the answer. */
+  @Workflow
+  static String numbersEach(Flow flow, Show show) {
+    flow.forkEach(
+            list(flow),
+            (branch, item) ->
+                branch.call(PAY, new Ask(item.number() + branch.call(QUOTE, new Ask("id")).text())))
+        .join();
+    return pass(flow, "");
+  }
+
+  /** The call moves from the root into a branch. */
+  @Workflow
+  static String paysElsewhere(Flow flow, Show show) {
+    var charge = new Ask("charge");
+    var paid =
+        flow.take(SEATS).number() == 1
+            ? flow.call(PAY, charge)
+            : flow.fork(branch -> branch.call(PAY, charge)).join();
+    return pass(flow, paid.text());
+  }
+
+  @Workflow
+  static String drawsMore(Flow flow, Show show) {
+    if (flow.take(SEATS).number() == 2) {
+      var _ = flow.now();
+      var _ = flow.random(10);
+    }
+    return pass(flow, pay(flow, "seat"));
+  }
+
+  /** Waits for an hour, and then pays for its seat. */
+  @Workflow
+  static String waits(Flow flow, Show show) {
+    int seat = flow.take(SEATS).number();
+    switch (show.variant()) {
+      case "afterANewCall" -> {
+        flow.fork(branch -> branch.call(QUOTE, new Ask("seat " + seat))).join();
+        flow.sleep(HOUR);
+      }
+      case "forAnotherTuple" -> flow.take(ITEMS.at("approval " + seat), HOUR);
+      case "atAnotherLine" -> {
+        if (seat == 1) {
+          flow.sleep(HOUR);
+        } else {
+          flow.sleep(HOUR);
+        }
+      }
+      default -> {
+        flow.call(QUOTE, new Ask("any seat"));
+        flow.sleep(HOUR);
+      }
+    }
+    flow.call(PAY, new Ask("seat " + seat));
+    return pass(flow, "");
+  }
+
+  @Workflow
+  static String waitsForASeat(Flow flow, Show show) {
+    return pass(flow, flow.take(SEATS, HOUR).map(seat -> "seat " + seat.number()).orElse("none"));
+  }
+
+  @Workflow
+  static String seatOrAgency(Flow flow, Show show) {
+    var agency = show.variant().equals("announced") ? AGENCY.onCancel("drop") : AGENCY;
+    var racers =
+        flow.forkEach(
+            List.of(true, false),
+            (branch, own) ->
+                own
+                    ? "seat " + branch.take(SEATS).number()
+                    : branch.call(agency, new Ask("seat")).text());
+    return pass(flow, racers.first(1).getFirst());
+  }
+
+  /** Races two takes and a timer, and tells the bank who has won. */
+  @Workflow
+  static String races(Flow flow, Show show) {
+    flow.take(SEATS);
+    var racers =
+        flow.forkEach(
+            List.of("first", "second", "timer"),
+            (branch, name) -> {
+              if (name.equals("timer")) {
+                branch.sleep(HOUR);
+              } else {
+                branch.take(ITEMS.at(name));
+              }
+              return name;
+            });
+    return pass(flow, flow.call(PAY, new Ask(racers.first(1).getFirst())).text());
+  }
+
+  private static List<Item> list(Flow flow) {
+    var items = new ArrayList<Item>();
+    flow.readAll(LIST).forEach(copies -> items.add(copies.tuple()));
+    items.sort(Comparator.comparingInt(Item::number));
+    return items;
+  }
+
+  private static String pay(Flow flow, String what) {
+    return flow.call(PAY, new Ask(what + " " + flow.random(1L << 60) + " " + flow.now())).text();
+  }
+
+  private static String pass(Flow flow, String result) {
+    flow.call(GATE, new Ask(""));
+    return result;
+  }
+}
