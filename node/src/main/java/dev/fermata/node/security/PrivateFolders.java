@@ -1,5 +1,8 @@
 package dev.fermata.node.security;
 
+import java.nio.file.attribute.UserPrincipal;
+import java.nio.file.attribute.PosixFileAttributes;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +14,7 @@ import org.slf4j.LoggerFactory;
 public final class PrivateFolders {
   private static final Logger LOG = LoggerFactory.getLogger(PrivateFolders.class);
   private static final int OF_GROUP_AND_OTHERS = 0b000_111_111;
+  private static final int WRITABLE_BY_GROUP_OR_OTHERS = 0b000_010_010;
   private static final int STICKY = 1 << 9;
 
   private PrivateFolders() {}
@@ -30,7 +34,7 @@ public final class PrivateFolders {
    */
   public static Path createOrRestrict(Path folder) throws IOException {
     create(folder);
-    int mode = hasModes(folder) ? (int) Files.getAttribute(folder, "unix:mode") : 0;
+    int mode = hasModes(folder) ? modeOf(folder) : 0;
     if ((mode & OF_GROUP_AND_OTHERS) == 0) {
       return folder;
     }
@@ -47,6 +51,44 @@ public final class PrivateFolders {
           e.getMessage());
     }
     return folder;
+  }
+
+  /**
+   * Creates a folder in a place that all users share, where another user may have been first.
+   *
+   * @throws IOException unless it is no link, and only this user can enter it or replace it
+   */
+  public static void createOrVerify(Path folder) throws IOException {
+    create(folder);
+    Path shared = folder.resolveSibling(".");
+    var self = userWhoWritesIn(shared);
+    var found = Files.readAttributes(folder, PosixFileAttributes.class, NOFOLLOW_LINKS);
+    if (!found.isDirectory()) {
+      throw new IOException("it is a link");
+    }
+    if (!found.owner().equals(self)) {
+      throw new IOException("it belongs to " + found.owner().getName());
+    }
+    if ((modeOf(folder) & OF_GROUP_AND_OTHERS) != 0) {
+      throw new IOException("other users have access to it");
+    }
+    if ((modeOf(shared) & WRITABLE_BY_GROUP_OR_OTHERS) != 0 && (modeOf(shared) & STICKY) == 0) {
+      throw new IOException("other users can replace it");
+    }
+  }
+
+  /** Asks the file system, since in a container the process's user often has no name. */
+  private static UserPrincipal userWhoWritesIn(Path folder) throws IOException {
+    Path probe = Files.createTempFile(folder, "fermata", ".probe");
+    try {
+      return Files.getOwner(probe, NOFOLLOW_LINKS);
+    } finally {
+      Files.delete(probe);
+    }
+  }
+
+  private static int modeOf(Path folder) throws IOException {
+    return (int) Files.getAttribute(folder, "unix:mode");
   }
 
   private static boolean hasModes(Path folder) {

@@ -1,5 +1,8 @@
 package dev.fermata.node.storage;
 
+import dev.fermata.node.security.PrivateFolders;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -12,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -40,14 +42,16 @@ final class Marks {
   }
 
   static Marks open(Path dataFolder) {
+    return open(SHARED_MEMORY.resolve("fermata-" + System.getProperty("user.name")), dataFolder);
+  }
+
+  /** Goes without marks unless {@code folder} is private, since they prove a disk current. */
+  static Marks open(Path folder, Path dataFolder) {
     try {
-      Path folder = SHARED_MEMORY.resolve("fermata-" + System.getProperty("user.name"));
-      Files.createDirectories(
-          folder,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      PrivateFolders.createOrVerify(folder);
       String key = Files.readString(BOOT_ID) + dataFolder;
       Path file = folder.resolve(UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) + ".marks");
-      try (var channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+      try (var channel = FileChannel.open(file, CREATE, READ, WRITE, NOFOLLOW_LINKS)) {
         // Allocate the memory now: failing to get a mapped page later would kill the process.
         channel.write(
             ByteBuffer.allocate((int) Math.max(0, FILE_BYTES - channel.size())), channel.size());
@@ -58,7 +62,7 @@ final class Marks {
       LoggerFactory.getLogger(Marks.class)
           .warn(
               "Cannot keep marks in {} ({}). No data is at risk, but after every restart this node must hear from all the other replicas before it counts.",
-              SHARED_MEMORY,
+              folder,
               e.toString());
       return new Marks(ByteBuffer.allocate(FILE_BYTES), null, dataFolder);
     }
@@ -72,7 +76,7 @@ final class Marks {
     if (file == null) {
       return;
     }
-    Files.writeString(ownerOf(file), identity + "\n" + dataFolder);
+    Files.writeString(ownerOf(file), identity + "\n" + dataFolder, CREATE, TRUNCATE_EXISTING, NOFOLLOW_LINKS);
     try (var all = Files.newDirectoryStream(file.resolveSibling("."), "*.marks")) {
       for (Path other : all) {
         if (!other.getFileName().equals(file.getFileName()) && isObsolete(other, identity)) {
