@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.store.StateStore;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -54,16 +55,28 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
     host.loop.soon(
         () -> {
           if (!retired) {
-            applier.store.sweep();
             replica = new Replica<>(host, group, recovery, applier, this::applierOn);
             // The machine may have retired its group while the log was replayed.
             if (retired) {
               replica.close();
             } else {
+              sweep(applier.store);
+              replica.holdLoneVoter(awaited);
               replica.start();
             }
           }
         });
+  }
+
+  /**
+   * Deletes the group's other generations. They are known to be obsolete only if the disk gave a
+   * saved state and a log that continues it. Otherwise one of them may be the real state.
+   */
+  private void sweep(StateStore store) {
+    if (opened.getApplied().getIndex() == StateStore.GENESIS || !recovery.damage().isEmpty()) {
+      host.disk.keepStates(group, opened.getGeneration());
+    }
+    store.sweep();
   }
 
   private Applier<C, R> applierOn(StateHead head) {

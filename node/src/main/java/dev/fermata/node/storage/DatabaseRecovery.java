@@ -3,7 +3,6 @@ package dev.fermata.node.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -15,8 +14,6 @@ import org.rocksdb.Status;
  * since it keeps some writes and drops others.
  */
 final class DatabaseRecovery {
-  static final String SET_ASIDE = ".damaged";
-
   private DatabaseRecovery() {}
 
   static RocksDB open(Path folder, Options options, DamageReports damageReports)
@@ -60,21 +57,8 @@ final class DatabaseRecovery {
     }
   }
 
-  /** Moves a damaged folder aside. Only the latest for each group is kept, to bound disk use. */
+  /** Moves a database's folder aside, under the number of its group. */
   static Path setAside(Path folder) throws IOException {
-    String owner = folder.getFileName().toString().replaceFirst("-.*", "");
-    Path aside = folder.resolveSibling(owner + SET_ASIDE);
-    delete(aside);
-    return Files.move(folder, aside);
-  }
-
-  static void delete(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      try (var files = Files.walk(folder)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
-    }
+    return SetAside.move(folder, folder.getFileName().toString().replaceFirst("-.*", ""));
   }
 }

@@ -1,5 +1,15 @@
 package dev.fermata.node.storage;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.io.UncheckedIOException;
+import java.io.OutputStream;
+import java.io.BufferedOutputStream;
+import dev.fermata.replication.store.Keys;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.ByteString;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
 import dev.fermata.core.port.Store;
 import dev.fermata.node.storage.LogSegment.Location;
 import dev.fermata.replication.disk.Change;
@@ -32,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogFiles implements Disk.Reader, AutoCloseable {
   static final int SEGMENT_BYTES = 16 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
   /** Under small batches, a new segment's file grows to its size in this many steps. */
   private static final int GROWTH_STEPS = 128;
@@ -151,6 +163,37 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
           var _ = reader.valueAt(location);
         }
       }
+    }
+  }
+
+  /** Writes a group's entries to a file of their own, each after its key, as delimited messages. */
+  void setAside(int group) {
+    byte[] from = Keys.of(group, 1);
+    byte[] to = Keys.head(group + 1);
+    var first = index.ceiling(from);
+    if (first == null || Arrays.compareUnsigned(first.key, to) >= 0) {
+      return;
+    }
+    Path aside = SetAside.freeName(folder, group + ".entries");
+    try {
+      try (var out = new BufferedOutputStream(Files.newOutputStream(aside))) {
+        scan(from, to, (key, value) -> writeRecord(out, key, value));
+      }
+      RecordFiles.sync(aside, WRITE);
+      RecordFiles.sync(folder, READ);
+    } catch (IOException | UncheckedIOException e) {
+      throw DiskFailure.halt(aside, e);
+    }
+    LOG.warn("The log of group {} may be the only copy, so it was saved as {}", group, aside);
+  }
+
+  private static boolean writeRecord(OutputStream out, byte[] key, byte[] value) {
+    try {
+      BytesValue.of(ByteString.copyFrom(key)).writeDelimitedTo(out);
+      BytesValue.of(ByteString.copyFrom(value)).writeDelimitedTo(out);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -26,6 +26,9 @@ final class LogReplay {
   private long lastBatch;
   private boolean foundGap;
 
+  /** The segments from that of the last batch on. Records that turn out to be missing were there. */
+  private final List<LogSegment> sinceLastBatch = new ArrayList<>();
+
   LogReplay(DirectIo io, LogIndex index, DamageReports damageReports) {
     this.io = io;
     this.index = index;
@@ -42,6 +45,7 @@ final class LogReplay {
 
   /** Must be given the segments in order. */
   void read(LogSegment segment) throws IOException {
+    sinceLastBatch.add(segment);
     // Sync first: what the last process wrote without syncing is about to count as durable.
     try (var file = FileChannel.open(segment.path, WRITE)) {
       file.force(false);
@@ -77,6 +81,7 @@ final class LogReplay {
         if (!LogFiles.isDamage(e)) {
           throw e;
         }
+        reader.segment.damaged.set(true);
         at = DirectIo.alignUp(at + 1);
       }
     }
@@ -86,11 +91,14 @@ final class LogReplay {
     long number = batch.getFirst().frame.batch();
     if (!isWhole(batch) || (lastBatch > 0 && number != lastBatch + 1)) {
       foundGap = true;
+      sinceLastBatch.forEach(suspect -> suspect.damaged.set(true));
       damageReports.report(segment.path, "records are missing before byte " + batch.getLast().end);
     }
     batch.forEach(found -> index.apply(segment, found.at, found.frame.changes()));
     segment.length = DirectIo.alignUp(batch.getLast().end);
     lastBatch = number;
+    sinceLastBatch.clear();
+    sinceLastBatch.add(segment);
   }
 
   private static boolean isWhole(List<Found> batch) {

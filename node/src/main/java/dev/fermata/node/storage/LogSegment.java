@@ -40,7 +40,7 @@ final class LogSegment {
   /** In the order of the file. */
   final List<Location> locations = new ArrayList<>();
 
-  /** Whether damage in this segment has been reported. */
+  /** Whether records of this segment were found, or are suspected, to be unreadable. */
   final AtomicBoolean damaged = new AtomicBoolean();
 
   /** The size of the live records, before compression. */

@@ -56,10 +56,16 @@ final class SegmentFiles {
 
   /**
    * Turns a segment's file into a spare. It syncs at once, since after a crash an older segment
-   * must not reappear when a newer one is gone.
+   * must not reappear when a newer one is gone. A damaged segment is set aside, since the records
+   * that could not be read may exist nowhere else.
    */
   void drop(LogSegment segment) throws IOException {
-    if (Files.exists(segment.path)) {
+    if (!Files.exists(segment.path)) {
+      return;
+    }
+    if (segment.damaged.get()) {
+      SetAside.move(segment.path, String.valueOf(segment.path.getFileName()));
+    } else {
       spares.add(Files.move(segment.path, folder.resolve(segment.path.getFileName() + SPARE)));
       RecordFiles.sync(folder, READ);
     }

@@ -1,5 +1,9 @@
 package dev.fermata.node.storage;
 
+import java.nio.file.NoSuchFileException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Set;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
@@ -35,6 +39,8 @@ import org.rocksdb.Options;
  * and writes from one.
  */
 final class StateDatabases implements Disk.Reader, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
   /** A folder's name: the group, a sequence number among its databases, and the generation. */
   private static final Pattern FOLDER = Pattern.compile("(\\d+)-(\\d+)-([0-9a-f]+)");
 
@@ -68,6 +74,9 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
 
   /** Youngest first. The lists are replaced, and never changed. */
   private final Map<Integer, List<Generation>> groups = new ConcurrentHashMap<>();
+
+  /** The databases that are set aside, and not deleted, when they are dropped. */
+  private final Set<Database> kept = ConcurrentHashMap.newKeySet();
 
   StateDatabases(
       Path folder, Options options, DamageReports damageReports, BackgroundDeleter deleter)
@@ -217,9 +226,43 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
         groups.computeIfPresent(
             generation.group,
             (_, all) -> all.stream().filter(it -> !it.equals(generation)).toList());
-        generation.database.close();
-        deleter.add(generation.database.folder);
+        if (kept.remove(generation.database) && mayHoldAState(generation)) {
+          setAside(generation.database);
+        } else {
+          generation.database.close();
+          deleter.add(generation.database.folder);
+        }
       }
+    }
+  }
+
+  /** See {@link Disk#keepStates}. */
+  void keep(int group, long except) {
+    generationsOf(group).stream()
+        .filter(generation -> generation.number != except)
+        .forEach(generation -> kept.add(generation.database));
+  }
+
+  /** False for a copy that was cut short, since a copy's head is written last. */
+  private static boolean mayHoldAState(Generation generation) {
+    try {
+      return generation.database.get(Keys.head(generation.group)) != null
+          || generation.database.damage() != null;
+    } catch (Disk.UnreadableException _) {
+      return true;
+    }
+  }
+
+  private static void setAside(Database database) {
+    database.flush();
+    database.close();
+    try {
+      Path aside = DatabaseRecovery.setAside(database.folder);
+      LOG.warn("{} may be the only copy of a state, so it was moved to {}", database.folder, aside);
+    } catch (NoSuchFileException _) {
+      // Somebody has removed it.
+    } catch (IOException e) {
+      throw DiskFailure.halt(database.folder, e);
     }
   }
 

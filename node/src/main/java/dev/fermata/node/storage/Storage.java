@@ -255,6 +255,16 @@ public final class Storage implements NodeRecords, AutoCloseable {
     }
 
     @Override
+    public void keepStates(int group, long except) {
+      state.keep(group, except);
+    }
+
+    @Override
+    public void keepLog(int group) {
+      log.setAside(group);
+    }
+
+    @Override
     public void flushState(int group, Runnable durable) {
       stateFlushes.submit(List.of(group), loop, durable);
     }

@@ -1,5 +1,7 @@
 package dev.fermata.node.storage;
 
+import dev.fermata.replication.store.StateStore;
+import dev.fermata.replication.store.Keys;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fermata.core.port.DamagedStoreException;
@@ -86,6 +88,10 @@ final class SingleReplica implements StateMachine<BytesValue, Boolean>, AutoClos
 
   boolean leads() {
     return loop.call(() -> leads);
+  }
+
+  boolean hasTrimmedItsLog() {
+    return storage.diskFor(loop).log().get(Keys.of(0, StateStore.GENESIS + 1)) == null;
   }
 
   Log.Report report() {

@@ -72,6 +72,17 @@ public interface Disk {
   /** Changes the state, and calls back once that can be read. A crash may still undo it. */
   void writeState(List<Change> changes, Runnable readable);
 
+  /**
+   * Has a group's present generations set aside for an operator when they are next deleted, because
+   * no other replica is known to have what they hold.
+   *
+   * @param except a generation that is deleted as usual, or 0
+   */
+  default void keepStates(int group, long except) {}
+
+  /** Sets a copy of a group's log entries aside for an operator, for the same reason. It blocks. */
+  default void keepLog(int group) {}
+
   /** Calls back once all of a group's state that was readable at this call is durable. */
   void flushState(int group, Runnable durable);
 

@@ -1,0 +1,129 @@
+package dev.fermata.node.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.store.Keys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What may be the only copy of some data is set aside, and never deleted. */
+@Timeout(120)
+class OnlyCopyTest {
+  private static final int KEYS = 400;
+
+  @TempDir Path root;
+  private final Map<String, SingleReplica> group = new ConcurrentHashMap<>();
+
+  @Test
+  void aStateWhoseHeadCannotBeReadIsKeptAndCanBePutBack() throws Exception {
+    Path state = fill();
+    Path table = filesIn(state, ".sst").getLast();
+    flipABit(table, 20);
+    try (var replica = start(false)) {
+      await(() -> !Files.exists(state));
+      assertThat(replica.leads()).isFalse();
+    }
+    assertThat(root.resolve("state/0.damaged")).isNotEmptyDirectory();
+
+    Files.move(root.resolve("state/0.damaged"), state);
+    flipABit(table, 20);
+    try (var replica = start(false)) {
+      await(replica::leads);
+      assertThat(replica.keys()).isEqualTo(KEYS);
+    }
+  }
+
+  @Test
+  void aStateThatWasSetAsideSurvivesLaterDamage() throws Exception {
+    Path state = fill();
+    String table = String.valueOf(filesIn(state, ".sst").getLast().getFileName());
+    for (int start = 0; start < 2; start++) {
+      flipABit(state.resolve("CURRENT"), 0);
+      Storage.open(root).close();
+    }
+    assertThat(root.resolve("state/0.damaged").resolve(table)).exists();
+  }
+
+  @Test
+  void aCopyThatWasCutShortIsDeleted() throws Exception {
+    try (var storage = Storage.open(root)) {
+      var written = new CompletableFuture<Boolean>();
+      var disk = storage.diskFor(Runnable::run);
+      disk.writeState(
+          List.of(new Change.Put(Keys.of(0, 7), new byte[1])),
+          () -> disk.flushState(0, () -> written.complete(true)));
+      written.join();
+    }
+    try (var _ = start(false)) {
+      await(() -> !Files.exists(root.resolve("state/0-1-7")));
+    }
+    assertThat(root.resolve("state")).isEmptyDirectory();
+  }
+
+  @Test
+  void aSegmentWithMissingRecordsIsNotWrittenOver() throws Exception {
+    try (var log = openLog()) {
+      IntStream.range(0, 3).forEach(_ -> overwriteOneKey(log));
+    }
+    Path segment = filesIn(root, ".log").getFirst();
+    flipABit(segment, DirectIo.BLOCK_BYTES + 20);
+    byte[] content = Files.readAllBytes(segment);
+    try (var log = openLog()) {
+      overwriteOneKey(log);
+      await(() -> !Files.exists(segment));
+    }
+    assertThat(Path.of(segment + ".damaged")).hasBinaryContent(content);
+  }
+
+  private LogFiles openLog() throws IOException {
+    return new LogFiles(root, LogFiles.SEGMENT_BYTES, new DamageReports());
+  }
+
+  private static void overwriteOneKey(LogFiles log) {
+    log.write(List.of(new Change.Put(Keys.of(0, 1), new byte[100])));
+  }
+
+  private SingleReplica start(boolean bootstraps) {
+    return new SingleReplica("a", root, group, List.of("a"), bootstraps);
+  }
+
+  /** Commits keys until the log has been trimmed, and returns the state's folder. */
+  private Path fill() throws Exception {
+    try (var replica = start(true)) {
+      await(replica::leads);
+      IntStream.range(0, KEYS).forEach(key -> replica.add("a rather long key " + key).join());
+      await(replica::hasTrimmedItsLog);
+    }
+    return filesIn(root.resolve("state"), "").getFirst();
+  }
+
+  private static List<Path> filesIn(Path folder, String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+    }
+  }
+
+  private static void flipABit(Path file, int at) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[at] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+}
