@@ -72,6 +72,9 @@ final class Guard implements Engine.Listener {
     /** See {@link Log#setNewGroup}. */
     boolean isNewGroup();
 
+    /** See {@link Log#holdLoneVoter}; empty if there is no hold. */
+    String awaitedIfAlone();
+
     /** The current leadership, if any. Ask here, since a replaced guard still has its old one. */
     @Nullable Leadership leadership();
   }
@@ -192,6 +195,17 @@ final class Guard implements Engine.Listener {
     if (leading != null) {
       leading.tick();
     }
+  }
+
+  boolean isHeldAsLoneVoter() {
+    return engine.isLoneVoter()
+        && log.standing() == Standing.UNPROVEN
+        && !owner.awaitedIfAlone().isEmpty();
+  }
+
+  @Override
+  public boolean mayElectItself() {
+    return log.standing() != Standing.LOST && !isHeldAsLoneVoter();
   }
 
   @Override

@@ -32,6 +32,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   private final Consumer<LogHead> erase;
   private @Nullable Replica<C, R> replica;
   private boolean retired;
+  private String awaited = "";
 
   LogHandle(
       Host host,
@@ -189,6 +190,26 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public void holdLoneVoter(String whom) {
+    awaited = whom;
+    if (replica != null) {
+      replica.holdLoneVoter(whom);
+    }
+  }
+
+  @Override
+  public boolean isHeldAsLoneVoter() {
+    return replica != null && !retired && replica.isHeldAsLoneVoter();
+  }
+
+  @Override
+  public void releaseLoneVoter(long committedElsewhere) {
+    if (replica != null && isHeldAsLoneVoter()) {
+      replica.releaseLoneVoter(committedElsewhere);
+    }
+  }
+
+  @Override
   public void trustDisk() {
     host.loop.soon(
         () -> {
@@ -205,7 +226,21 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
       if (replica != null) {
         replica.close();
       }
+      if (isAloneByItsDisk()) {
+        host.disk.keepLog(group);
+        host.disk.keepStates(group, 0);
+      }
       erase.accept(replica == null ? recovery.remains() : replica.remains());
     }
+  }
+
+  /**
+   * Whether the disk knows of no other voter. A lone voter leaves only by promoting another, so this
+   * disk is an old copy, and no other node has what it may have committed since it was put back.
+   */
+  private boolean isAloneByItsDisk() {
+    return replica == null
+        ? opened.getApplied().getMembers().getVotersList().equals(List.of(host.self))
+        : replica.isLoneVoter();
   }
 }

@@ -65,6 +65,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private boolean loadingEntries;
   private boolean newGroup;
+  private String awaitedIfAlone = "";
   private boolean givesHeadStart;
   private long campaignsWithoutStateAt;
 
@@ -291,6 +292,32 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public boolean isNewGroup() {
     return newGroup;
+  }
+
+  void holdLoneVoter(String awaited) {
+    awaitedIfAlone = awaited;
+  }
+
+  @Override
+  public String awaitedIfAlone() {
+    return awaitedIfAlone;
+  }
+
+  boolean isLoneVoter() {
+    return guard.engine.isLoneVoter();
+  }
+
+  boolean isHeldAsLoneVoter() {
+    return !stopped && guard.isHeldAsLoneVoter();
+  }
+
+  void releaseLoneVoter(long committedElsewhere) {
+    awaitedIfAlone = "";
+    if (committedElsewhere > log.last()) {
+      damage = "its disk is older than another replica's";
+      LOG.warn("This replica of group {} must be refilled before it counts: {}", group, damage);
+      log.markLost();
+    }
   }
 
   void prepareToStop(Runnable done) {

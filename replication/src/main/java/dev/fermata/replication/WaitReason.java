@@ -33,6 +33,10 @@ final class WaitReason {
       return "%s; catching up with %s, which must also hear from every other member"
           .formatted(doubt, leader);
     }
+    if (guard.isHeldAsLoneVoter()) {
+      return "%s, from before the group moved; waiting to hear from %s, or for 'fermata unsafe-trust-disk'"
+          .formatted(doubt, guard.owner.awaitedIfAlone());
+    }
     if (engine.isLoneVoter() && guard.log.standing() == Standing.LOST) {
       return doubt
           + ", and there is no other replica; restore its data folder, or run 'fermata unsafe-trust-disk' to go on with what it has";

@@ -52,8 +52,10 @@ public final class LocalReplicas {
   private final Logs logs;
   private final Images images;
   private final Positions positions;
+  private final AdminJobs jobs;
   private final Map<Integer, LocalReplica> localReplicas = new TreeMap<>();
   private final Map<Integer, Integer> leaderlessTicks = new TreeMap<>();
+  private final Map<Integer, LoneVoterCheck> loneVoterChecks = new TreeMap<>();
 
   /** The bootstrap version of each replica that this process has created and not yet opened. */
   private final Map<Integer, Long> createdVersions = new TreeMap<>();
@@ -73,7 +75,8 @@ public final class LocalReplicas {
       LaneScheduler scheduler,
       Router router,
       Logs logs,
-      Positions positions) {
+      Positions positions,
+      AdminJobs jobs) {
     this.nodeState = nodeState;
     this.lane = lane;
     this.loop = loop;
@@ -82,6 +85,7 @@ public final class LocalReplicas {
     this.logs = logs;
     this.images = new Images(nodeState.self().getNode(), loop);
     this.positions = positions;
+    this.jobs = jobs;
   }
 
   public void follow(View view) {
@@ -195,6 +199,7 @@ public final class LocalReplicas {
             bootstrap,
             commands,
             machines.andThen(reconciler::watching));
+    log.holdLoneVoter("the other nodes");
     localReplicas.put(group, new LocalReplica(log, reconciler));
     router.replicaOpened(group, log);
     if (trustedWhenOpened.remove(group)) {
@@ -219,6 +224,14 @@ public final class LocalReplicas {
         .values()
         .forEach(localReplica -> localReplica.reconciler().tick(localReplica.log(), stopping));
     localReplicas.forEach((group, localReplica) -> explainIfLeaderless(group, localReplica.log()));
+    loneVoterChecks.values().removeIf(LoneVoterCheck::hasEnded);
+    localReplicas.forEach((group, localReplica) -> checkIfHeld(group, localReplica.log()));
+  }
+
+  private void checkIfHeld(int group, Log<?, ?> log) {
+    if (log.isHeldAsLoneVoter() && !loneVoterChecks.containsKey(group)) {
+      loneVoterChecks.put(group, new LoneVoterCheck(jobs, group, log));
+    }
   }
 
   private void explainIfLeaderless(int group, Log<?, ?> log) {

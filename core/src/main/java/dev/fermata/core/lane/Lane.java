@@ -102,8 +102,9 @@ public final class Lane implements Network.Receiver {
         new LaneScheduler(
             index, loop, nodeState.settings().budgets(), nodeState.settings().shard().monitor());
     var snapshots = new Snapshots(router, loop, scheduler, positions);
+    this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
     this.localReplicas =
-        new LocalReplicas(nodeState, index, loop, scheduler, router, logs, positions);
+        new LocalReplicas(nodeState, index, loop, scheduler, router, logs, positions, jobs);
     this.worker =
         new Worker(
             router,
@@ -127,7 +128,6 @@ public final class Lane implements Network.Receiver {
             this::hasAllDeploys);
     this.triggers = new Triggers(router, clientService, loop);
     var _ = new ControllerHost(router, clientService, loop);
-    this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
     this.admin = new Admin(jobs, positions, programLoader);
     this.inspector = new Inspector(router, loop, programLoader);
     this.migrator =

@@ -120,10 +120,33 @@ public interface Log<C, R> {
   default void setNewGroup(boolean isNew) {}
 
   /**
+   * Keeps this replica from electing itself while it is its group's only voter and its disk is
+   * unproven. The disk may be from before the group moved. Call it straight after opening the log,
+   * and again to change the words.
+   *
+   * @param awaited who must be heard first, in words for an operator
+   */
+  default void holdLoneVoter(String awaited) {}
+
+  /** Whether {@link #holdLoneVoter} is all that keeps this replica from leading. Cheap. */
+  default boolean isHeldAsLoneVoter() {
+    return false;
+  }
+
+  /**
+   * Ends that hold, since the group has not moved away.
+   *
+   * @param committedElsewhere the highest index that another replica knows to be committed, or 0. A
+   *     disk whose log ends before it is an old copy, and never elects itself
+   */
+  default void releaseLoneVoter(long committedElsewhere) {}
+
+  /**
    * Trusts this replica's disk to hold everything that it ever acknowledged, as an operator asks.
    */
   void trustDisk();
 
-  /** Stops a replica that has left its group, and deletes its log and state. */
+  /** Stops a replica that has left its group, and deletes its log and state. If they name no other
+   * voter, they are set aside. */
   void retire();
 }

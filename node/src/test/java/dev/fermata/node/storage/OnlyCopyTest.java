@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.replication.disk.Change;
@@ -54,6 +55,19 @@ class OnlyCopyTest {
       Storage.open(root).close();
     }
     assertThat(root.resolve("state/0.damaged").resolve(table)).exists();
+  }
+
+  @Test
+  void aLoneVoterThatIsToldToLeaveKeepsItsStateAndItsLog() throws Exception {
+    Path state = fill();
+    try (var replica = start(false)) {
+      await(replica::leads);
+      replica.add("the last key").join();
+      replica.retire();
+      await(() -> !Files.exists(state));
+    }
+    assertThat(root.resolve("state/0.damaged")).isNotEmptyDirectory();
+    assertThat(root.resolve("log/0.entries.damaged")).content(ISO_8859_1).contains("the last key");
   }
 
   @Test

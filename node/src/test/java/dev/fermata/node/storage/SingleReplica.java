@@ -94,6 +94,10 @@ final class SingleReplica implements StateMachine<BytesValue, Boolean>, AutoClos
     return storage.diskFor(loop).log().get(Keys.of(0, StateStore.GENESIS + 1)) == null;
   }
 
+  void retire() {
+    loop.execute(log::retire);
+  }
+
   Log.Report report() {
     return loop.call(log::report);
   }

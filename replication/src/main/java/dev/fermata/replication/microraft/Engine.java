@@ -8,7 +8,6 @@ import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Point;
-import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftConfig;
@@ -42,6 +41,9 @@ public final class Engine {
      * This replica has won an election, and the first entry of its term is about to be appended.
      */
     void onElected();
+
+    /** Whether this replica, as the only voter, may lead on its own disk. Asked from outside. */
+    boolean mayElectItself();
   }
 
   /**
@@ -120,9 +122,9 @@ public final class Engine {
   }
 
   public void tick() {
-    // A sole voter with a lost disk gets no ticks. It would elect itself from a timer, without any
-    // message that the guard could stop.
-    if (!(isLoneVoter() && log.standing() == Standing.LOST)) {
+    // A sole voter that must not lead gets no ticks. It would elect itself from a timer, without
+    // any message that the guard could stop.
+    if (!isLoneVoter() || listener.mayElectItself()) {
       tasks.tick(leader() != null);
     }
   }

@@ -1,0 +1,122 @@
+package dev.fermata.core.cluster;
+
+import static java.util.function.Predicate.not;
+
+import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Probe;
+import dev.fermata.core.schema.View;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finds out whether a group has moved on from its only voter, whose disk is unproven. An old copy of
+ * the disk would still name that node as the only voter, and so would the view that it saved.
+ *
+ * <ol>
+ *   <li>The node gets the current view. For a shard it asks the control group. For the control group
+ *       itself it asks every other node that it knows of, by its seeds or by a view.
+ *   <li>If that view has moved the group away, the replica is retired as usual.
+ *   <li>If it lists other replicas, the group is moving, and each says how far it has come.
+ * </ol>
+ */
+final class LoneVoterCheck {
+  private final AdminJobs jobs;
+  private final NodeState nodeState;
+  private final int group;
+  private final Log<?, ?> log;
+  private final AdminJobs.Job<Boolean> job;
+  private final Set<String> toldTheirView = new HashSet<>();
+  private final Set<String> toldTheirIndex = new HashSet<>();
+  private boolean refreshed;
+  private long newestVersion;
+  private long committedElsewhere;
+
+  /** Starts the check. It ends at a deadline if somebody stays silent, and is then begun again. */
+  LoneVoterCheck(AdminJobs jobs, int group, Log<?, ?> log) {
+    this.jobs = jobs;
+    this.nodeState = jobs.nodeState;
+    this.group = group;
+    this.log = log;
+    var timings = jobs.router.timings().request();
+    job = jobs.begin(timings.bootstrapTimeoutMillis, () -> false, _ -> {});
+    job.listen(this::onAnswer);
+    if (group != Groups.CONTROL) {
+      job.atEnd(ControlRequests.refresh(jobs.router, this::onRefreshed)::cancel);
+    }
+    job.repeat(timings.adminRoundMillis, this::round);
+  }
+
+  boolean hasEnded() {
+    return job.hasEnded();
+  }
+
+  private void onRefreshed() {
+    refreshed = true;
+    newestVersion = jobs.router.view().getVersion();
+  }
+
+  private void onAnswer(String node, Packet packet) {
+    if (packet.hasGossip()) {
+      var gossip = packet.getGossip();
+      toldTheirView.add(gossip.getAskedAs());
+      if (gossip.getCluster().equals(nodeState.view().getCluster())) {
+        newestVersion = Math.max(newestVersion, gossip.getVersion());
+      }
+    } else if (packet.getReport().getTerm() > 0) { // A replica that is not open has no term.
+      toldTheirIndex.add(node);
+      committedElsewhere = Math.max(committedElsewhere, packet.getReport().getAppliedIndex());
+    }
+  }
+
+  private void round() {
+    if (!log.isHeldAsLoneVoter()) {
+      job.end(false);
+      return;
+    }
+    var view = nodeState.view();
+    if (isCurrent(view) && haveOtherReplicasAnswered(view)) {
+      log.releaseLoneVoter(committedElsewhere);
+      job.end(true);
+    }
+  }
+
+  /** Asks those who have yet to answer. {@link Membership} fetches and saves a newer view. */
+  private boolean isCurrent(View view) {
+    if (group != Groups.CONTROL) {
+      log.holdLoneVoter("the control group");
+      return refreshed && view.getVersion() >= newestVersion;
+    }
+    var nodes = view.getNodesList().stream().map(NodeInfo::getId);
+    var silent = silent(Stream.concat(nodes, nodeState.settings().seeds().stream()), toldTheirView);
+    for (var name : silent) {
+      var nothing = View.getDefaultInstance();
+      jobs.router.send(name, GossipWriter.ask(nodeState, name, jobs.lane, job.id, nothing));
+    }
+    return silent.isEmpty() && view.getVersion() >= newestVersion;
+  }
+
+  private boolean haveOtherReplicasAnswered(View view) {
+    var replicas = view.getGroups(group).getReplicasList();
+    var silent = silent(replicas.stream(), toldTheirIndex);
+    var probe = Packet.newBuilder().setGroup(group).setProbe(Probe.getDefaultInstance());
+    var packet = probe.setId(job.id).setReplyLane(jobs.lane).build();
+    silent.forEach(node -> jobs.router.send(node, packet));
+    return silent.isEmpty() && replicas.contains(nodeState.self().getNode());
+  }
+
+  /** The other nodes among these that have not answered. The replica's status names them. */
+  private List<String> silent(Stream<String> names, Set<String> answered) {
+    var self = nodeState.self().getNode();
+    var silent = names.filter(not(self::equals)).filter(not(answered::contains)).toList();
+    if (!silent.isEmpty()) {
+      log.holdLoneVoter(String.join(", ", silent));
+    }
+    return silent;
+  }
+}

@@ -1,0 +1,137 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.cluster.ClusterOverview;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.memory.MemoryNode;
+import dev.fermata.memory.MemoryRecords;
+import dev.fermata.replication.memory.MemoryDisk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A group's only voter has rebooted, so its disk may be from before the group moved. */
+class LoneVoterTest {
+  private record Copy(MemoryDisk.Image disk, MemoryRecords records) {}
+
+  private final Fleet fleet = new Fleet(1, 0);
+
+  @Test
+  void anOldDiskLeadsNothingUntilItsSeedsHaveAnswered() {
+    foundOnN1(Fleet.peers("n1", "n2"));
+    var old = copyOf("n1");
+    fleet.add("n2");
+    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
+    drain("n1");
+
+    fleet.cutOff.add("n2");
+    rebootOn("n1", old);
+    expectNoLeadAt("n1");
+    assertThat(overviewAt("n1").sequencer().waiting().get("n1"))
+        .contains("waiting to hear from " + Fleet.peers("n2").getFirst());
+
+    fleet.cutOff.clear();
+    fleet.awaitThat("n1 knows", () -> Views.groupsOn(fleet.node("n1").view(), "n1").isEmpty());
+  }
+
+  @Test
+  void anOldDiskOfAShardLeadsNothingUntilTheControlGroupHasAnswered() {
+    List.of("n1", "n2", "n3").forEach(fleet::add);
+    fleet.found("n1", 3, 1);
+    fleet.awaitRest();
+    String node = fleet.view().getGroups(0).getReplicasList().contains("n1") ? "n2" : "n1";
+    var old = copyOf(node);
+    drain(node);
+
+    fleet.cutOff.add(node);
+    rebootOn(node, old);
+    expectNoLeadAt(node);
+  }
+
+  @Test
+  void anOldDiskLeadsNothingWhileItsGroupsMoveBack() {
+    foundOnN1(Fleet.peers("n1", "n2"));
+    var old = copyOf("n1");
+    fleet.add("n2");
+    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
+    drain("n1");
+    fleet.dropped = (_, packet) -> packet.hasReplication();
+    fleet.<Outcome<Integer>>await(then -> fleet.admin("n2").drain("n1", false, then));
+    fleet.awaitThat("a move begins", () -> !Views.groupsOn(fleet.view(), "n1").isEmpty());
+
+    rebootOn("n1", old);
+    fleet.scheduler.runFor(5_000);
+    assertThat(groupsAt("n1"))
+        .filteredOn(group -> group.replicas().contains("n1"))
+        .isNotEmpty()
+        .allMatch(group -> group.waiting().getOrDefault("n1", "").contains("older than"));
+
+    fleet.dropped = (_, _) -> false;
+    fleet.awaitRest();
+  }
+
+  @Test
+  void aClusterOfOneRebootsUnattended() {
+    foundOnN1(Fleet.peers("n1"));
+    rebootOn("n1", copyOf("n1"));
+    fleet.awaitRest();
+  }
+
+  @Test
+  void allNodesRebootUnattended() {
+    List.of("n1", "n2", "n3").forEach(fleet::add);
+    fleet.found("n1", 3, 1);
+    fleet.awaitRest();
+    List.of("n1", "n2", "n3").forEach(node -> rebootOn(node, copyOf(node)));
+    fleet.awaitRest();
+  }
+
+  @Test
+  void anOperatorCanEndTheWait() {
+    foundOnN1(Fleet.peers("n1", "n2"));
+    rebootOn("n1", copyOf("n1"));
+    expectNoLeadAt("n1");
+    fleet.await(fleet.admin("n1")::trustDisk);
+    fleet.awaitRest();
+  }
+
+  private void foundOnN1(List<String> seeds) {
+    fleet.add(MemoryNode.info("n1"), seeds);
+    assertThat(fleet.found("n1", 2, 1)).isInstanceOf(Outcome.Done.class);
+    fleet.awaitRest();
+  }
+
+  private void drain(String node) {
+    fleet.awaitThat(node + " is empty", () -> fleet.drain(node).equals(new Outcome.Done<>(0)));
+  }
+
+  private Copy copyOf(String node) {
+    var machine = fleet.machines.get(node);
+    return new Copy(machine.disk.image(), machine.records.copy());
+  }
+
+  private void rebootOn(String node, Copy copy) {
+    var machine = fleet.machines.get(node);
+    fleet.kill(node);
+    machine.disk.restore(copy.disk);
+    machine.disk.cutPower();
+    machine.records = copy.records;
+    fleet.start(node);
+  }
+
+  private void expectNoLeadAt(String node) {
+    fleet.scheduler.runFor(60_000);
+    assertThat(groupsAt(node)).extracting(ClusterOverview.Group::leader).doesNotContain(node);
+  }
+
+  private List<ClusterOverview.Group> groupsAt(String node) {
+    var overview = overviewAt(node);
+    return Stream.concat(Stream.of(overview.sequencer()), overview.shards().stream()).toList();
+  }
+
+  private ClusterOverview overviewAt(String node) {
+    return fleet.await(fleet.admin(node)::cluster);
+  }
+}
