@@ -2,6 +2,7 @@ package dev.fermata.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fermata.node.loop.Environment;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.cli.backup.BackupCommand;
 import dev.fermata.cli.backup.RestoreCommand;
@@ -110,6 +111,7 @@ public final class Fermata {
   private Fermata() {}
 
   public static void main(String[] arguments) {
+    Environment.useRootLocaleAndUtc();
     // The locale's charset may lack characters, which would silently become question marks.
     System.setOut(new PrintStream(System.out, true, UTF_8));
     System.setErr(new PrintStream(System.err, true, UTF_8));

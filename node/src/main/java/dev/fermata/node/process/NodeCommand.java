@@ -1,5 +1,6 @@
 package dev.fermata.node.process;
 
+import dev.fermata.node.loop.Environment;
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.storage.DiskFailure;
 import java.io.IOException;
@@ -34,11 +35,13 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin private Options options = new Options();
 
   public static void main(String[] arguments) {
+    Environment.useRootLocaleAndUtc();
     System.exit(new CommandLine(new NodeCommand()).execute(arguments));
   }
 
   @Override
   public Integer call() {
+    Environment.useUntranslatedErrors();
     Logging.configure(options.log, options.logJson, options.verbose);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
     // Netty's leak detection takes stack traces on the hot path.

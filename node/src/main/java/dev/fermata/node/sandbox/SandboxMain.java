@@ -1,5 +1,6 @@
 package dev.fermata.node.sandbox;
 
+import dev.fermata.node.loop.Environment;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.sandbox.SandboxServer;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
@@ -18,6 +19,7 @@ public final class SandboxMain {
 
   /** The argument is a workflow's limit, in milliseconds of CPU time. */
   public static void main(String[] arguments) throws IOException {
+    Environment.useRootLocaleAndUtc();
     // Exit with the parent. End of input would show that too, but is not read while a program runs.
     var _ = ProcessHandle.current().parent().map(node -> node.onExit().thenRun(SandboxMain::halt));
     var watchdog = Watchdog.inSandbox((_, _) -> halt());

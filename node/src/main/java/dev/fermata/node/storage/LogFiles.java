@@ -80,6 +80,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     this.damageReports = damageReports;
     this.segmentBytes = segmentBytes;
     io = DirectIo.in(folder);
+    LocalizedNames.renameSegments(folder, io);
     var files = new SegmentFiles(folder);
     var replay = new LogReplay(io, index, damageReports);
     for (var segment : files.list()) {

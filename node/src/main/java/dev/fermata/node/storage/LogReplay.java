@@ -23,6 +23,7 @@ final class LogReplay {
   private final DirectIo io;
   private final LogIndex index;
   private final DamageReports damageReports;
+  private long firstBatch;
   private long lastBatch;
   private boolean foundGap;
 
@@ -33,6 +34,11 @@ final class LogReplay {
     this.io = io;
     this.index = index;
     this.damageReports = damageReports;
+  }
+
+  /** 0 if no batch was read. */
+  long firstBatch() {
+    return firstBatch;
   }
 
   long lastBatch() {
@@ -96,6 +102,7 @@ final class LogReplay {
     }
     batch.forEach(found -> index.apply(segment, found.at, found.frame.changes()));
     segment.length = DirectIo.alignUp(batch.getLast().end);
+    firstBatch = firstBatch == 0 ? number : firstBatch;
     lastBatch = number;
     sinceLastBatch.clear();
     sinceLastBatch.add(segment);

@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import java.util.Locale;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -52,22 +53,24 @@ final class LogSegment {
   /** Whether the file has been deleted, or recycled for another segment. */
   volatile boolean dropped;
 
-  private LogSegment(Path folder, long number, long tag) {
+  private LogSegment(Path path, long number, long tag) {
     this.number = number;
     this.tag = tag;
-    this.path = folder.resolve("%012d-%016x.log".formatted(number, tag));
+    this.path = path;
   }
 
   static LogSegment create(Path folder, long number) {
-    return new LogSegment(folder, number, ThreadLocalRandom.current().nextLong() | 1);
+    long tag = ThreadLocalRandom.current().nextLong() | 1;
+    String name = String.format(Locale.ROOT, "%012d-%016x.log", number, tag);
+    return new LogSegment(folder.resolve(name), number, tag);
   }
 
   /** Null if the file is not named like a segment. */
   static @Nullable LogSegment at(Path file) {
-    var name = NAME.matcher(String.valueOf(file.getFileName()));
+    var name = NAME.matcher(LocalizedNames.plainName(file));
     return name.matches()
         ? new LogSegment(
-            file.resolveSibling(""),
+            file,
             Long.parseLong(name.group(1)),
             HexFormat.fromHexDigitsToLong(name.group(2)))
         : null;

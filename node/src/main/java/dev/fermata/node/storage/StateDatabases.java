@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import java.util.Locale;
 import java.nio.file.NoSuchFileException;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
@@ -42,7 +43,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
   /** A folder's name: the group, a sequence number among its databases, and the generation. */
-  private static final Pattern FOLDER = Pattern.compile("(\\d+)-(\\d+)-([0-9a-f]+)");
+  static final Pattern FOLDER = Pattern.compile("(\\d+)-(\\d+)-([0-9a-f]+)");
 
   private static final Disk.View EMPTY = new Blank(null);
 
@@ -85,6 +86,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     this.options = options;
     this.damageReports = damageReports;
     this.deleter = deleter;
+    LocalizedNames.renameStates(folder);
     List<Matcher> names;
     try (var files = Files.list(folder)) {
       names =
@@ -106,9 +108,13 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     }
   }
 
+  static String nameOf(int group, long age, long number) {
+    return String.format(Locale.ROOT, "%d-%d-%x", group, age, number);
+  }
+
   private Database open(int group, long age, long number) {
     try {
-      Path own = folder.resolve("%d-%d-%x".formatted(group, age, number));
+      Path own = folder.resolve(nameOf(group, age, number));
       var opened = new Generation(group, age, number, new Database(own, options, damageReports));
       RecordFiles.sync(folder, READ);
       groups.merge(
