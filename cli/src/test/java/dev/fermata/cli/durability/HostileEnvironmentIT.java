@@ -1,5 +1,7 @@
 package dev.fermata.cli.durability;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,30 @@ class HostileEnvironmentIT {
       assertThat(client.transact("take", take).committed()).isTrue();
       var tooLong = new Transaction().put("notes", "k".repeat(12_345), Map.of(), 1);
       assertThatThrownBy(() -> client.transact("refused", tooLong)).hasMessageContaining("12345");
+    }
+  }
+
+  /** The C library translates "Input/output error", by which a node knows a bad sector. */
+  @Test
+  void aBadSectorIsRecognizedInGerman(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path scratch)
+      throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/share/locale/de/LC_MESSAGES/libc.mo")));
+    assumeTrue(Files.exists(Path.of("/usr/share/i18n/locales/de_DE")));
+    String locale = scratch.resolve("de_DE.UTF-8").toString();
+    var localedef = new ProcessBuilder("localedef", "-i", "de_DE", "-f", "UTF-8", locale);
+    assertThat(localedef.start().waitFor()).isZero();
+    var german = List.of("env", "LOCPATH=" + scratch, "LC_ALL=de_DE.UTF-8", "LANGUAGE=de");
+    var plan = Plan.of(scratch.resolve("cluster")).port(0).shards(1).prefix(german);
+    try (var cluster = LocalCluster.up(plan.nodeFlags(List.of("--no-jit-warmup")))) {
+      cluster.kill("n1");
+      Path view = Path.of(cluster.member("n1").data(), "node", "node");
+      Files.delete(view);
+      Files.createSymbolicLink(view, Path.of("/proc/self/mem"));
+      cluster.restart("n1");
+      cluster.awaitLeaders();
+
+      assertThat(cluster.isRunning("n1")).isTrue();
+      assertThat(Path.of(cluster.member("n1").log())).content().contains("it cannot be read");
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.fermata.node.sandbox;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -24,14 +25,22 @@ public final class CrashRecord {
   private final List<String> inherited;
 
   public CrashRecord(Path path) throws IOException {
+    inherited = read(path);
     try (var channel = FileChannel.open(path, CREATE, READ, WRITE)) {
-      var old = ByteBuffer.allocate(BYTES);
-      channel.read(old, 0);
-      var text = new String(old.array(), UTF_8);
-      inherited = text.substring(0, Math.max(0, text.indexOf(0))).lines().toList();
       // Allocate the blocks first: on a full disk, a write through a mapping kills the process.
       channel.write(ByteBuffer.allocate(BYTES), 0);
       file = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
+    }
+  }
+
+  /** A file that cannot be read lists nobody, and is replaced. */
+  private static List<String> read(Path path) throws IOException {
+    try (var in = Files.newInputStream(path)) {
+      var text = new String(in.readNBytes(BYTES), UTF_8);
+      return text.substring(0, Math.max(0, text.indexOf(0))).lines().toList();
+    } catch (IOException _) {
+      Files.deleteIfExists(path);
+      return List.of();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import java.nio.file.NoSuchFileException;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -33,9 +34,12 @@ final class BackgroundDeleter implements AutoCloseable {
   /** When this returns, the folder is durably gone from where it was. */
   void add(Path doomed) {
     try {
+      Files.createDirectories(folder);
       Path moved = Files.move(doomed, folder.resolve(UUID.randomUUID().toString()));
       RecordFiles.sync(doomed.resolveSibling("."), READ);
       thread.execute(() -> delete(moved));
+    } catch (NoSuchFileException _) {
+      // Somebody has removed it.
     } catch (IOException e) {
       throw DiskFailure.halt(doomed, e);
     }

@@ -1,5 +1,13 @@
 package dev.fermata.node.storage;
 
+import dev.fermata.node.storage.LiveFile.Manifest;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.FileSystemException;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,13 +22,15 @@ import org.rocksdb.Status;
  * since it keeps some writes and drops others.
  */
 final class DatabaseRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
   private DatabaseRecovery() {}
 
   static RocksDB open(Path folder, Options options, DamageReports damageReports)
       throws IOException {
     try {
-      String why = "its file CURRENT is missing";
-      if (Files.exists(folder.resolve("CURRENT")) || !holdsData(folder)) {
+      String why = faultBeforeOpening(folder);
+      if (why == null) {
         try {
           return RocksDB.open(options, folder.toString());
         } catch (RocksDBException e) {
@@ -37,6 +47,60 @@ final class DatabaseRecovery {
     }
   }
 
+  /**
+   * Checks what RocksDB does not survive, and describes the fault if there is one. Without CURRENT
+   * it would begin afresh, and on some damage to the manifest it never returns.
+   */
+  private static @Nullable String faultBeforeOpening(Path folder) throws IOException {
+    Path current = folder.resolve("CURRENT");
+    if (!Files.exists(current)) {
+      return holdsData(folder) ? "its file CURRENT is missing" : null;
+    }
+    Manifest.Condition condition;
+    try {
+      String name = new String(Files.readAllBytes(current), US_ASCII);
+      if (!name.matches("MANIFEST-[0-9]+\n")) {
+        return "its file CURRENT names no manifest";
+      }
+      condition = Manifest.conditionOf(Files.readAllBytes(folder.resolve(name.strip())));
+    } catch (IOException e) {
+      if (!LogFiles.isDamage(e)) {
+        throw e;
+      }
+      return "its manifest cannot be read (%s)".formatted(e);
+    }
+    if (condition == Manifest.Condition.TORN) {
+      setLinksAside(folder);
+    }
+    return condition == Manifest.Condition.DAMAGED ? "its manifest fails its checksum" : null;
+  }
+
+  /**
+   * Keeps the files as they are, since RocksDB deletes the tables that a torn manifest does not name.
+   * If damage tore it, and not a crash, those may be the only copy.
+   */
+  private static void setLinksAside(Path folder) throws IOException {
+    Path links = Files.createTempDirectory(folder.resolveSibling("."), "links");
+    try (var files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        linkOrCopy(file, links.resolve(file.getFileName()));
+      }
+    }
+    RecordFiles.sync(links, READ);
+    LOG.warn(
+        "The manifest of {} ends within a record. Its files as they were are kept in {}",
+        folder,
+        SetAside.move(links, groupOf(folder)));
+  }
+
+  private static void linkOrCopy(Path file, Path link) throws IOException {
+    try {
+      Files.createLink(link, file);
+    } catch (FileSystemException | UnsupportedOperationException _) {
+      RecordFiles.sync(Files.copy(file, link), WRITE);
+    }
+  }
+
   /** Whether the error means damage. A full disk, a permission error or a newer format does not. */
   static boolean isDamage(RocksDBException e) {
     Status status = e.getStatus();
@@ -45,7 +109,8 @@ final class DatabaseRecovery {
         && (status.getCode() == Status.Code.Corruption
             || status.getCode() == Status.Code.NotFound
             || message.contains("No such file or directory")
-            || message.contains("While pread"));
+            || message.contains("While pread")
+            || (message.contains("While reading") && LogFiles.isBadSector(message)));
   }
 
   private static boolean holdsData(Path folder) throws IOException {
@@ -59,6 +124,10 @@ final class DatabaseRecovery {
 
   /** Moves a database's folder aside, under the number of its group. */
   static Path setAside(Path folder) throws IOException {
-    return SetAside.move(folder, folder.getFileName().toString().replaceFirst("-.*", ""));
+    return SetAside.move(folder, groupOf(folder));
+  }
+
+  private static String groupOf(Path folder) {
+    return folder.getFileName().toString().replaceFirst("-.*", "");
   }
 }

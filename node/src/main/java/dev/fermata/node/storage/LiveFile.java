@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import java.util.stream.IntStream;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -109,25 +110,52 @@ sealed interface LiveFile {
     private static final int BLOCK_BYTES = 32 << 10;
     private static final int RECORD_HEADER_BYTES = 7;
 
+    /** The highest type of a record: the last fragment. Those above are for write-ahead logs. */
+    private static final int LAST_TYPE = 4;
+
+    enum Condition {
+      INTACT,
+      /** It is intact up to a last record that a crash may have left unfinished. */
+      TORN,
+      DAMAGED
+    }
+
     @Override
     public boolean verify(InputStream in) throws IOException {
-      for (long left = length; left > 0; left -= BLOCK_BYTES) {
-        ByteBuffer block = read(in, (int) Math.min(left, BLOCK_BYTES));
-        while (block.remaining() >= RECORD_HEADER_BYTES) {
-          int expected = block.getInt();
-          int typeAndData = 1 + Short.toUnsignedInt(block.getShort());
-          if (typeAndData > block.remaining()) {
-            return false;
-          }
-          var crc = new CRC32C();
-          crc.update(block.array(), block.position(), typeAndData);
-          if (masked(crc) != expected) {
-            return false;
-          }
-          block.position(block.position() + typeAndData);
+      return conditionOf(read(in, Math.toIntExact(length)).array()) == Condition.INTACT;
+    }
+
+    static Condition conditionOf(byte[] bytes) {
+      var file = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+      for (int at = 0; at < bytes.length; ) {
+        int leftInBlock = BLOCK_BYTES - at % BLOCK_BYTES;
+        if (leftInBlock < RECORD_HEADER_BYTES) {
+          at += leftInBlock;
+          continue;
         }
+        if (bytes.length - at < RECORD_HEADER_BYTES || areZerosFrom(at, bytes)) {
+          return Condition.TORN;
+        }
+        int size = RECORD_HEADER_BYTES + Short.toUnsignedInt(file.getShort(at + Integer.BYTES));
+        int typeAt = at + RECORD_HEADER_BYTES - 1;
+        if (bytes[typeAt] < 1 || bytes[typeAt] > LAST_TYPE || size > leftInBlock) {
+          return Condition.DAMAGED;
+        }
+        if (size > bytes.length - at) {
+          return Condition.TORN;
+        }
+        var crc = new CRC32C();
+        crc.update(bytes, typeAt, at + size - typeAt);
+        if (masked(crc) != file.getInt(at)) {
+          return Condition.DAMAGED;
+        }
+        at += size;
       }
-      return true;
+      return Condition.INTACT;
+    }
+
+    private static boolean areZerosFrom(int at, byte[] bytes) {
+      return IntStream.range(at, bytes.length).allMatch(i -> bytes[i] == 0);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
 import java.io.UncheckedIOException;
@@ -261,8 +262,16 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
 
   /** Whether the error means damage. A permission error or a lack of descriptors does not. */
   static boolean isDamage(IOException e) {
-    return e instanceof NoSuchFileException
-        || String.valueOf(e.getMessage()).contains("Input/output error");
+    return e instanceof NoSuchFileException || isBadSector(String.valueOf(e.getMessage()));
+  }
+
+  /**
+   * Whether a message has the words for EIO, or for the errors by which a file system reports its own
+   * damage. A node keeps those words from being translated.
+   */
+  static boolean isBadSector(String message) {
+    return Stream.of("Input/output error", "I/O error", "Bad message", "Structure needs cleaning")
+        .anyMatch(message::contains);
   }
 
   private void onUnreadable(LogSegment segment, long frameAt) {

@@ -51,6 +51,13 @@ final class LogReplay {
 
   /** Must be given the segments in order. */
   void read(LogSegment segment) throws IOException {
+    if (Files.size(segment.path) > 0) {
+      readFrames(segment);
+    }
+    index.add(segment);
+  }
+
+  private void readFrames(LogSegment segment) throws IOException {
     sinceLastBatch.add(segment);
     // Sync first: what the last process wrote without syncing is about to count as durable.
     try (var file = FileChannel.open(segment.path, WRITE)) {
@@ -71,7 +78,6 @@ final class LogReplay {
         apply(segment, batch);
       }
     }
-    index.add(segment);
   }
 
   private static @Nullable Found next(SegmentReader reader, long from) throws IOException {

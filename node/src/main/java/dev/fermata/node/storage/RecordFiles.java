@@ -35,7 +35,16 @@ final class RecordFiles {
     if (!Files.exists(file)) {
       return null;
     }
-    BytesValue record = Checksummed.open(Files.readAllBytes(file), BytesValue.parser());
+    BytesValue record;
+    try {
+      record = Checksummed.open(Files.readAllBytes(file), BytesValue.parser());
+    } catch (IOException e) {
+      if (!LogFiles.isDamage(e)) {
+        throw e;
+      }
+      damageReports.report(file, "it cannot be read");
+      return null;
+    }
     if (record == null) {
       damageReports.report(file, "it fails its checksum");
       return null;
@@ -54,7 +63,7 @@ final class RecordFiles {
   }
 
   synchronized void write(String name, byte[] value) throws IOException {
-    Path next = folder.resolve(name + ".next");
+    Path next = Files.createDirectories(folder).resolve(name + ".next");
     Files.write(next, Checksummed.seal(BytesValue.of(ByteString.copyFrom(value))));
     sync(next, WRITE);
     Files.move(next, folder.resolve(name), ATOMIC_MOVE);

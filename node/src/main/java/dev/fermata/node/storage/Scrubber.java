@@ -143,7 +143,7 @@ final class Scrubber implements AutoCloseable {
     } catch (EOFException _) {
       return "is cut short";
     } catch (IOException e) {
-      if (String.valueOf(e.getMessage()).contains("Input/output error")) {
+      if (LogFiles.isDamage(e)) {
         return "cannot be read";
       }
       throw e;

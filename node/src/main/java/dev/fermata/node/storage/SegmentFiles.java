@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class SegmentFiles {
   /** Durably makes the next segment's file. Without a spare, it grows as it is written. */
   LogSegment create() throws IOException {
     var segment = LogSegment.create(folder, ++lastNumber);
+    spares.removeIf(Files::notExists);
     if (spares.isEmpty()) {
       Files.createFile(segment.path);
     } else {
@@ -66,7 +68,10 @@ final class SegmentFiles {
     if (segment.damaged.get()) {
       SetAside.move(segment.path, String.valueOf(segment.path.getFileName()));
     } else {
-      spares.add(Files.move(segment.path, folder.resolve(segment.path.getFileName() + SPARE)));
+      // The spare exists already if an old copy of the folder was unpacked over it.
+      Path spare = folder.resolve(segment.path.getFileName() + SPARE);
+      spares.remove(spare);
+      spares.add(Files.move(segment.path, spare, REPLACE_EXISTING));
       RecordFiles.sync(folder, READ);
     }
   }

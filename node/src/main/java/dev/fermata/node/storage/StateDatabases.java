@@ -114,7 +114,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
 
   private Database open(int group, long age, long number) {
     try {
-      Path own = folder.resolve(nameOf(group, age, number));
+      Path own = Files.createDirectories(folder).resolve(nameOf(group, age, number));
       var opened = new Generation(group, age, number, new Database(own, options, damageReports));
       RecordFiles.sync(folder, READ);
       groups.merge(
