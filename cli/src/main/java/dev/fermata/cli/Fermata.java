@@ -2,7 +2,6 @@ package dev.fermata.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fermata.node.loop.Environment;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.cli.backup.BackupCommand;
 import dev.fermata.cli.backup.RestoreCommand;
@@ -39,6 +38,7 @@ import dev.fermata.cli.workflows.ShowCommand;
 import dev.fermata.cli.workflows.StartCommand;
 import dev.fermata.cli.workflows.TakeCommand;
 import dev.fermata.core.control.Formats;
+import dev.fermata.node.loop.Environment;
 import dev.fermata.node.process.NodeCommand;
 import java.io.PrintStream;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package dev.fermata.replication;
 
-import dev.fermata.replication.store.StateStore;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -12,6 +11,7 @@ import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.StateHead;
 import dev.fermata.replication.store.Recovery;
+import dev.fermata.replication.store.StateStore;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -235,8 +235,9 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   /**
-   * Whether the disk knows of no other voter. A lone voter leaves only by promoting another, so this
-   * disk is an old copy, and no other node has what it may have committed since it was put back.
+   * Whether the disk knows of no other voter. A lone voter leaves only by promoting another, so
+   * this disk is an old copy, and no other node has what it may have committed since it was put
+   * back.
    */
   private boolean isAloneByItsDisk() {
     return replica == null

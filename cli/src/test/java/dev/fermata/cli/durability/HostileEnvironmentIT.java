@@ -1,14 +1,14 @@
 package dev.fermata.cli.durability;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.fermata.client.Client;
 import dev.fermata.client.Transaction;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Plan;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -15,12 +15,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Finds out whether a group has moved on from its only voter, whose disk is unproven. An old copy of
- * the disk would still name that node as the only voter, and so would the view that it saved.
+ * Finds out whether a group has moved on from its only voter, whose disk is unproven. An old copy
+ * of the disk would still name that node as the only voter, and so would the view that it saved.
  *
  * <ol>
- *   <li>The node gets the current view. For a shard it asks the control group. For the control group
- *       itself it asks every other node that it knows of, by its seeds or by a view.
+ *   <li>The node gets the current view. For a shard it asks the control group. For the control
+ *       group itself it asks every other node that it knows of, by its seeds or by a view.
  *   <li>If that view has moved the group away, the replica is retired as usual.
  *   <li>If it lists other replicas, the group is moving, and each says how far it has come.
  * </ol>

@@ -146,7 +146,9 @@ public interface Log<C, R> {
    */
   void trustDisk();
 
-  /** Stops a replica that has left its group, and deletes its log and state. If they name no other
-   * voter, they are set aside. */
+  /**
+   * Stops a replica that has left its group, and deletes its log and state. If they name no other
+   * voter, they are set aside.
+   */
   void retire();
 }

@@ -1,10 +1,10 @@
 package dev.fermata.node.sandbox;
 
-import dev.fermata.node.loop.Environment;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.sandbox.SandboxServer;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.node.loop.Environment;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

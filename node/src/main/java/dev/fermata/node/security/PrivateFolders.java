@@ -1,12 +1,13 @@
 package dev.fermata.node.security;
 
-import java.nio.file.attribute.UserPrincipal;
-import java.nio.file.attribute.PosixFileAttributes;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,11 +1,11 @@
 package dev.fermata.node.storage;
 
-import java.nio.file.NoSuchFileException;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;

@@ -1,20 +1,21 @@
 package dev.fermata.node.storage;
 
-import dev.fermata.node.storage.LiveFile.Manifest;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.FileSystemException;
-import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.fermata.node.storage.LiveFile.Manifest;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Opens a database even if its files are damaged. A database that cannot be opened is moved aside
@@ -76,8 +77,8 @@ final class DatabaseRecovery {
   }
 
   /**
-   * Keeps the files as they are, since RocksDB deletes the tables that a torn manifest does not name.
-   * If damage tore it, and not a crash, those may be the only copy.
+   * Keeps the files as they are, since RocksDB deletes the tables that a torn manifest does not
+   * name. If damage tore it, and not a crash, those may be the only copy.
    */
   private static void setLinksAside(Path folder) throws IOException {
     Path links = Files.createTempDirectory(folder.resolveSibling("."), "links");

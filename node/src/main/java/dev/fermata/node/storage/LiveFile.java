@@ -1,6 +1,5 @@
 package dev.fermata.node.storage;
 
-import java.util.stream.IntStream;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.rocksdb.CompressionType;
 import org.rocksdb.RocksDB;

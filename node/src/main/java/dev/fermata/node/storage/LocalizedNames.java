@@ -39,7 +39,9 @@ final class LocalizedNames {
 
   private LocalizedNames() {}
 
-  /** A file's name with the digits 0 to 9. Its URI has its bytes, whatever the machine's charset. */
+  /**
+   * A file's name with the digits 0 to 9. Its URI has its bytes, whatever the machine's charset.
+   */
   static String plainName(Path file) {
     var plain = new StringBuilder();
     nameOf(file)

@@ -1,21 +1,19 @@
 package dev.fermata.node.storage;
 
-import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.io.UncheckedIOException;
-import java.io.OutputStream;
-import java.io.BufferedOutputStream;
-import dev.fermata.replication.store.Keys;
-import com.google.protobuf.BytesValue;
-import com.google.protobuf.ByteString;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import dev.fermata.core.port.Store;
 import dev.fermata.node.storage.LogSegment.Location;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.store.Keys;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
@@ -31,7 +29,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The logs of all of a node's replicas, in one series of append-only files, so that they share each
@@ -266,8 +267,8 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
   }
 
   /**
-   * Whether a message has the words for EIO, or for the errors by which a file system reports its own
-   * damage. A node keeps those words from being translated.
+   * Whether a message has the words for EIO, or for the errors by which a file system reports its
+   * own damage. A node keeps those words from being translated.
    */
   static boolean isBadSector(String message) {
     return Stream.of("Input/output error", "I/O error", "Bad message", "Structure needs cleaning")

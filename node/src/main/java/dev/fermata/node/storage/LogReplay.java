@@ -27,7 +27,9 @@ final class LogReplay {
   private long lastBatch;
   private boolean foundGap;
 
-  /** The segments from that of the last batch on. Records that turn out to be missing were there. */
+  /**
+   * The segments from that of the last batch on. Records that turn out to be missing were there.
+   */
   private final List<LogSegment> sinceLastBatch = new ArrayList<>();
 
   LogReplay(DirectIo io, LogIndex index, DamageReports damageReports) {

@@ -1,10 +1,10 @@
 package dev.fermata.node.storage;
 
-import java.util.Locale;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
@@ -70,9 +70,7 @@ final class LogSegment {
     var name = NAME.matcher(LocalizedNames.plainName(file));
     return name.matches()
         ? new LogSegment(
-            file,
-            Long.parseLong(name.group(1)),
-            HexFormat.fromHexDigitsToLong(name.group(2)))
+            file, Long.parseLong(name.group(1)), HexFormat.fromHexDigitsToLong(name.group(2)))
         : null;
   }
 }

@@ -1,13 +1,13 @@
 package dev.fermata.node.storage;
 
-import dev.fermata.node.security.PrivateFolders;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.fermata.node.security.PrivateFolders;
 import dev.fermata.replication.schema.Mark;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
@@ -76,7 +76,8 @@ final class Marks {
     if (file == null) {
       return;
     }
-    Files.writeString(ownerOf(file), identity + "\n" + dataFolder, CREATE, TRUNCATE_EXISTING, NOFOLLOW_LINKS);
+    Files.writeString(
+        ownerOf(file), identity + "\n" + dataFolder, CREATE, TRUNCATE_EXISTING, NOFOLLOW_LINKS);
     try (var all = Files.newDirectoryStream(file.resolveSibling("."), "*.marks")) {
       for (Path other : all) {
         if (!other.getFileName().equals(file.getFileName()) && isObsolete(other, identity)) {

@@ -1,10 +1,5 @@
 package dev.fermata.node.storage;
 
-import java.util.Locale;
-import java.nio.file.NoSuchFileException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Set;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
@@ -18,18 +13,23 @@ import dev.fermata.replication.store.Keys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state of all of a node's replicas, as one map. Each generation of each group is a database of

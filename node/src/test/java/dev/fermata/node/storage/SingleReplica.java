@@ -1,7 +1,5 @@
 package dev.fermata.node.storage;
 
-import dev.fermata.replication.store.StateStore;
-import dev.fermata.replication.store.Keys;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fermata.core.port.DamagedStoreException;
@@ -10,6 +8,8 @@ import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.Replicas;
 import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.store.Keys;
+import dev.fermata.replication.store.StateStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

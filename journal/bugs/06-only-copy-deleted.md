@@ -1,0 +1,44 @@
+# 6. One bad bit made a start delete the only copy of a shard
+
+## How it showed
+
+With one replica, one flipped bit in the newest table left 0 of 71 MB after a start, and nothing was set aside.
+
+## Cause
+
+A head that could not be read counted as no head. The start made an empty state, and swept all other generations as leftovers.
+
+## Fix
+
+Every place that deletes a state, a log or a replica now has evidence that the data is durable elsewhere, or sets it aside (`SetAside`).
+
+| Place | What goes | Evidence, or what happens without it |
+| --- | --- | --- |
+| `LogHandle.sweep`, at a start | The other generations | A saved state was read, and the log continues it. **Otherwise they are set aside**, except copies that have no head yet. |
+| `Replica.restartOn` | The state that a copy replaces | The copy is complete, flushed, and shows no damage. |
+| `CopyReceiver.abandon` | Half a copy | It was never in use. |
+| `DurableLog.trim`, `Replica.onUnreadable` | Old entries | The state that holds them is flushed. |
+| `DurableLog.truncateFrom` | The log's tail | It is not committed, and a leader has replaced it. |
+| `DurableLog.restartAfter` | The whole log | A flushed copy is further on. |
+| `Recovery.cutShort` | Entries after a damaged one | They stay until a leader overwrites them, or an operator trusts the disk. |
+| `LogHandle.retire`, also from `LocalReplicas.deleteLeftovers` | A replica that has left | The view says so only after the group's leader has confirmed the new members. **If the disk names no other voter, it is set aside.** |
+| `Replicas.create` | The head of an earlier blank replica | The group has never run. |
+| `LogCleaner` | The oldest segment | Its live records were written again. **One with unreadable or missing records is set aside.** |
+| `DatabaseRecovery` | A database that does not open | Set aside. **It no longer replaces the one that was set aside before.** |
+| RocksDB, as it opens | Tables that the manifest does not name | **If the manifest ends within a record, links to all files are set aside first.** |
+| `BackgroundDeleter` | The folder `trash` | Only the places above fill it. |
+| `drain` | Tells an operator that a node may go | See bug 3. |
+
+What is left: a manifest that is cut exactly between two records looks intact, so RocksDB still deletes the newer tables. The replica notices that its state is older than its log.
+
+## Test
+
+`OnlyCopyTest`, of which four cases failed before the fix. One puts the folder back, and finds every key. `DamagedFilesTest` covers the manifest.
+
+## Cost
+
+Disk: a node never deletes what it has set aside, where it used to keep one folder for each group. Each needs a new case of damage.
+
+## Review
+
+Not yet attacked.
