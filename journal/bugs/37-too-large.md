@@ -14,6 +14,8 @@ An append over 8 MiB is sent as several: the journal with its memos, then the ca
 after any of them replays what is there. An event over 4 MiB is journaled in parts, and parts without their last are dropped at a load. One append may have 14 MiB,
 which holds a commit's tuples, its later calls and its result.
 
+A read-only workflow could also hold only 24 MiB of fetched tuples. It may now hold all that it may match, and they count against its share of the node's memory, so a large report moves to a sandbox.
+
 ## Test
 
 `LargeAppendsTest`, and `EventPartsTest` for a takeover between two parts.

@@ -42,6 +42,7 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
 
   @Override
   public void found(Found found) {
+    supervision.usage.add(0, found.getSerializedSize()); // The execution keeps the page.
     execution.found(found);
   }
 

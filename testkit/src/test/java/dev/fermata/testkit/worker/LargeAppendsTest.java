@@ -60,14 +60,14 @@ class LargeAppendsTest {
 
   @Test
   void oneMatchThatIsLargerThanAnAppend() {
-    putPages(20);
+    putPages(40);
     var run = cluster.start("report", NONE);
     var call = docs.next();
-    assertThat(call.request().number()).isEqualTo(20);
+    assertThat(call.request().number()).isEqualTo(40);
     cluster.failOver();
     call.answer(NONE);
     cluster.skip(Duration.ofSeconds(1));
 
-    assertThat(run.ending().getResult().toStringUtf8()).isEqualTo("20");
+    assertThat(run.ending().getResult().toStringUtf8()).isEqualTo("40");
   }
 }

@@ -29,6 +29,9 @@ public final class PageCache {
    */
   private static final int MAX_BYTES = 24 << 20;
 
+  /** The same for a read-only workflow, whose only budget is that for all it matches. */
+  private static final int MAX_READ_ONLY_BYTES = 136 << 20;
+
   private static final int SAMPLE_COPIES = 100;
 
   /** A match cannot be decided without the page that {@link #wanted} now asks for. */
@@ -239,7 +242,7 @@ public final class PageCache {
   }
 
   private PageWanted ask(Find find, Consumer<Found> then) {
-    if (bytes > MAX_BYTES) {
+    if (bytes > (readOnly ? MAX_READ_ONLY_BYTES : MAX_BYTES)) {
       throw new IllegalArgumentException(
           "A match on %s covers more tuples than a workflow can hold. Use a narrower pattern."
               .formatted(find.getPattern().getChannel().getName()));
