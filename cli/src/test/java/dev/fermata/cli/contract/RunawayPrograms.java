@@ -5,9 +5,10 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,13 +54,21 @@ final class RunawayPrograms {
 
   private static final Channels<Count> COUNTS = Channels.named("counts", Count.class);
 
-  private static final int STEPS = 200;
+  private static final int STEPS = 25;
 
   private RunawayPrograms() {}
 
   /** Runs no code of the program's own meanwhile, so no count of instructions can end it. */
   private static long forEver() {
     return LongStream.range(0, Long.MAX_VALUE).sum();
+  }
+
+  private static void hashForAFifthOfASecond() throws NoSuchAlgorithmException {
+    var digest = MessageDigest.getInstance("MD5");
+    var block = new byte[1 << 20];
+    for (int i = 0; i < 120; i++) {
+      digest.update(block);
+    }
   }
 
   private static List<String> names(String prefix, int count) {
@@ -147,20 +156,18 @@ final class RunawayPrograms {
 
   /** Each step is far within a sandbox's limit, and all of them together are not. */
   @Workflow
-  static void steady(Flow flow, None none) {
-    var names = names("a", 3_000);
+  static void steady(Flow flow, None none) throws NoSuchAlgorithmException {
     for (int i = 0; i < STEPS; i++) {
-      var _ = Collections.disjoint(names, names("b", 3_000));
+      hashForAFifthOfASecond();
       flow.sleep(Duration.ofMillis(1));
     }
   }
 
   /** The same, with waits that end at once. */
   @Workflow
-  static void restless(Flow flow, None none) {
-    var names = names("a", 3_000);
+  static void restless(Flow flow, None none) throws NoSuchAlgorithmException {
     for (int i = 0; i < STEPS; i++) {
-      var _ = Collections.disjoint(names, names("b", 3_000));
+      hashForAFifthOfASecond();
       flow.now();
     }
   }
