@@ -24,6 +24,11 @@ final class Chores {
   }
 
   @Workflow
+  static String label(Flow flow, Size price) {
+    return String.format("[%s@%d]", "B", price.size());
+  }
+
+  @Workflow
   static String print(Flow flow, Size characters) {
     return "x".repeat(characters.size());
   }

@@ -1,6 +1,7 @@
 package dev.fermata.verification.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
@@ -49,6 +50,28 @@ class KnownBugsTest {
             .filter(type -> !result(calm, type).equals(result(resumed, type)))
             .toList();
     assertThat(different).as("programs that end differently").isEmpty();
+  }
+
+  @Test
+  @KnownBug(number = 21, failsWith = "a constant that hides an array is refused")
+  void workflowsShareNoStateThroughTheRecordsOfTheApi() {
+    var refusal = catchThrowable(() -> TestCluster.of(Leaky.class));
+    if (refusal == null) {
+      var cluster = TestCluster.of(Leaky.class);
+      var first = cluster.start("count", new Leaky.None()).resultJson();
+      assertThat(cluster.start("count", new Leaky.None()).resultJson())
+          .as("a constant that hides an array is refused, or is not shared")
+          .isEqualTo(first);
+    } else {
+      assertThat(refusal).hasMessageContaining("The program is refused");
+    }
+  }
+
+  @Test
+  @KnownBug(number = 22, failsWith = "but was: \"\\[B]\"")
+  void textThatLooksLikeAnIdentityHashIsKept() {
+    var run = TestCluster.of(Chores.class).start("label", new Chores.Size(120));
+    assertThat(run.result(String.class)).isEqualTo("[B@120]");
   }
 
   @Test
