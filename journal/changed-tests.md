@@ -119,3 +119,5 @@ version was never committed, the one that stands was judged against the design a
 | The audit's two rushed parts, after the judge of one was killed while it read a finished record | They get 240 s more for judging, as the later parts do. The cluster's deadline is unchanged. | **Right, and as strict.** The record is closed at the cluster's deadline, so the added time cannot help the system: on 9f71a4b2 both parts failed by that deadline. The two plain parts still have only 30 s, and the judge of 5-replicas was since killed in the same way. |
 | `RunawayIT`, the workflow `recursion` ([bug 35](bugs/35-stack-depends-on-jit.md)) | It overflows the stack inside the JDK, and was expected to halt, which was the bug. It must now be paused at its line. A new workflow, which recurses in its own code, must halt. | Not yet checked. |
 | `RunawayIT`, the workflow `steady` ([bug 65](bugs/65-short-steps-add-up.md)) | Its short steps were expected to add up to a pause, which was the bug. It now has 25 of them, which take over twice the limit, with and without real waits, and must commit while other work goes on. | Not yet checked. |
+| `RunawayIT`, the workflow `steady` ([bug 65](bugs/65-short-steps-add-up.md)) | Its short steps were expected to add up to a pause, which was the bug. It now has 200 of them, with and without real waits, and must commit while other work goes on. | Not yet checked. |
+| The simulation's `PurgeLimit`, `Links` and `ClientLoad` (seed 9338080 had failed) | A child's outcome is no longer kept for its parent's sake, nor while a start of it is on its way. [The system does that now](bugs/02-started-twice.md). | **Stricter.** An exception is gone. |

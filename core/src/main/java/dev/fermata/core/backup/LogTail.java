@@ -31,9 +31,12 @@ final class LogTail {
     // decision before it.
     boolean lostCancel =
         home.hasCancel() && ((HomeResponse) result).getStatus().getEnding().hasPosition();
-    // Drop "children started", since a child's shard may have been sealed before the child arrived.
-    // Starting a child again is harmless.
-    if (!lostCancel && !command.hasWriteMode() && !home.hasChildrenStarted()) {
+    // A child's shard may have been sealed before the child arrived, so "children started" counts
+    // only if its position is below the backup's. A restored starter may thus list a workflow that
+    // was unpinned after the image, and so the pin must stay.
+    boolean mayBeTooLate =
+        home.hasUnpin() || (home.hasChildrenStarted() && !home.hasChildrenStartedAt());
+    if (!lostCancel && !command.hasWriteMode() && !mayBeTooLate) {
       commands.add(command);
       bytes += command.getSerializedSize();
     }
@@ -69,6 +72,7 @@ final class LogTail {
                 command.getSpace().getApplyPuts().getPosition(),
                 home.getDecide().getDecision().getPosition(),
                 home.getAppend().getEnding().getPosition(),
+                home.getChildrenStartedAt(),
                 home.getStart().getPromisedAt()))
         .filter(position -> !position.equals(Position.getDefaultInstance()));
   }

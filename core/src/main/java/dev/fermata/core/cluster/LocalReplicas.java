@@ -2,6 +2,7 @@ package dev.fermata.core.cluster;
 
 import static java.util.function.Predicate.not;
 
+import dev.fermata.core.home.leader.TriggerRuns;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fermata.core.admission.LaneScheduler;
@@ -53,6 +54,7 @@ public final class LocalReplicas {
   private final Images images;
   private final Positions positions;
   private final AdminJobs jobs;
+  private final TriggerRuns triggerRuns;
   private final Map<Integer, LocalReplica> localReplicas = new TreeMap<>();
   private final Map<Integer, Integer> leaderlessTicks = new TreeMap<>();
   private final Map<Integer, LoneVoterCheck> loneVoterChecks = new TreeMap<>();
@@ -76,7 +78,8 @@ public final class LocalReplicas {
       Router router,
       Logs logs,
       Positions positions,
-      AdminJobs jobs) {
+      AdminJobs jobs,
+      TriggerRuns triggerRuns) {
     this.nodeState = nodeState;
     this.lane = lane;
     this.loop = loop;
@@ -86,6 +89,7 @@ public final class LocalReplicas {
     this.images = new Images(nodeState.self().getNode(), loop);
     this.positions = positions;
     this.jobs = jobs;
+    this.triggerRuns = triggerRuns;
   }
 
   public void follow(View view) {
@@ -179,6 +183,7 @@ public final class LocalReplicas {
         loop,
         scheduler,
         positions,
+        triggerRuns,
         nodeState.settings().shard());
   }
 

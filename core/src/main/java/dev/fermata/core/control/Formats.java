@@ -85,6 +85,9 @@ public final class Formats {
    */
   public static final int STABLE_REWINDS = 7;
 
+  /** A start names its parent or trigger, and its outcome is kept until that is done with it. */
+  public static final int PINNED_STARTS = 7;
+
   public static final int NEWEST = 7;
 
   private Formats() {}

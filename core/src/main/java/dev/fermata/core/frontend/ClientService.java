@@ -115,14 +115,18 @@ public final class ClientService {
     start(startOf(id, type, input).setTrace(trace), then);
   }
 
-  /** Starts a workflow that takes a tuple, if one is named, before its program runs. */
-  public void startTaking(
+  /** Starts a trigger's workflow. It takes a tuple, if one is named, before its program runs. */
+  public void startRun(
+      String trigger,
       String id,
       String type,
       ByteString input,
       @Nullable Pattern take,
       Consumer<Outcome<Status>> then) {
     var start = startOf(id, type, input);
+    if (Formats.isOn(Formats.PINNED_STARTS, router.view())) {
+      start.getStarterBuilder().setTrigger(trigger);
+    }
     start(take == null ? start : start.setTake(take), then);
   }
 
@@ -166,7 +170,7 @@ public final class ClientService {
                   var problem =
                       input != null
                           ? supervisor.problemWith(program, startOf(type, type, input))
-                          : Optional.of("A read-only workflow cannot consume tuples.")
+                          : Optional.of(Program.READ_ONLY_CONSUMER)
                               .filter(_ -> program.isReadOnly(type));
                   problem.ifPresentOrElse(
                       why -> clientRequest.refuse(Why.INVALID, why),

@@ -1,5 +1,6 @@
 package dev.fermata.core.lane;
 
+import dev.fermata.core.trigger.ListedRuns;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.AdminJobs;
@@ -104,7 +105,7 @@ public final class Lane implements Network.Receiver {
     var snapshots = new Snapshots(router, loop, scheduler, positions);
     this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
     this.localReplicas =
-        new LocalReplicas(nodeState, index, loop, scheduler, router, logs, positions, jobs);
+        new LocalReplicas(nodeState, index, loop, scheduler, router, logs, positions, jobs, new ListedRuns(snapshots));
     this.worker =
         new Worker(
             router,

@@ -26,6 +26,7 @@ public final class RoutingKeys {
     return switch (request.getKindCase()) {
       case START -> request.getStart().getWorkflow();
       case CHILD -> request.getChild().getWorkflow();
+      case CHILDREN_OF -> request.getChildrenOf();
       case APPEND -> request.getAppend().getWorkflow();
       case LOAD -> request.getLoad().getWorkflow();
       case INPUT -> request.getInput().getWorkflow();

@@ -2,6 +2,7 @@ package dev.fermata.core.shard;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
+import dev.fermata.core.home.leader.TriggerRuns;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.backup.Images;
 import dev.fermata.core.backup.RestoreLeader;
@@ -71,6 +72,7 @@ public final class Shard implements StateMachine<Command, Object> {
   final Loop loop;
   final LaneScheduler scheduler;
   final Sequencer positions;
+  final TriggerRuns triggerRuns;
   final Settings settings;
   final ShardClock clock;
   final JarStore jarStore;
@@ -98,6 +100,7 @@ public final class Shard implements StateMachine<Command, Object> {
       Loop loop,
       LaneScheduler scheduler,
       Sequencer positions,
+      TriggerRuns triggerRuns,
       Settings settings) {
     this.number = number;
     this.log = log;
@@ -105,6 +108,7 @@ public final class Shard implements StateMachine<Command, Object> {
     this.loop = loop;
     this.scheduler = scheduler;
     this.positions = positions;
+    this.triggerRuns = triggerRuns;
     this.settings = settings;
     this.clock = new ShardClock(store, loop);
     this.store = new ObservedStore(store);

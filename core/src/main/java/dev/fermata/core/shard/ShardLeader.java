@@ -27,6 +27,7 @@ final class ShardLeader implements Server {
   private final SplitCleaner cleaner;
   private final ShardAdmission admission;
   private final WriteGate gate;
+  private final Server front;
   private final Loop.Timer ticker;
   private long ticks;
   private boolean hasLoggedRetention;
@@ -49,13 +50,15 @@ final class ShardLeader implements Server {
             shard.loop,
             shard.scheduler,
             shard.settings.monitor(),
-            shard.positions);
+            shard.positions,
+            shard.triggerRuns);
     backup =
         new BackupLeader(
             shard.number, shard.images, new BackupHost(shard, term, space), shard.loop);
     cleaner = new SplitCleaner(shard, term);
     admission = new ShardAdmission(shard.scheduler, shard.log, home::flowOf, this::dispatch);
     gate = new WriteGate(shard, term, admission);
+    front = home.guarding(gate);
     ticker = shard.loop.every(ShardTimings.TICK_MILLIS, this::tick);
   }
 
@@ -72,7 +75,7 @@ final class ShardLeader implements Server {
 
   @Override
   public void serve(Request request, Consumer<Response> reply) {
-    gate.serve(request, reply);
+    front.serve(request, reply);
   }
 
   private void dispatch(Request request, Consumer<Response> reply) {

@@ -110,6 +110,7 @@ final class WriteGate implements Server {
     return request.hasHome()
         && !home.hasAwait()
         && !home.hasLoad()
+        && !home.hasChildrenOf()
         && (!home.hasInput() || isFromClient(request));
   }
 

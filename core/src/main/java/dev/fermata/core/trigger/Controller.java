@@ -50,7 +50,7 @@ final class Controller {
     this.loop = loop;
     this.timings = loop.timings().workflow();
     this.session = new Session(client, loop, this::onTrouble);
-    this.watcher = new RunWatcher(client, loop, this::wake);
+    this.watcher = new RunWatcher(definition.name(), client, loop, this::wake);
     this.failedMoves = new FailedMoves(loop);
     this.sleep = loop.after(0, this::beginRound);
   }

@@ -35,12 +35,14 @@ final class RunWatcher {
 
   record Failed(String why) implements RunStatus {}
 
+  private final String trigger;
   private final ClientService client;
   private final Loop loop;
   private final Runnable changed;
   private final Map<String, RunStatus> runs = new HashMap<>();
 
-  RunWatcher(ClientService client, Loop loop, Runnable changed) {
+  RunWatcher(String trigger, ClientService client, Loop loop, Runnable changed) {
+    this.trigger = trigger;
     this.client = client;
     this.loop = loop;
     this.changed = changed;
@@ -60,7 +62,7 @@ final class RunWatcher {
 
   void start(String id, String type, ByteString input, @Nullable Pattern take) {
     runs.put(id, new Pending());
-    client.startTaking(id, type, input, take, observer(id));
+    client.startRun(trigger, id, type, input, take, observer(id));
   }
 
   /**

@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class Program {
   public static final String TRANSACTION = "transaction";
 
+  public static final String READ_ONLY_CONSUMER = "A read-only workflow cannot consume tuples.";
+
   /** The built-in program. Its one type takes the body of a transaction as its input. */
   public static final Program TRANSACTIONS =
       new Program(ByteString.EMPTY, ByteString.EMPTY, null, new TreeMap<>(), false);
@@ -192,7 +194,15 @@ public final class Program {
   }
 
   public Optional<String> problemWith(StartOrBuilder start) {
+    if (cannotTake(start)) {
+      return Optional.of(READ_ONLY_CONSUMER);
+    }
     return problemWith(start.getType(), start.getInput(), Encoding.LATEST, decoderOf(start));
+  }
+
+  /** A consumer's type may have been deployed again as read-only, and would leave its tuple. */
+  private boolean cannotTake(StartOrBuilder start) {
+    return start.hasTake() && isReadOnly(start.getType());
   }
 
   /** A consumer's input is a tuple, which may have fields that its record does not declare. */
@@ -213,6 +223,9 @@ public final class Program {
 
   Routine root(Interpreter interpreter) {
     var start = interpreter.start();
+    if (cannotTake(start)) {
+      throw new Stop(Stop.FAILED, READ_ONLY_CONSUMER);
+    }
     var input = input(start.getType(), start.getInput(), Encoding.of(start), decoderOf(start));
     if (input instanceof Transaction transaction) {
       return transaction.runOn(interpreter);

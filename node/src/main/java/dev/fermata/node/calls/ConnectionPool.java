@@ -95,7 +95,11 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       pendingCall.failAsStale();
     } else {
       pendingCall.markSent();
-      connection.send(pendingCall);
+      try {
+        connection.send(pendingCall);
+      } catch (IllegalArgumentException e) {
+        pendingCall.failAsMalformed(String.valueOf(e.getMessage()));
+      }
     }
   }
 

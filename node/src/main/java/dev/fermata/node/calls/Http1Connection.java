@@ -66,8 +66,9 @@ final class Http1Connection extends ServiceConnection {
 
   @Override
   void send(PendingCall next) {
+    var head = next.requestHeaders.text(next);
     pendingCall = next;
-    writeBuffer.buffer().writeBytes(next.requestHeaders.text(next));
+    writeBuffer.buffer().writeBytes(head);
     writeBuffer.add(next.post.body());
   }
 

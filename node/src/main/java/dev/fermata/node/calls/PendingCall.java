@@ -26,6 +26,7 @@ final class PendingCall {
   static final int MAX_ANSWER_BYTES = 1 << 20;
 
   private static final int MAX_OFFERS = 8;
+  private static final int BAD_REQUEST = 400;
 
   /** A repeat that waits longer than this is stale, since its answer may be recorded meanwhile. */
   private static final long FRESH_MILLIS = 1_000;
@@ -141,6 +142,11 @@ final class PendingCall {
 
   void failAsStale() {
     finish(Broken.STALE);
+  }
+
+  /** Ends the call as its service would, since no later attempt could send it either. */
+  void failAsMalformed(String why) {
+    finish(new Responded(BAD_REQUEST, ByteString.copyFromUtf8("The call cannot be sent: " + why)));
   }
 
   void fail(String why) {

@@ -3,6 +3,7 @@ package dev.fermata.node.calls;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.fermata.core.workflow.binding.HttpRequests;
 import dev.fermata.core.port.CallTransport.Post;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpScheme;
@@ -63,7 +64,7 @@ final class RequestHeaders {
 
   /** Encodes the request line and headers for HTTP/1.1. */
   byte[] text(PendingCall pendingCall) {
-    var text = new StringBuilder(320).append(pendingCall.post.method()).append(' ');
+    var text = new StringBuilder(320).append(methodOf(pendingCall.post)).append(' ');
     text.append(pathOf(pendingCall.post).toString())
         .append(" HTTP/1.1\r\nHost: ")
         .append(authority.toString());
@@ -84,7 +85,7 @@ final class RequestHeaders {
         });
     return ReadOnlyHttp2Headers.clientHeaders(
         false,
-        HttpMethod.valueOf(pendingCall.post.method()).asciiName(),
+        HttpMethod.valueOf(methodOf(pendingCall.post)).asciiName(),
         pathOf(pendingCall.post),
         scheme,
         authority,
@@ -125,6 +126,12 @@ final class RequestHeaders {
   private boolean isCredential(String name, PendingCall pendingCall) {
     return (pendingCall.accessToken != null && name.equals("authorization"))
         || credentials.stream().anyMatch(header -> header.name().equalsIgnoreCase(name));
+  }
+
+  /** An older version may have stored a call without checking its method. */
+  private static String methodOf(Post post) {
+    HttpRequests.checkMethod(post.method());
+    return post.method();
   }
 
   private AsciiString pathOf(Post post) {

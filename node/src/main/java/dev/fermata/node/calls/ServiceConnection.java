@@ -48,6 +48,7 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
 
   abstract boolean isIdle();
 
+  /** Throws an {@link IllegalArgumentException}, and sends nothing, if it cannot be encoded. */
   abstract void send(PendingCall pendingCall);
 
   /** Fails the calls that have timed out. */

@@ -218,6 +218,23 @@ class HttpCallTransportTest {
     assertThat(seen.getLast().connection()).isSameAs(seen.getFirst().connection());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void aCallThatCannotBeEncodedFailsAloneAndIsNotSent(String scheme) throws Exception {
+    for (var method : List.of("GET ", "POST /base/echo HTTP/1.1\r\nHost: a\r\n\r\nGET", "É")) {
+      var http = HttpOptions.newBuilder().setMethod(method).build();
+      var post = new Post("service", url(scheme), "echo", "po", "key", "token", "", BODY, 0, http);
+      var result = new CompletableFuture<Result>();
+      loop.execute(() -> outside.send(post, result::complete));
+
+      var refusal = (Responded) result.get(20, SECONDS);
+      assertThat(refusal.status()).isEqualTo(400);
+      assertThat(refusal.body().toStringUtf8()).contains("is no method");
+    }
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+    assertThat(seen).hasSize(1);
+  }
+
   @Test
   void aRedirectIsAnAnswer() {
     assertThat(((Responded) call("http", "redirect")).status()).isEqualTo(307);

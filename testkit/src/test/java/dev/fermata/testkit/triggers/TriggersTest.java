@@ -86,6 +86,19 @@ class TriggersTest {
   }
 
   @Test
+  void aConsumerWhoseTypeHasBecomeReadOnlyCommitsNothingAndSaysWhy() {
+    define("{" + CONSUMER + ", 'attempts': 2}");
+    var readOnly = Program.pack(List.of(ReadOnlyJobs.class));
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(readOnly, Map.of(), then));
+    put("jobs", "", "{'name': 'a', 'seconds': 0}", 1);
+    pass(Duration.ofSeconds(6));
+
+    assertThat(shown("committed")).isEqualTo("0");
+    assertThat(shown("lastError")).contains("read-only");
+    assertThat(rows("jobs.dead")).hasSize(1);
+  }
+
+  @Test
   void aConsumerDoesNotEraseAFieldThatItsRecordLacks() {
     define("{'kind': 'consumer', 'type': 'forward', 'channel': 'jobs'}");
     put("jobs", "", "{'name': 'a', 'seconds': 0, 'colour': 'red'}", 1);

@@ -2,6 +2,7 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.shard.Shard;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.cluster.Settings;
@@ -63,8 +64,14 @@ final class Fleet {
   BiPredicate<String, Packet> dropped = (_, _) -> false;
 
   private final MemoryNetwork network;
+  private final Shard.Settings shardSettings;
 
   Fleet(long seed, int nodes) {
+    this(seed, nodes, Shard.Settings.DEFAULT);
+  }
+
+  Fleet(long seed, int nodes, Shard.Settings shardSettings) {
+    this.shardSettings = shardSettings;
     scheduler = new Scheduler(seed);
     random = scheduler.newRandom();
     network = new MemoryNetwork(scheduler);
@@ -113,7 +120,7 @@ final class Fleet {
         new MemoryNode(
             scheduler,
             network,
-            Settings.of(machine.info, machine.seeds, LANES),
+            Settings.of(machine.info, machine.seeds, LANES).withShard(shardSettings),
             machine.records,
             loop -> new Replicas(id, loop, machine.disk.mount(loop)),
             _ -> (_, _) -> {});

@@ -1,5 +1,8 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.schema.HomeResponse.Refusal;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
@@ -18,8 +21,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the child workflows that commits have promised. A child's id is fixed, so a repeated start
- * is harmless.
+ * Starts the child workflows that commits have promised. A child's id is fixed, and the {@link
+ * StartGuard} of its home makes a repeated start harmless.
  *
  * <p>Children can multiply faster than they run, so the children in memory are bounded for each
  * type of parent. A parent that finds no room stays in the store until a scan finds it.
@@ -51,6 +54,7 @@ final class ChildStarter implements LeaderTask {
   private final WorkflowTable workflows;
   private final Router router;
   private final HomeLog homeLog;
+  private final Sequencer positions;
   private final long maxBytesOfAType;
   private final Map<String, Starts> starting = new LinkedHashMap<>();
   private final Map<String, Long> bytesByType = new HashMap<>();
@@ -59,7 +63,8 @@ final class ChildStarter implements LeaderTask {
   /** The last of the active workflows that the scan has read; null between scans. */
   private @Nullable Due cursor;
 
-  ChildStarter(WorkflowTable workflows, Router router, HomeLog homeLog, Budgets budgets) {
+  ChildStarter(WorkflowTable workflows, Router router, HomeLog homeLog, Sequencer positions, Budgets budgets) {
+    this.positions = positions;
     this.workflows = workflows;
     this.router = router;
     this.homeLog = homeLog;
@@ -118,18 +123,49 @@ final class ChildStarter implements LeaderTask {
 
   private void sendMore(Starts starts) {
     while (starts.open.size() < WINDOW && starts.unsent.hasNext()) {
-      var child = starts.unsent.next();
-      var id = child.getWorkflow();
-      var request = HomeRequest.newBuilder().setChild(child);
-      starts.open.put(id, router.askHome(id, request, _ -> onStarted(starts, id)));
+      send(starts, starts.unsent.next());
     }
+  }
+
+  private void send(Starts starts, Start child) {
+    var id = child.getWorkflow();
+    var request = HomeRequest.newBuilder().setChild(child);
+    if (isPinning()) {
+      request.getChildBuilder().getStarterBuilder().setParent(starts.parent);
+    }
+    starts.open.put(
+        id,
+        router.askHome(
+            id,
+            request,
+            response -> {
+              if (response.getRefusal() == Refusal.OVERLOADED) {
+                send(starts, child);
+              } else {
+                onStarted(starts, id);
+              }
+            }));
   }
 
   private void onStarted(Starts starts, String child) {
     starts.open.remove(child);
     sendMore(starts);
     if (starts.open.isEmpty()) {
-      homeLog.propose(HomeCommand.newBuilder().setChildrenStarted(starts.parent).build());
+      tickOff(starts.parent);
     }
+  }
+
+  /** The position tells a backup whether it has all the starts that this command speaks of. */
+  private void tickOff(String parent) {
+    var command = HomeCommand.newBuilder().setChildrenStarted(parent);
+    if (isPinning()) {
+      positions.nextBatched(at -> homeLog.propose(command.setChildrenStartedAt(at).build()));
+    } else {
+      homeLog.propose(command.build());
+    }
+  }
+
+  private boolean isPinning() {
+    return Formats.isOn(Formats.PINNED_STARTS, router.view());
   }
 }

@@ -108,8 +108,12 @@ public final class Home {
         command.getForget().getAttemptsList().forEach(attempts::forget);
         yield NOTHING;
       }
+      case UNPIN -> {
+        command.getUnpin().getIdsList().forEach(workflows.pins()::remove);
+        yield NOTHING;
+      }
       case PURGE -> {
-        retention.purge(command.getPurge());
+        retention.purge(command.getPurge(), time);
         yield NOTHING;
       }
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version");
@@ -187,6 +191,9 @@ public final class Home {
 
   private HomeResponse start(HomeCommand command) {
     var start = command.getStart();
+    if (start.hasStarter()) {
+      workflows.pins().add(start.getWorkflow(), start.getStarter());
+    }
     var existing = workflows.find(start.getWorkflow());
     if (existing != null) {
       return restart(existing, start);

@@ -1,5 +1,9 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.rpc.Server;
+import dev.fermata.core.schema.WorkflowIds;
+import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.Request;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.commit.Coordinator;
@@ -48,6 +52,7 @@ public final class HomeLeader implements Home.Listener {
 
   private final AnswerIntake answerIntake;
   private final CallDispatcher dispatcher;
+  private final StartGuard startGuard;
   private final List<LeaderTask> tasks;
 
   private boolean purging;
@@ -62,7 +67,8 @@ public final class HomeLeader implements Home.Listener {
       Loop loop,
       LaneScheduler lane,
       Monitor monitor,
-      Sequencer positions) {
+      Sequencer positions,
+      TriggerRuns triggerRuns) {
     this.home = home;
     this.homeLog = homeLog;
     this.policy = policy;
@@ -81,6 +87,7 @@ public final class HomeLeader implements Home.Listener {
     answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler);
     var callQueue = home.workflows.callQueue();
     dispatcher = new CallDispatcher(shard, callQueue, workerPool, homeLog, router, loop, monitor);
+    startGuard = new StartGuard(home.workflows, new Starters(router, triggerRuns), homeLog, loop);
     tasks =
         List.of(
             longPolls,
@@ -90,7 +97,8 @@ public final class HomeLeader implements Home.Listener {
             dispatcher,
             new CallSenderMonitor(home.workflows, workerPool, router.pinger(), loop),
             watches,
-            new ChildStarter(home.workflows, router, homeLog, lane.budgets()));
+            startGuard,
+ new ChildStarter(home.workflows, router, homeLog, positions, lane.budgets()));
   }
 
   /** Takes over from earlier leaders. Workflows that are suspended until later are not loaded. */
@@ -126,6 +134,14 @@ public final class HomeLeader implements Home.Listener {
     longPolls.tick();
   }
 
+  /**
+   * Puts the {@link StartGuard} in front of a shard's server. It must come before admission
+   * control, since a start must hold no permit while it waits for another shard.
+   */
+  public Server guarding(Server next) {
+    return (request, reply) -> startGuard.serve(request, reply, next);
+  }
+
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
     var command = HomeCommand.newBuilder();
     switch (request.getKindCase()) {
@@ -140,6 +156,7 @@ public final class HomeLeader implements Home.Listener {
       case PAUSE -> homeLog.propose(command.setPause(request.getPause()).build(), reply);
       case RESUME -> homeLog.propose(command.setResume(request.getResume()).build(), reply);
       case MIGRATE -> homeLog.propose(command.setMigrate(request.getMigrate()).build(), reply);
+      case CHILDREN_OF -> homeLog.confirm(() -> reply.accept(childrenOf(request.getChildrenOf())));
       case AWAIT -> longPolls.await(request.getAwait(), reply);
       case LOAD ->
           reply.accept(
@@ -307,6 +324,15 @@ public final class HomeLeader implements Home.Listener {
                   current ? home.workflows.find(started.getStatus().getWorkflow()) : null;
               reply.accept(workflow == null ? started : Home.statusOf(workflow));
             });
+  }
+
+  private HomeResponse childrenOf(String id) {
+    var parent = home.workflows.find(id);
+    var children = WorkflowIds.newBuilder();
+    if (parent != null) {
+      parent.children().forEach(child -> children.addIds(child.getWorkflow()));
+    }
+    return HomeResponse.newBuilder().setChildren(children).build();
   }
 
   private HomeCommand.Builder commandOf(Start start) {

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
  * Purges finished workflows, by age and by size. Workflows are listed in numbered batches, in the
  * order in which they finished. One cursor over the batches drops journals, and a second cursor
  * behind it drops outcomes. A batch's histories are in the {@link HistorySegments} segment of the
- * same number, except those of workflows that are too large or may still change.
+ * same number, except those of workflows that are too large or may still change. A workflow that
+ * is {@link Pins pinned} when its outcome is due is listed again, in the newest batch.
  */
 public final class Retention {
   /**
@@ -57,8 +58,12 @@ public final class Retention {
   public void finished(WorkflowState workflow, long time) {
     workflow.noteFinished(time);
     makeRoom(time / 1000);
+    list(workflow, workflows.archive(workflow, retained.getOpen()), time);
+  }
+
+  private void list(WorkflowState workflow, long journalBytes, long time) {
+    makeRoom(time / 1000);
     long outcomeBytes = workflow.outcomeBytes();
-    long journalBytes = workflows.archive(workflow, retained.getOpen());
     if (workflow.isArchived()) {
       open.addArchived(workflow.id()).addLocators(StartIndex.locatorOf(workflow.status()));
     } else {
@@ -82,12 +87,12 @@ public final class Retention {
     return journalsAreDue(purge) || outcomesAreDue(purge);
   }
 
-  public void purge(Purge purge) {
+  public void purge(Purge purge, long time) {
     for (int i = 0; i < MAX_BATCHES_AT_ONCE && journalsAreDue(purge); i++) {
       purgeJournals(retained.getJournals());
     }
     for (int i = 0; i < MAX_BATCHES_AT_ONCE && outcomesAreDue(purge); i++) {
-      purgeOutcomes(retained.getOutcomes());
+      purgeOutcomes(retained.getOutcomes(), time);
     }
   }
 
@@ -165,12 +170,26 @@ public final class Retention {
     count(-batch.getJournalBytes(), 0);
   }
 
-  private void purgeOutcomes(long number) {
+  private void purgeOutcomes(long number, long time) {
     var batch = read(number);
     for (int i = 0; i < batch.getArchivedCount(); i++) {
-      workflows.deleteArchived(batch.getArchived(i), batch.getLocators(i));
+      var id = batch.getArchived(i);
+      var pinned = workflows.pins().has(id) ? workflows.find(id) : null;
+      if (pinned == null) {
+        workflows.deleteArchived(id, batch.getLocators(i));
+      } else {
+        list(pinned, 0, time);
+      }
     }
-    forEachUnarchived(batch, workflows::delete);
+    forEachUnarchived(
+        batch,
+        workflow -> {
+          if (workflows.pins().has(workflow.id())) {
+            list(workflow, 0, time);
+          } else {
+            workflows.delete(workflow);
+          }
+        });
     store.delete(Table.BATCHES.key(number));
     retained.setOutcomes(number + 1);
     count(0, -batch.getOutcomeBytes());

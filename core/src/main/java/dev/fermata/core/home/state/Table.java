@@ -21,7 +21,8 @@ enum Table {
   ANSWERS(0x58),
   FIELDS(0x59),
   HISTORIES(0x5a),
-  BATCHES(0x5b);
+  BATCHES(0x5b),
+  PINS(0x62);
 
   private final byte prefix;
 

@@ -56,6 +56,7 @@ public final class WorkflowTable {
   private final StartIndex startIndex;
   private final UnindexedWorkflows unindexed;
   private final CallQueue callQueue;
+  private final Pins pins;
   private final Map<String, WorkflowState> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<WorkflowState> changed = new LinkedHashSet<>();
 
@@ -84,6 +85,11 @@ public final class WorkflowTable {
     this.startIndex = new StartIndex(store);
     this.unindexed = new UnindexedWorkflows(store);
     this.callQueue = new CallQueue(store, isOwn);
+    this.pins = new Pins(store);
+  }
+
+  public Pins pins() {
+    return pins;
   }
 
   public CallQueue callQueue() {
@@ -139,6 +145,7 @@ public final class WorkflowTable {
 
   /** Deletes all traces of a workflow that a split has given to another home. */
   public void discard(String id) {
+    pins.remove(id);
     var workflow = findStored(id);
     if (workflow == null) {
       return;

@@ -27,6 +27,7 @@ public final class HttpRequests {
   private static final String CONTENT_TYPE = "content-type";
   private static final String FORM = "application/x-www-form-urlencoded";
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
+  private static final Pattern METHOD = Pattern.compile("[A-Za-z0-9!#$%&'*+.^_`|~-]{1,100}");
   private static final Pattern HEADER_NAME = Pattern.compile("[a-z0-9_-]+");
   private static final Pattern HEADER_VALUE = Pattern.compile("[ -~]*");
   private static final Pattern RESERVED =
@@ -55,6 +56,12 @@ public final class HttpRequests {
 
   public static Request encode(Operation<?, ?> operation, Record request, Encoding encoding) {
     var options = operation.options();
+    if (!options.method().isEmpty()) {
+      checkMethod(options.method());
+    }
+    if (operation.name().length() > MAX_HEAD_BYTES) {
+      throw new IllegalArgumentException("An operation's name is too long for a path.");
+    }
     var http =
         HttpOptions.newBuilder()
             .setMethod(options.method().equals("POST") ? "" : options.method())
@@ -67,6 +74,13 @@ public final class HttpRequests {
     return usual
         ? new Request(http.build(), Encoder.encode(request, encoding))
         : new HttpRequests(request, encoding, http).spread(operation.name());
+  }
+
+  /** Refuses what a request line cannot carry as its method, and the one that opens a tunnel. */
+  public static void checkMethod(String method) {
+    if (!method.equals("POST") && (!METHOD.matcher(method).matches() || method.equals("CONNECT"))) {
+      throw new IllegalArgumentException("'" + method + "' is no method such as GET or PATCH.");
+    }
   }
 
   /** An operation's name with a letter in place of each placeholder. */

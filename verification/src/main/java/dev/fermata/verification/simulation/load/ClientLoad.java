@@ -35,7 +35,6 @@ import java.util.stream.Stream;
 
 /** A run's clients: workflows in bursts, cancels at awkward times, and readers at every node. */
 public final class ClientLoad {
-  private static final long POLL_MILLIS = 200;
   private static final int WORKFLOWS_AFTERWARDS = 10;
   private static final ByteString TIDEWELL =
       Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class));
@@ -278,7 +277,7 @@ public final class ClientLoad {
       var childSubmission = new Event.Submission(child, "note", note, submission.beganAt());
       children.add(
           new Submission(
-              fleet, clients, random, childSubmission, (it, _) -> releaseChild(it, order.id)));
+              fleet, clients, random, childSubmission, (it, _) -> releaseChild(it)));
       children.getLast().expect();
       new Deliveries(clients, submission.workflow()).watch();
     }
@@ -288,12 +287,9 @@ public final class ClientLoad {
     return fleet.shape.theme() == ClusterShape.Theme.PURGING;
   }
 
-  /** A child's client is its parent's home, which may send the start until it has logged that. */
-  private void releaseChild(Submission child, String parent) {
-    if (isPurging() && fleet.purges.hasStartedChildren(parent)) {
+  private void releaseChild(Submission child) {
+    if (isPurging()) {
       child.release(() -> child.awaitPurge(() -> {}));
-    } else if (isPurging()) {
-      clients.later("the home of " + parent, POLL_MILLIS, () -> releaseChild(child, parent));
     }
   }
 

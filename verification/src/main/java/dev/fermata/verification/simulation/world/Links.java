@@ -49,9 +49,8 @@ public final class Links implements MemoryNetwork.Conditions {
       delays = fault.alter(from, to, packet, delays);
     }
     var home = packet.getRequest().getHome();
-    if (home.hasStart() || home.hasChild()) {
-      var start = home.hasChild() ? home.getChild() : home.getStart();
-      purges.onStartSent(start.getWorkflow(), Math.max(1, delays.length));
+    if (home.hasStart() && !home.getStart().hasStarter()) {
+      purges.onStartSent(home.getStart().getWorkflow(), Math.max(1, delays.length));
     }
     if (world.isTraced() && !packet.hasReplication() && !packet.hasPing() && !packet.hasPong()) {
       var fate = Arrays.toString(delays);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An operator must choose a retention that outlasts every client's retries, since a start that
  * comes after the purge rightly runs again. A fixed retention that long would outlast every fault
  * too. So the retention is a second, and each purge is cut short before the first outcome that a
- * client still needs. Holds, workers and inquiries get no such protection.
+ * client still needs. Holds, workers, inquiries and the cluster's own starts get no such protection.
  */
 public final class PurgeLimit {
   /** Longer than a node keeps a request and a fault delays it. */
@@ -30,7 +30,6 @@ public final class PurgeLimit {
   private final World world;
   private final Map<String, Starts> requests = new HashMap<>();
   private final Map<String, Starts> packets = new HashMap<>();
-  private final Set<String> parents = new HashSet<>();
   private final Set<Long> endings = new HashSet<>();
   private final Set<String> released = new HashSet<>();
 
@@ -68,10 +67,6 @@ public final class PurgeLimit {
         && world.scheduler.millis() - starts.lastAtMillis < STRAGGLER_MILLIS;
   }
 
-  public boolean hasStartedChildren(String parent) {
-    return parents.contains(parent);
-  }
-
   public void release(String id) {
     released.add(id);
     needed.values().forEach(workflows -> workflows.remove(id));
@@ -94,9 +89,6 @@ public final class PurgeLimit {
       neededIn(group).forEach(neededIn(child)::putIfAbsent);
     }
     var home = command.getHome();
-    if (home.hasChildrenStarted()) {
-      parents.add(home.getChildrenStarted());
-    }
     if (result instanceof HomeResponse response) {
       if (home.hasCancel() && response.getStatus().hasEnding()) {
         neededIn(group).putIfAbsent(home.getCancel(), command.getTime());

@@ -1,0 +1,173 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.lane.Lane;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.shard.Shard;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.Program;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the cluster itself starts runs once, though outcomes are kept for only two seconds. */
+class StartOnceTest {
+  private static final ByteString JAR = Program.pack(List.of(Payouts.class));
+  private static final HomePolicy BRIEF =
+      new HomePolicy(Duration.ofSeconds(1), Duration.ofSeconds(2), false);
+
+  private final Fleet fleet = new Fleet(1, 4, new Shard.Settings(BRIEF));
+
+  @BeforeEach
+  void found() {
+    assertThat(fleet.found("n1", 4, 1)).isInstanceOf(Outcome.Done.class);
+    fleet.awaitRest();
+    this.<Admin.Deployed>done(then -> fleet.admin("n1").deploy(JAR, Map.of(), then));
+    fleet.scheduler.runFor(3_000);
+  }
+
+  @Test
+  void aChildIsNotStartedAgainAfterItsSiblingsHomeWasDown() {
+    var shards = shardsAwayFromControl();
+    int down = shards.get(0);
+    int home = shards.get(1);
+    fleet.kill(nodeOf(down));
+    start(nameOn(home, "parent"), "payAll", nameOn(home, "key"));
+    fleet.scheduler.runFor(15_000);
+
+    fleet.kill(nodeOf(home));
+    fleet.start(nodeOf(home));
+    fleet.start(nodeOf(down));
+    fleet.scheduler.runFor(20_000);
+
+    assertThat(paid()).hasSize(20).allMatch(row -> row.getCount() == 1);
+    assertAllArePurged();
+  }
+
+  @Test
+  void aStartThatArrivesAfterItsChildWasPurgedDoesNothing() {
+    var starts = new ArrayList<HomeRequest>();
+    fleet.observer =
+        packet -> {
+          if (packet.getRequest().getHome().hasChild()) {
+            starts.add(packet.getRequest().getHome());
+          }
+        };
+    start("parent", "payAll", "key");
+    fleet.scheduler.runFor(10_000);
+    assertAllArePurged();
+
+    assertThat(starts).isNotEmpty();
+    for (var late : List.copyOf(starts)) {
+      lane().router().askHome(late.getChild().getWorkflow(), late.toBuilder(), _ -> {});
+    }
+    fleet.scheduler.runFor(5_000);
+
+    assertThat(paid()).hasSize(20).allMatch(row -> row.getCount() == 1);
+  }
+
+  @Test
+  void aTimeOfAScheduleDoesNotRunAgainAfterTheTriggersShardWasDown() {
+    int down = lane().router().shardOf("");
+    long now = fleet.node("n1").loops().getFirst().wallMillis();
+    var due = Instant.ofEpochSecond(now / 1_000 + 4);
+    var name =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "nightly" + i)
+            .filter(it -> lane().router().shardOf(it + "@" + due) != down)
+            .findFirst()
+            .orElseThrow();
+    var time = due.atZone(ZoneOffset.UTC);
+    var spec =
+        "{'kind':'schedule','type':'pay','cron':'%d %d %d * * *','input':{'key':'%s','seconds':3}}"
+            .formatted(time.getSecond(), time.getMinute(), time.getHour(), nameOn((down + 1) % 4, "k"));
+    this.<Json>done(then -> lane().triggers().define(name, Json.parse(json(spec)), then));
+    fleet.scheduler.runFor(5_000);
+
+    // The node stays up, since it may also hold the control group.
+    fleet.dropped =
+        (to, packet) ->
+            to.equals(nodeOf(down))
+                && (packet.getResponse().hasHome() || packet.getRequest().hasSpace());
+    fleet.scheduler.runFor(45_000);
+    fleet.dropped = (_, _) -> false;
+    fleet.kill(nodeOf(down));
+    fleet.start(nodeOf(down));
+    fleet.scheduler.runFor(25_000);
+
+    assertThat(paid()).singleElement().matches(row -> row.getCount() == 1);
+    assertAllArePurged();
+  }
+
+  private void assertAllArePurged() {
+    for (var row : paid()) {
+      var id = ((Json.Text) Json.parse(row.getTuple()).at(List.of("workflow"))).value();
+      Outcome<Status> status = fleet.await(then -> lane().clientService().status(id, 0, then));
+      assertThat(status).as(id).isInstanceOf(Outcome.Refused.class);
+    }
+  }
+
+  private List<Integer> shardsAwayFromControl() {
+    return IntStream.range(0, 4).filter(it -> !nodeOf(it).equals(controlNode())).boxed().toList();
+  }
+
+  private String controlNode() {
+    return fleet.view().getGroups(0).getPreferredLeader();
+  }
+
+  private String nodeOf(int shard) {
+    return fleet.view().getGroups(Groups.ofShard(shard)).getPreferredLeader();
+  }
+
+  private String nameOn(int shard, String prefix) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> prefix + i)
+        .filter(it -> lane().router().shardOf(it) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void start(String id, String type, String key) {
+    var input = json("{'key':'" + key + "','seconds':0}");
+    this.<Status>done(then -> lane().clientService().start(id, type, input, "", then));
+  }
+
+  private List<Row> paid() {
+    var all = List.of(Patterns.everyKeyOf("paid"));
+    Snapshots.Reading page = done(then -> lane().clientService().read(all, 100, null, then));
+    return page.results().getFirst();
+  }
+
+  private Lane lane() {
+    return fleet.node(controlNode()).lane(1);
+  }
+
+  private <T> T done(Consumer<Consumer<Outcome<T>>> request) {
+    var outcome = fleet.await(request);
+    if (outcome instanceof Outcome.Done<T>(var value)) {
+      return value;
+    }
+    throw new AssertionError(outcome);
+  }
+
+  private static ByteString json(String text) {
+    return ByteString.copyFromUtf8(text.replace('\'', '"'));
+  }
+}
