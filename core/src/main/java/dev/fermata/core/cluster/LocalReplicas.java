@@ -2,7 +2,6 @@ package dev.fermata.core.cluster;
 
 import static java.util.function.Predicate.not;
 
-import dev.fermata.core.home.leader.TriggerRuns;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fermata.core.admission.LaneScheduler;
@@ -12,6 +11,7 @@ import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.GroupReconciler;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.home.leader.TriggerRuns;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;

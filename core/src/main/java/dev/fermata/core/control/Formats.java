@@ -88,6 +88,18 @@ public final class Formats {
   /** A start names its parent or trigger, and its outcome is kept until that is done with it. */
   public static final int PINNED_STARTS = 7;
 
+  /** A home can be asked whether it has a start, without taking that start. */
+  public static final int START_LOOKUP = 7;
+
+  /** A schedule's definition keeps the earlier timetables that still owe times. */
+  public static final int OWED_TIMES = 7;
+
+  /** A reclaim gives a bounded number of bytes to the new sender. */
+  public static final int BOUNDED_RECLAIMS = 7;
+
+  /** After a read-only period, a sender is told to repeat its held append or reclaim. */
+  public static final int ASK_AGAIN = 7;
+
   public static final int NEWEST = 7;
 
   private Formats() {}

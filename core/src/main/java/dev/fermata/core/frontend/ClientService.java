@@ -141,7 +141,7 @@ public final class ClientService {
           if (pending.hold(Priority.START, router.shardOf(id), bytes, clientRequest)) {
             load(
                 start.getType(),
-                clientRequest,
+                why -> refuseUnlessRepeat(clientRequest, start, why),
                 program ->
                     submit(
                         clientRequest,
@@ -165,7 +165,7 @@ public final class ClientService {
         clientRequest ->
             load(
                 type,
-                clientRequest,
+                why -> clientRequest.refuse(Why.INVALID, why),
                 program -> {
                   var problem =
                       input != null
@@ -348,7 +348,7 @@ public final class ClientService {
    * Loads the program of a workflow type. The view is refreshed first if this node may have missed
    * a deploy, or does not know the type.
    */
-  private void load(String type, ClientRequest<?> clientRequest, Consumer<Program> then) {
+  private void load(String type, Consumer<String> missing, Consumer<Program> then) {
     Runnable load =
         () -> {
           var hash = router.view().getTypesMap().get(type);
@@ -357,8 +357,7 @@ public final class ClientService {
             return;
           }
           var types = router.view().getTypesMap().keySet().stream().sorted().toList();
-          clientRequest.refuse(
-              Why.INVALID,
+          missing.accept(
               "No deployed program has the workflow type '%s'. The types are %s."
                   .formatted(type, types));
         };
@@ -394,12 +393,31 @@ public final class ClientService {
       Consumer<Status> started) {
     var problem = check.problemWith(start);
     if (problem.isPresent()) {
-      clientRequest.refuse(Why.INVALID, problem.get());
+      refuseUnlessRepeat(clientRequest, start, problem.get());
       return;
     }
     clientRequest.ask(
         HomeRequest.newBuilder().setStart(start),
         response -> onStatus(clientRequest, start.getWorkflow(), response, started));
+  }
+
+  /** A start that the latest deploy refuses may repeat one that an earlier deploy accepted. */
+  private void refuseUnlessRepeat(
+      ClientRequest<Status> clientRequest, Start.Builder start, String why) {
+    if (start.getType().equals(Program.TRANSACTION)
+        || !Formats.isOn(Formats.START_LOOKUP, router.view())) {
+      clientRequest.refuse(Why.INVALID, why);
+      return;
+    }
+    clientRequest.ask(
+        HomeRequest.newBuilder().setLookUp(start),
+        response -> {
+          if (response.hasStatus()) {
+            clientRequest.done(response.getStatus());
+          } else {
+            clientRequest.refuse(Why.INVALID, why);
+          }
+        });
   }
 
   private void awaitEnding(ClientRequest<Status> clientRequest, Status status) {

@@ -1,6 +1,5 @@
 package dev.fermata.core.lane;
 
-import dev.fermata.core.trigger.ListedRuns;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.AdminJobs;
@@ -30,6 +29,7 @@ import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.trigger.ControllerHost;
+import dev.fermata.core.trigger.ListedRuns;
 import dev.fermata.core.trigger.Triggers;
 import dev.fermata.core.worker.Worker;
 import java.util.List;
@@ -105,7 +105,16 @@ public final class Lane implements Network.Receiver {
     var snapshots = new Snapshots(router, loop, scheduler, positions);
     this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
     this.localReplicas =
-        new LocalReplicas(nodeState, index, loop, scheduler, router, logs, positions, jobs, new ListedRuns(snapshots));
+        new LocalReplicas(
+            nodeState,
+            index,
+            loop,
+            scheduler,
+            router,
+            logs,
+            positions,
+            jobs,
+            new ListedRuns(snapshots));
     this.worker =
         new Worker(
             router,

@@ -13,6 +13,8 @@ public interface CallTransport {
    *
    * @param trace a W3C traceparent, or empty
    * @param timeoutMillis when to give up on the connection; 0 for never
+   * @param perishable whether it ends as {@link Broken#STALE} if it waits long for a connection,
+   *     since another process may have taken the call over by then
    */
   record Post(
       String service,
@@ -24,7 +26,34 @@ public interface CallTransport {
       String trace,
       ByteString body,
       long timeoutMillis,
-      HttpOptions http) {
+      HttpOptions http,
+      boolean perishable) {
+
+    /** A request that waits for a connection until its timeout. */
+    public Post(
+        String service,
+        String baseUrl,
+        String operation,
+        String workflow,
+        String idempotencyKey,
+        String replyToken,
+        String trace,
+        ByteString body,
+        long timeoutMillis,
+        HttpOptions http) {
+      this(
+          service,
+          baseUrl,
+          operation,
+          workflow,
+          idempotencyKey,
+          replyToken,
+          trace,
+          body,
+          timeoutMillis,
+          http,
+          false);
+    }
 
     /** A POST of JSON to the operation's name. */
     public Post(
@@ -61,7 +90,8 @@ public interface CallTransport {
           newTrace,
           body,
           timeoutMillis,
-          http);
+          http,
+          perishable);
     }
 
     public String method() {
@@ -107,8 +137,7 @@ public interface CallTransport {
    */
   record Broken(String why, boolean unsent) implements Result {
     /** See {@link CallTransport#repeat}. */
-    public static final Broken STALE =
-        new Broken("the repeat waited too long for a connection", true);
+    public static final Broken STALE = new Broken("it waited too long to be sent", true);
 
     public Broken(String why) {
       this(why, false);

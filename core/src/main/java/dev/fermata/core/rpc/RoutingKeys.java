@@ -27,6 +27,7 @@ public final class RoutingKeys {
       case START -> request.getStart().getWorkflow();
       case CHILD -> request.getChild().getWorkflow();
       case CHILDREN_OF -> request.getChildrenOf();
+      case LOOK_UP -> request.getLookUp().getWorkflow();
       case APPEND -> request.getAppend().getWorkflow();
       case LOAD -> request.getLoad().getWorkflow();
       case INPUT -> request.getInput().getWorkflow();

@@ -2,13 +2,13 @@ package dev.fermata.core.shard;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
-import dev.fermata.core.home.leader.TriggerRuns;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.backup.Images;
 import dev.fermata.core.backup.RestoreLeader;
 import dev.fermata.core.backup.RestoreProgress;
 import dev.fermata.core.home.leader.Home;
 import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.leader.TriggerRuns;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;

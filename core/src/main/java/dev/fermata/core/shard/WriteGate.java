@@ -1,5 +1,6 @@
 package dev.fermata.core.shard;
 
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Request;
@@ -83,8 +84,21 @@ final class WriteGate implements Server {
     }
     for (int i = 0; i < RELEASED_IN_A_TICK && !mode.getReadOnly() && !held.isEmpty(); i++) {
       var next = held.remove();
-      serve(next.request, next.reply);
+      if (mustAskAgain(next.request)) {
+        next.reply.accept(READ_ONLY);
+      } else {
+        serve(next.request, next.reply);
+      }
     }
+  }
+
+  /**
+   * Whether a held request would assign calls to its sender. That process may have stopped since,
+   * and a once call would be lost unsent. So only a sender that repeats the request gets them.
+   */
+  private boolean mustAskAgain(Request request) {
+    return (request.getHome().hasAppend() || request.getHome().hasReclaim())
+        && Formats.isOn(Formats.ASK_AGAIN, shard.router.view());
   }
 
   boolean isReadOnly() {
@@ -110,6 +124,7 @@ final class WriteGate implements Server {
     return request.hasHome()
         && !home.hasAwait()
         && !home.hasLoad()
+        && !home.hasLookUp()
         && !home.hasChildrenOf()
         && (!home.hasInput() || isFromClient(request));
   }

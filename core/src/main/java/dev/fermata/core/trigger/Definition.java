@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -13,9 +14,11 @@ import java.util.Optional;
  * resharded like any other. All definitions are under one key, whose shard's leader runs them.
  *
  * @param revision random, and new with each change
- * @param sinceMillis when it was last changed or resumed. No earlier time of a schedule is started
+ * @param sinceMillis when it was last changed or resumed. No earlier time of its spec is started
+ * @param eras a schedule's earlier timetables that still owed times then, oldest first
  */
-record Definition(String name, String revision, Json spec, boolean paused, long sinceMillis) {
+record Definition(
+    String name, String revision, Json spec, boolean paused, long sinceMillis, List<Era> eras) {
   static final String CHANNEL = Limits.TRIGGER_CHANNELS;
   static final ChannelId ALL = Limits.channel(CHANNEL, "");
 
@@ -33,14 +36,19 @@ record Definition(String name, String revision, Json spec, boolean paused, long 
               json.text("revision"),
               json.object("spec").json(),
               json.get("paused") == Json.Literal.TRUE,
-              json.number("since")));
+              json.number("since"),
+              json.has("eras") ? json.items("eras").stream().map(Era::parse).toList() : List.of()));
     } catch (IllegalArgumentException _) {
       return Optional.empty();
     }
   }
 
   Json tuple() {
-    return match().with("spec", spec).with("paused", paused).with("since", sinceMillis).json();
+    var json = match().with("spec", spec).with("paused", paused).with("since", sinceMillis);
+    if (!eras.isEmpty()) {
+      json.with("eras", new Json.Items(eras.stream().map(Era::json).toList()));
+    }
+    return json.json();
   }
 
   /** Matches this revision alone. */

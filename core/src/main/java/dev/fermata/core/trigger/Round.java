@@ -9,6 +9,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -169,12 +170,8 @@ final class Round {
       finished.accept(idleMillis);
       return;
     }
-    var channel = TriggerState.channelOf(name());
-    body.requirePresent(Definition.ALL, definition.match());
-    body.take(channel, new JsonObject().with("version", state.version));
-    state.version = randomId();
     session.transact(
-        body.put(channel, state.tuple(), 1),
+        writing(state, body),
         committed -> {
           if (committed) {
             afterCommit.forEach(Runnable::run);
@@ -184,10 +181,31 @@ final class Round {
         this::onRejected);
   }
 
+  /** Adds the compare-and-set of the state to a transaction. */
+  private TransactionBody writing(TriggerState next, TransactionBody transaction) {
+    var channel = TriggerState.channelOf(name());
+    transaction.requirePresent(Definition.ALL, definition.match());
+    transaction.take(channel, new JsonObject().with("version", next.version));
+    next.version = randomId();
+    return transaction.put(channel, next.tuple(), 1);
+  }
+
+  /** Stores why this round's changes were rejected, and nothing else. */
+  private void showRejection(String why) {
+    var shown = TriggerState.parse(before.withScale());
+    shown.noteError("its state could not be written: " + why);
+    Consumer<Object> giveUp = _ -> session.failed().accept(why);
+    if (shown.tuple().equals(before)) {
+      giveUp.accept(why);
+    } else {
+      session.transact(writing(shown, new TransactionBody()), giveUp::accept, giveUp::accept);
+    }
+  }
+
   /** A batch of moves is retried in smaller batches, until the tuple at fault is alone. */
   private void onRejected(String why) {
     if (moved.isEmpty()) {
-      session.failed().accept(why);
+      showRejection(why);
       return;
     }
     if (moved.size() == 1) {

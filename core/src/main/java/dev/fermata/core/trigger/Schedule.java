@@ -5,6 +5,8 @@ import dev.fermata.core.tuple.Json;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,9 +70,12 @@ record Schedule(
     var state = round.state;
     // A run that was recorded and never started is started now. Starting twice does no harm.
     round.missingRuns().forEach(run -> start(round, run.id(), run.scheduledMillis()));
-    state.handledMillis = handled(round.definition, state, round.nowMillis);
-    state.revision = round.definition.revision();
-    long due = firstDue(round);
+    long due = firstOwed(round.definition, state, round.nowMillis);
+    if (due == Timetable.NEVER) {
+      state.handledMillis = handled(round.definition, state, round.nowMillis);
+      state.revision = round.definition.revision();
+      due = firstDue(round);
+    }
     if (due > round.nowMillis) {
       round.finish(due - round.nowMillis);
       return;
@@ -105,8 +110,46 @@ record Schedule(
         : times.lastBefore(round.nowMillis, due);
   }
 
+  /**
+   * The same for the times that fell due before the last change, or {@link Timetable#NEVER}. The
+   * state moves on to a revision only once there are none.
+   */
+  private long firstOwed(Definition definition, TriggerState state, long nowMillis) {
+    long oldestPrompt = nowMillis - MISSED_AFTER_MILLIS;
+    long from = Math.max(state.handledMillis, missed == Missed.NONE ? oldestPrompt : 0);
+    var eras = owing(definition, state, from);
+    long due = eras.isEmpty() ? Timetable.NEVER : eras.getFirst().after(from);
+    if (due > nowMillis + MISSED_AFTER_MILLIS) {
+      return Timetable.NEVER; // There is none, or a wrong clock has written it.
+    }
+    if (due >= oldestPrompt || missed != Missed.LATEST) {
+      return due;
+    }
+    boolean superseded = times.after(handled(definition, state, nowMillis)) <= nowMillis;
+    return superseded ? Timetable.NEVER : eras.getLast().last(eras.getLast().after(from));
+  }
+
+  private static List<Era> owing(Definition definition, TriggerState state, long afterMillis) {
+    return state.revision.equals(definition.revision())
+        ? List.of()
+        : definition.eras().stream()
+            .filter(it -> it.after(afterMillis) != Timetable.NEVER)
+            .toList();
+  }
+
+  /** The timetables that still owe times, if this definition is changed or paused now. */
+  static List<Era> erasAfter(Definition old, TriggerState state, long nowMillis) {
+    var eras = new ArrayList<>(owing(old, state, state.handledMillis));
+    var ended = Era.of(old.spec(), old.sinceMillis(), nowMillis);
+    if (!old.paused() && ended.after(state.handledMillis) != Timetable.NEVER) {
+      eras.add(ended);
+    }
+    return eras;
+  }
+
   long next(Definition definition, TriggerState state, long nowMillis) {
-    return times.after(handled(definition, state, nowMillis));
+    long owed = firstOwed(definition, state, nowMillis);
+    return owed == Timetable.NEVER ? times.after(handled(definition, state, nowMillis)) : owed;
   }
 
   /**

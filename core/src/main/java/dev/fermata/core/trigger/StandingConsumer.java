@@ -7,6 +7,7 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ record StandingConsumer(
     String deadLetters,
     @Nullable String keyField)
     implements TriggerSpec {
+
+  /** No run is added once their keys take this much of the state, which must fit in a tuple. */
+  private static final int MAX_KEY_BYTES = 512 << 10;
 
   static StandingConsumer parse(JsonObject spec) {
     spec.allowOnly(
@@ -90,15 +94,19 @@ record StandingConsumer(
     var runs = round.state.runs;
     var assigned = new HashMap<String, Long>();
     runs.forEach(run -> assigned.merge(run.digest(), 1L, Long::sum));
+    long[] keyBytes = {runs.stream().mapToLong(run -> TriggerState.keyBytes(run.key())).sum()};
+    BooleanSupplier hasRoom =
+        () -> runs.size() < limit && keyBytes[0] < MAX_KEY_BYTES && round.hasRoom();
     round.scan(
         List.of(source.query()),
         limit,
         row -> {
           long free = row.getCount() - assigned.getOrDefault(TupleSource.digest(row), 0L);
-          for (; free > 0 && runs.size() < limit && round.hasRoom(); free--) {
+          for (; free > 0 && hasRoom.getAsBoolean(); free--) {
+            keyBytes[0] += TriggerState.keyBytes(row.getKey());
             start(round, row, 0);
           }
-          return runs.size() < limit && round.hasRoom();
+          return hasRoom.getAsBoolean();
         });
   }
 

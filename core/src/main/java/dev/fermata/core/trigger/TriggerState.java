@@ -1,5 +1,7 @@
 package dev.fermata.core.trigger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.tuple.Json;
@@ -117,8 +119,14 @@ final class TriggerState {
     }
   }
 
+  /** Half of a surrogate pair has no JSON, so the way through UTF-8 replaces it. */
   void noteError(String error) {
-    lastError = error.substring(0, offsetWithin(error));
+    lastError = new String(error.substring(0, offsetWithin(error)).getBytes(UTF_8), UTF_8);
+  }
+
+  /** The bytes that a run's key takes in the tuple. An escaped character takes up to six. */
+  static int keyBytes(String key) {
+    return new Json.Text(key).canonical().size();
   }
 
   private static long backoffMillis(int earlierFailures) {

@@ -30,6 +30,9 @@ public final class Triggers {
   private static final int MAX_SPEC_BYTES = 4 << 10;
   private static final int MAX_IDS_SHOWN = 5;
 
+  /** Each has a cron expression, so this many still fit in a tuple. */
+  private static final int MAX_ERAS = 100;
+
   /**
    * Decides a change from the definitions as they are now, and answers or calls {@link #commit}.
    */
@@ -117,7 +120,7 @@ public final class Triggers {
       int count,
       Consumer<Outcome<Json>> then) {
     boolean paused = old != null && old.paused();
-    var next = new Definition(name, session.randomId(), spec, paused, loop.wallMillis());
+    var next = new Definition(name, session.randomId(), spec, paused, loop.wallMillis(), List.of());
     var body = new TransactionBody();
     if (!Formats.isOn(Formats.TRIGGERS, router.view())) {
       then.accept(new Outcome.Refused<>(Why.CONFLICT, "Upgrade every node before using triggers."));
@@ -134,7 +137,7 @@ public final class Triggers {
       var other = "'" + name + "' is another kind of trigger. Delete it first.";
       then.accept(new Outcome.Refused<>(Why.CONFLICT, other));
     } else {
-      commit(session, replace(old, next), next, then);
+      replace(session, old, spec, paused, then);
     }
   }
 
@@ -152,9 +155,7 @@ public final class Triggers {
           } else if (old.paused() == paused) {
             then.accept(new Outcome.Done<>(describe(old).json()));
           } else {
-            var next =
-                new Definition(name, session.randomId(), old.spec(), paused, loop.wallMillis());
-            commit(session, replace(old, next), next, then);
+            replace(session, old, old.spec(), paused, then);
           }
         });
   }
@@ -252,10 +253,40 @@ public final class Triggers {
         });
   }
 
-  private static TransactionBody replace(Definition old, Definition next) {
-    return new TransactionBody()
-        .take(Definition.ALL, old.match())
-        .put(Definition.ALL, next.tuple(), 1);
+  /** Writes the next revision. A schedule keeps the times that it owes. */
+  private void replace(
+      Session session, Definition old, Json spec, boolean paused, Consumer<Outcome<Json>> then) {
+    var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(old.name())));
+    var eras = new ArrayList<Era>();
+    long now = loop.wallMillis();
+    boolean keepsEras =
+        Formats.isOn(Formats.OWED_TIMES, router.view())
+            && TriggerSpec.parse(spec) instanceof Schedule;
+    Runnable write =
+        () -> {
+          if (eras.size() > MAX_ERAS) {
+            var behind =
+                "'%s' still owes times from before %d changes. Let it catch up, or delete it."
+                    .formatted(old.name(), MAX_ERAS);
+            then.accept(new Outcome.Refused<>(Why.CONFLICT, behind));
+            return;
+          }
+          var next = new Definition(old.name(), session.randomId(), spec, paused, now, eras);
+          var body = new TransactionBody().take(Definition.ALL, old.match());
+          commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
+        };
+    if (keepsEras) {
+      session.scan(
+          List.of(query.build()),
+          1,
+          row -> {
+            eras.addAll(Schedule.erasAfter(old, TriggerState.parse(row.getTuple()), now));
+            return false;
+          },
+          write);
+    } else {
+      write.run();
+    }
   }
 
   private static void commit(

@@ -91,6 +91,10 @@ final class Stop extends Halt {
   }
 
   private static String clip(String text, int most) {
-    return text.length() <= most ? text : text.substring(0, most) + "...";
+    if (text.length() <= most) {
+      return text;
+    }
+    boolean splitsPair = Character.isSurrogatePair(text.charAt(most - 1), text.charAt(most));
+    return text.substring(0, splitsPair ? most - 1 : most) + "...";
   }
 }

@@ -85,9 +85,9 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   }
 
   /**
-   * Sends the next call, or fails it if it is a stale repeat. A stale repeat is dropped only here,
-   * when a connection has room. Until then it keeps the pool connecting and costs no log entries,
-   * and if the home repeats the call again, a connection is already open.
+   * Sends the next call, or fails it if it is stale. A stale call is dropped only here, when a
+   * connection has room. Until then it keeps the pool connecting and costs no log entries, and if
+   * the home repeats the call again, a connection is already open.
    */
   private void sendNext(ServiceConnection connection) {
     var pendingCall = (repeats.isEmpty() ? waiting : repeats).remove();

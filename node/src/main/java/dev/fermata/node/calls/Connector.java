@@ -65,6 +65,9 @@ final class Connector {
         Netty.client(loop.thread())
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
+            // Closing drops what is unsent. The kernel would otherwise deliver a call long after it
+            // was given up, or after this process has died.
+            .option(ChannelOption.SO_LINGER, 0)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(new CloseOnFailure());
     if (Netty.usesEpoll(loop.thread())) {

@@ -28,7 +28,7 @@ final class PendingCall {
   private static final int MAX_OFFERS = 8;
   private static final int BAD_REQUEST = 400;
 
-  /** A repeat that waits longer than this is stale, since its answer may be recorded meanwhile. */
+  /** A call that waits longer than this is stale, since its answer may be recorded meanwhile. */
   private static final long FRESH_MILLIS = 1_000;
 
   /** The limit on recorded response headers. Beyond it, the largest headers are left out. */
@@ -71,7 +71,8 @@ final class PendingCall {
     this.then = then;
     this.giveUpAtMillis =
         post.timeoutMillis() == 0 ? Long.MAX_VALUE : decidedAtMillis + post.timeoutMillis();
-    this.staleAtMillis = repeat ? decidedAtMillis + FRESH_MILLIS : Long.MAX_VALUE;
+    this.staleAtMillis =
+        repeat || post.perishable() ? decidedAtMillis + FRESH_MILLIS : Long.MAX_VALUE;
   }
 
   boolean isHead() {

@@ -3,8 +3,8 @@ package dev.fermata.node.calls;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.fermata.core.workflow.binding.HttpRequests;
 import dev.fermata.core.port.CallTransport.Post;
+import dev.fermata.core.workflow.binding.HttpRequests;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http2.Http2Headers;

@@ -10,6 +10,7 @@ import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
@@ -236,6 +237,17 @@ class OddServicesTest {
     assertThat(stale.join()).isEqualTo(Broken.STALE);
     assertThat(List.of(first.join(), repeat(url, "fresh").join())).containsOnly(ECHO);
     assertThat(taken).containsExactly("/first", "/fresh");
+  }
+
+  @Test
+  void aPerishableFirstSendThatWaitsLongIsDroppedUnsent() {
+    var url = slowToOpen(serve(new Http2Settings(), request -> echo(request)));
+    var http = HttpOptions.getDefaultInstance();
+    var post = new Post("odd", url, "echo", "po-1", "key", "token", "", BODY, 0, http, true);
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> outside.send(post, result::complete));
+
+    assertThat(result.join()).isEqualTo(Broken.STALE);
   }
 
   /** A proxy whose connections pass nothing for their first two seconds. */

@@ -39,6 +39,18 @@ final class Jobs {
     }
   }
 
+  /** Fails with a text that is cut within an emoji, or that has half of one. */
+  @Workflow
+  public static void decline(Flow flow, Job job) {
+    var smile = Character.toString(0x1F600);
+    if (job.name().equals("cut")) {
+      flow.abort("x" + smile.repeat(150));
+    } else if (job.name().equals("half")) {
+      throw new IllegalStateException("cannot read " + smile.charAt(0));
+    }
+    flow.put(DONE, new Done(job.name(), 0, 0));
+  }
+
   @Workflow
   public static void forward(Flow flow, Job job) {
     flow.put(Channels.named("forwarded", Job.class).at(""), job);

@@ -154,6 +154,56 @@ class TriggersTest {
     assertThat(shown("failed")).isEqualTo(String.valueOf(failed));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"cut", "half"})
+  void anErrorWithHalfAnEmojiDoesNotStopAConsumer(String name) {
+    define("{'kind': 'consumer', 'type': 'decline', 'channel': 'jobs', 'attempts': 1}");
+    put("jobs", "", "{'name': '" + name + "', 'seconds': 0}", 1);
+    pass(Duration.ofSeconds(5));
+    put("jobs", "", "{'name': 'fine', 'seconds': 0}", 1);
+    pass(Duration.ofSeconds(5));
+
+    assertThat(names()).containsExactly("fine");
+    assertThat(rows("jobs.dead")).hasSize(1);
+  }
+
+  @Test
+  void keysThatWouldOverfillItsStateDoNotStopAConsumer() {
+    define("{" + CONSUMER + ", 'limit': 256}");
+    put("jobs", "\\u0001".repeat(1_024), "{'name': 'a', 'seconds': 1}", 256);
+    pass(Duration.ofSeconds(15));
+
+    assertThat(names()).hasSize(256);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"input", "cron", "pause"})
+  void aScheduleThatIsChangedStillStartsTheTimesThatItOwed(String change) {
+    var spec = "{%s, 'overlap': 'wait', 'missed': 'all', 'cron': '%s', 'input': {'seconds': %d}}";
+    pass(Duration.ofMillis(3_600_000 - now() % 3_600_000 + 5_000));
+    long hour = now() - 5_000;
+    define(spec.formatted(SCHEDULE, "*/10 * * * * *", 100));
+    pass(Duration.ofSeconds(60));
+
+    if (change.equals("pause")) {
+      cluster.<Json>done(then -> cluster.lane().triggers().setPaused("t", true, then));
+    }
+    define(spec.formatted(SCHEDULE, change.equals("cron") ? "2 * * * * *" : "*/10 * * * * *", 0));
+    pass(Duration.ofSeconds(50));
+    cluster.<Json>done(then -> cluster.lane().triggers().setPaused("t", false, then));
+    pass(Duration.ofSeconds(10));
+
+    var afterwards =
+        switch (change) {
+          case "input" -> Stream.of(70, 80, 90, 100, 110, 120);
+          case "cron" -> Stream.of(122);
+          default -> Stream.of(120);
+        };
+    assertThat(names().stream().map(it -> (int) (Instant.parse(it).toEpochMilli() - hour) / 1_000))
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.concat(Stream.of(10, 20, 30, 40, 50, 60), afterwards).toList());
+  }
+
   @Test
   void aDailyScheduleFollowsItsZoneThroughAYearOfClockChanges() {
     define(

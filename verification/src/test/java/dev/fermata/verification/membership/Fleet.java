@@ -2,15 +2,17 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.shard.Shard;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.cluster.Settings;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.shard.Shard;
 import dev.fermata.memory.MemoryNetwork;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
@@ -26,6 +28,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,6 +62,9 @@ final class Fleet {
   final Map<String, Long> extraDelayMillis = new HashMap<>();
   double loss;
   Consumer<Packet> observer = _ -> {};
+
+  /** The outside services, as each lane reaches them. */
+  Function<Loop, CallTransport> services = _ -> (_, _) -> {};
 
   /** Which packets are lost, given their receiver. */
   BiPredicate<String, Packet> dropped = (_, _) -> false;
@@ -123,7 +129,7 @@ final class Fleet {
             Settings.of(machine.info, machine.seeds, LANES).withShard(shardSettings),
             machine.records,
             loop -> new Replicas(id, loop, machine.disk.mount(loop)),
-            _ -> (_, _) -> {});
+            loop -> (post, then) -> services.apply(loop).send(post, then));
     machine.running = true;
   }
 

@@ -97,7 +97,8 @@ class StartOnceTest {
     var time = due.atZone(ZoneOffset.UTC);
     var spec =
         "{'kind':'schedule','type':'pay','cron':'%d %d %d * * *','input':{'key':'%s','seconds':3}}"
-            .formatted(time.getSecond(), time.getMinute(), time.getHour(), nameOn((down + 1) % 4, "k"));
+            .formatted(
+                time.getSecond(), time.getMinute(), time.getHour(), nameOn((down + 1) % 4, "k"));
     this.<Json>done(then -> lane().triggers().define(name, Json.parse(json(spec)), then));
     fleet.scheduler.runFor(5_000);
 

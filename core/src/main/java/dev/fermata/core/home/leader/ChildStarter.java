@@ -1,17 +1,17 @@
 package dev.fermata.core.home.leader;
 
-import dev.fermata.core.schema.HomeResponse.Refusal;
-import dev.fermata.core.control.Formats;
-import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Start;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -63,7 +63,12 @@ final class ChildStarter implements LeaderTask {
   /** The last of the active workflows that the scan has read; null between scans. */
   private @Nullable Due cursor;
 
-  ChildStarter(WorkflowTable workflows, Router router, HomeLog homeLog, Sequencer positions, Budgets budgets) {
+  ChildStarter(
+      WorkflowTable workflows,
+      Router router,
+      HomeLog homeLog,
+      Sequencer positions,
+      Budgets budgets) {
     this.positions = positions;
     this.workflows = workflows;
     this.router = router;

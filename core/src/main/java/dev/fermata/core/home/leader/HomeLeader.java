@@ -1,9 +1,5 @@
 package dev.fermata.core.home.leader;
 
-import dev.fermata.core.rpc.Server;
-import dev.fermata.core.schema.WorkflowIds;
-import dev.fermata.core.schema.Response;
-import dev.fermata.core.schema.Request;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.commit.Coordinator;
@@ -15,6 +11,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.Blocked;
@@ -29,14 +26,18 @@ import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListedCalls;
+import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.WorkflowIds;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a home's requests and runs its {@link LeaderTask tasks}, for one term of leadership. */
 public final class HomeLeader implements Home.Listener {
+  private static final int MAX_RECLAIM_BYTES = 8 << 20;
+
   private final Home home;
   private final HomeLog homeLog;
   private final HomePolicy policy;
@@ -98,7 +99,7 @@ public final class HomeLeader implements Home.Listener {
             new CallSenderMonitor(home.workflows, workerPool, router.pinger(), loop),
             watches,
             startGuard,
- new ChildStarter(home.workflows, router, homeLog, positions, lane.budgets()));
+            new ChildStarter(home.workflows, router, homeLog, positions, lane.budgets()));
   }
 
   /** Takes over from earlier leaders. Workflows that are suspended until later are not loaded. */
@@ -149,7 +150,8 @@ public final class HomeLeader implements Home.Listener {
       case CHILD -> homeLog.propose(commandOf(request.getChild()).build(), reply);
       case APPEND -> append(withWaitIndexed(inCurrentFormat(request.getAppend())), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
-      case RECLAIM -> homeLog.propose(command.setReclaim(request.getReclaim()).build(), reply);
+      case RECLAIM ->
+          homeLog.propose(command.setReclaim(bounded(request.getReclaim())).build(), reply);
       case CANCEL -> homeLog.propose(command.setCancel(request.getCancel()).build(), reply);
       case RESOLVE_CALLS ->
           homeLog.propose(command.setResolveCalls(request.getResolveCalls()).build(), reply);
@@ -157,6 +159,7 @@ public final class HomeLeader implements Home.Listener {
       case RESUME -> homeLog.propose(command.setResume(request.getResume()).build(), reply);
       case MIGRATE -> homeLog.propose(command.setMigrate(request.getMigrate()).build(), reply);
       case CHILDREN_OF -> homeLog.confirm(() -> reply.accept(childrenOf(request.getChildrenOf())));
+      case LOOK_UP -> homeLog.confirm(() -> reply.accept(lookUp(request.getLookUp())));
       case AWAIT -> longPolls.await(request.getAwait(), reply);
       case LOAD ->
           reply.accept(
@@ -324,6 +327,19 @@ public final class HomeLeader implements Home.Listener {
                   current ? home.workflows.find(started.getStatus().getWorkflow()) : null;
               reply.accept(workflow == null ? started : Home.statusOf(workflow));
             });
+  }
+
+  private Reclaim bounded(Reclaim reclaim) {
+    return Formats.isOn(Formats.BOUNDED_RECLAIMS, router.view())
+        ? reclaim.toBuilder().setMaxBytes(MAX_RECLAIM_BYTES).build()
+        : reclaim;
+  }
+
+  private HomeResponse lookUp(Start start) {
+    var workflow = home.workflows.find(start.getWorkflow());
+    return workflow == null
+        ? Home.refusal(HomeResponse.Refusal.NO_SUCH_WORKFLOW)
+        : Home.restart(workflow, start);
   }
 
   private HomeResponse childrenOf(String id) {

@@ -72,6 +72,9 @@ final class Starters {
             starter.getParent(),
             HomeRequest.newBuilder().setChildrenOf(starter.getParent()),
             response ->
-                answered.accept(response.hasChildren() ? Optional.of(Set.copyOf(response.getChildren().getIdsList())) : Optional.empty())));
+                answered.accept(
+                    response.hasChildren()
+                        ? Optional.of(Set.copyOf(response.getChildren().getIdsList()))
+                        : Optional.empty())));
   }
 }

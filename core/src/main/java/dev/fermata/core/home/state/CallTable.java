@@ -489,11 +489,27 @@ public final class CallTable {
    * Reassigns the keyed calls of a lost sender to the new one, and answers its once calls as lost.
    */
   void handOver(Reclaim reclaim, long time) {
+    long room = roomOf(reclaim);
     for (var entry : List.copyOf(unanswered())) {
       if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
-        handOver(entry, reclaim, time);
+        if (room > 0 || entry.kind == Intent.Kind.ONCE) {
+          room -= entry.kind == Intent.Kind.ONCE ? 0 : entry.delivery.intent().getSerializedSize();
+          handOver(entry, reclaim, time);
+        } else {
+          entry.delivery.waitUntil(time);
+          changed(entry);
+        }
       }
     }
+  }
+
+  /** The bytes that a reclaim may still assign. A duplicate finds them used up by its original. */
+  private long roomOf(Reclaim reclaim) {
+    if (reclaim.getMaxBytes() == 0) {
+      return Long.MAX_VALUE;
+    }
+    var given = givenBy(reclaim.getNonce());
+    return reclaim.getMaxBytes() - given.stream().mapToLong(Intent::getSerializedSize).sum();
   }
 
   /**
@@ -522,9 +538,11 @@ public final class CallTable {
    */
   boolean claim(Reclaim reclaim) {
     boolean claimed = false;
+    long room = roomOf(reclaim);
     for (var due : reclaim.getDueList()) {
       var entry = entries.get(due.getCall());
-      if (entry != null && entry.delivery != null && entry.delivery.isWaitingAs(due)) {
+      if (room > 0 && entry != null && entry.delivery != null && entry.delivery.isWaitingAs(due)) {
+        room -= entry.delivery.intent().getSerializedSize();
         entry.delivery.send(reclaim.getNewOwner(), reclaim.getNonce());
         changed(entry);
         claimed = true;

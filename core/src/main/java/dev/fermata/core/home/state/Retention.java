@@ -13,8 +13,8 @@ import java.util.function.Consumer;
  * Purges finished workflows, by age and by size. Workflows are listed in numbered batches, in the
  * order in which they finished. One cursor over the batches drops journals, and a second cursor
  * behind it drops outcomes. A batch's histories are in the {@link HistorySegments} segment of the
- * same number, except those of workflows that are too large or may still change. A workflow that
- * is {@link Pins pinned} when its outcome is due is listed again, in the newest batch.
+ * same number, except those of workflows that are too large or may still change. A workflow that is
+ * {@link Pins pinned} when its outcome is due is listed again, in the newest batch.
  */
 public final class Retention {
   /**

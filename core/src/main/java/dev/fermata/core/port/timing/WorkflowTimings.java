@@ -71,6 +71,12 @@ public final class WorkflowTimings extends TimingGroup {
   /** When a home forgets an unused service, which bounds its table of services. */
   public final long forgetServiceMillis = vary(60_000);
 
+  /** Calls whose grant took longer than this are handed back unsent, unless grants are slow. */
+  public final long freshGrantMillis = vary(1_000);
+
+  /** How long a slow grant gives the later ones more time. */
+  public final long slowGrantMemoryMillis = vary(20_000);
+
   /** How often definitions of triggers are read, and how often an idle trigger looks for tuples. */
   public final long triggerPollMillis = vary(1_000);
 

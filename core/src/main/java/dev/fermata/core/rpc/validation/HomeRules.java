@@ -32,7 +32,16 @@ final class HomeRules {
         require(request.getLoad().getUntil() >= 0, "it loads less than nothing");
         check(request.getLoad().getCursor());
       }
-      case START, CHILD, CHILDREN_OF, RECLAIM, RESOLVE_CALLS, CANCEL, PAUSE, RESUME, KIND_NOT_SET -> {}
+      case START,
+          CHILD,
+          CHILDREN_OF,
+          LOOK_UP,
+          RECLAIM,
+          RESOLVE_CALLS,
+          CANCEL,
+          PAUSE,
+          RESUME,
+          KIND_NOT_SET -> {}
     }
   }
 

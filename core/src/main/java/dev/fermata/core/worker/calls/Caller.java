@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.FailedAttempt;
 import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Sends the calls that a home has assigned to this process, and reports their results.
  *
  * <p>Invariant: each send follows a log entry that names this process as the sender. So a once call
- * is never sent twice, and no call is sent after its answer is recorded.
+ * is never sent twice, and no call is sent after its answer is recorded, unless that happens within
+ * the moments between the entry and the send. A call that has waited longer is handed back unsent.
  */
 public final class Caller {
   private static final int OK = 200;
@@ -119,6 +122,7 @@ public final class Caller {
   private final Router router;
   private final Loop loop;
   private final CallTransport callTransport;
+  private final GrantTimer grantTimer;
 
   /** The number of unanswered requests to homes and to the control group. */
   private int openRequests;
@@ -130,25 +134,25 @@ public final class Caller {
     this.router = router;
     this.loop = loop;
     this.callTransport = callTransport;
+    this.grantTimer = new GrantTimer(loop);
   }
 
   /** Takes an append to its home, and sends the calls that the home gives to this process. */
   public void appendAndSend(Append append, String trace, Consumer<Appended> then) {
-    router.askHome(
+    askForCalls(
         append.getWorkflow(),
         HomeRequest.newBuilder().setAppend(append),
-        counted(
-            response -> {
-              // Send the calls even if their run has stopped, since nobody else will.
-              var given = new HashSet<>(response.getAppended().getCallsList());
-              var group = new Group(append.getWorkflow());
-              for (var intent : append.getProgress().getIntentsList()) {
-                if (given.remove(intent.getCall())) {
-                  send(new Grant(group, trace, intent, append.getNonce(), false));
-                }
-              }
-              then.accept(response.getAppended());
-            }));
+        (response, stale) -> {
+          // Send the calls even if their run has stopped, since nobody else will.
+          var given = new HashSet<>(response.getAppended().getCallsList());
+          var group = new Group(append.getWorkflow());
+          for (var intent : append.getProgress().getIntentsList()) {
+            if (given.remove(intent.getCall())) {
+              send(new Grant(group, trace, intent, append.getNonce(), false), stale);
+            }
+          }
+          then.accept(response.getAppended());
+        });
   }
 
   /** Takes over the calls of a process that is gone. */
@@ -166,16 +170,35 @@ public final class Caller {
   private void reclaim(Reclaim.Builder reclaim) {
     var workflow = reclaim.getWorkflow();
     long nonce = loop.random().nextLong() | 1;
-    router.askHome(
+    askForCalls(
         workflow,
         HomeRequest.newBuilder().setReclaim(reclaim.setNewOwner(router.self()).setNonce(nonce)),
+        (response, stale) -> {
+          var sends = response.getSends();
+          for (var intent : sends.getIntentsList()) {
+            boolean repeat = intent.getKind() != Intent.Kind.ONCE;
+            // Each is a group of its own, since a call that has waited may be near its timeout.
+            send(new Grant(new Group(workflow), sends.getTrace(), intent, nonce, repeat), stale);
+          }
+        });
+  }
+
+  /**
+   * Sends a request that may give calls to this process, and says whether its response is stale.
+   * This process may have been frozen or cut off for that long, and have lost the calls again.
+   */
+  private void askForCalls(
+      String workflow, HomeRequest.Builder request, BiConsumer<HomeResponse, Boolean> then) {
+    var isStale = grantTimer.start();
+    router.askHome(
+        workflow,
+        request,
         counted(
             response -> {
-              var sends = response.getSends();
-              for (var intent : sends.getIntentsList()) {
-                boolean repeat = intent.getKind() != Intent.Kind.ONCE;
-                // Each is a group of its own, since a call that has waited may be near its timeout.
-                send(new Grant(new Group(workflow), sends.getTrace(), intent, nonce, repeat));
+              if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
+                askForCalls(workflow, request, then); // The read-only period has just ended.
+              } else {
+                then.accept(response, isStale.getAsBoolean());
               }
             }));
   }
@@ -184,8 +207,12 @@ public final class Caller {
    * Sends a call. If its service is unknown the view is refreshed first, since the service may just
    * have been deployed.
    */
-  private void send(Grant grant) {
+  private void send(Grant grant, boolean stale) {
     grant.group.unanswered++;
+    if (stale) {
+      grant.group.report(grant.intent, answerOf(grant, CallTransport.Broken.STALE));
+      return;
+    }
     if (router.view().containsServices(grant.intent.getService())) {
       sendOrFail(grant);
       return;
@@ -193,10 +220,15 @@ public final class Caller {
     openRequests++;
     // Use a separate refresher, since a shared one drops its waiters when there are too many.
     var refresher = new ViewRefresher(router);
+    var isStale = grantTimer.start();
     refresher.refresh(
         () -> {
           openRequests--;
-          sendOrFail(grant);
+          if (isStale.getAsBoolean() && router.view().containsServices(grant.intent.getService())) {
+            grant.group.report(grant.intent, answerOf(grant, CallTransport.Broken.STALE));
+          } else {
+            sendOrFail(grant);
+          }
         });
   }
 
@@ -252,7 +284,8 @@ public final class Caller {
             grant.trace,
             intent.getRequest(),
             timeoutMillis(intent),
-            intent.getHttp());
+            intent.getHttp(),
+            true);
     inFlight++;
     Consumer<CallTransport.Result> then =
         result -> {

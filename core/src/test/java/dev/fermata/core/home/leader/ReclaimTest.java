@@ -114,6 +114,26 @@ class ReclaimTest {
     assertThat(claim(ANN).getDueList()).isEmpty();
   }
 
+  @Test
+  void aLargeHandoverGoesThroughTheQueueInBoundedParts() {
+    for (int i = 0; i < 6; i++) {
+      intend(
+          ANN, keyed("c" + i).toBuilder().setRequest(ByteString.copyFrom(new byte[600])).build());
+    }
+    var handover = lost(ANN, BOB).setMaxBytes(1_000);
+    assertThat(sends(handover)).hasSize(3).isEqualTo(sends(handover));
+
+    for (int part = 0; part < 2; part++) {
+      var claim = reclaim(BOB).setMaxBytes(1_000);
+      home.workflows
+          .callQueue()
+          .scan(Section.HELD, "shop", 0, item -> claim.addDue(item.call()) != null);
+      assertThat(sends(claim)).hasSize(2).isEqualTo(sends(claim));
+    }
+    assertThat(home.workflows.callQueue().count("shop", Section.SENDING)).isEqualTo(7);
+    assertThat(workflow().calls().owners()).containsExactly(BOB);
+  }
+
   private Reclaim.Builder lost(Owner lost, Owner newOwner) {
     return reclaim(newOwner).setLost(lost).setHandovers(workflow().handovers());
   }

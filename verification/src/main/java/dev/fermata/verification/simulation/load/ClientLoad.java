@@ -276,8 +276,7 @@ public final class ClientLoad {
       var note = Json.write(new SideEffects.Note(key, submission.workflow()));
       var childSubmission = new Event.Submission(child, "note", note, submission.beganAt());
       children.add(
-          new Submission(
-              fleet, clients, random, childSubmission, (it, _) -> releaseChild(it)));
+          new Submission(fleet, clients, random, childSubmission, (it, _) -> releaseChild(it)));
       children.getLast().expect();
       new Deliveries(clients, submission.workflow()).watch();
     }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An operator must choose a retention that outlasts every client's retries, since a start that
  * comes after the purge rightly runs again. A fixed retention that long would outlast every fault
  * too. So the retention is a second, and each purge is cut short before the first outcome that a
- * client still needs. Holds, workers, inquiries and the cluster's own starts get no such protection.
+ * client still needs. Holds, workers, inquiries and the cluster's own starts get no such
+ * protection.
  */
 public final class PurgeLimit {
   /** Longer than a node keeps a request and a fault delays it. */

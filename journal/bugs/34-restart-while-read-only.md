@@ -1,0 +1,27 @@
+# A restart while read-only lost once calls that were never sent
+
+## How it showed
+
+A follower was restarted cleanly while the cluster was read-only. Afterwards 21 of 60 workflows aborted with `lost`, and the service had got none of those calls.
+
+## Cause
+
+Its appends waited at the home's leader. They were applied when the mode ended, and gave their calls to a process that was gone.
+
+## Fix
+
+When the mode ends, a held append or reclaim is refused, and its sender repeats it at once. A process that has stopped does not.
+
+Left: a node that has such appends still takes its full 20 s to stop.
+
+## Test
+
+`RestartWhileReadOnlyTest`.
+
+## Cost
+
+Format 7. One more round trip for each held request.
+
+## Review
+
+Not yet attacked by a second reviewer.
