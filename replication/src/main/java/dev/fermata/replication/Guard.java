@@ -49,8 +49,10 @@ final class Guard implements Engine.Listener {
 
     /**
      * The leader has trimmed entries that this replica lacks, so the replica must copy the state.
+     *
+     * @param floor the last of those entries
      */
-    void needsCopyFrom(String leader);
+    void needsCopyFrom(String leader, long floor);
 
     /** An entry that the log should have could not be read. */
     void onUnreadable(long index);
@@ -249,7 +251,7 @@ final class Guard implements Engine.Listener {
   private void reject(String leader, AppendEntriesFailureResponse failure) {
     Append append = handling.getAppend();
     if (append.getFloor() > engine.commit() && handling.getTerm() == log.term()) {
-      owner.needsCopyFrom(leader);
+      owner.needsCopyFrom(leader, append.getFloor());
     }
     var rejected =
         Rejected.newBuilder()

@@ -297,7 +297,8 @@ final class MembershipChanger {
   private boolean isNear(String node) {
     FollowerProgress follower = leadership.follower(node);
     long needed = Math.max(leadership.firstIndex, engine.commit() - NEAR_ENTRIES);
-    return follower.isUp(host) && follower.heldIndex >= needed;
+    // A follower below the log's floor needs a copy, however few entries it lacks.
+    return follower.isUp(host) && follower.heldIndex >= Math.max(needed, guard.log.floor());
   }
 
   private boolean isGone(String node) {

@@ -51,6 +51,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private String damage;
   private final CopySender sender;
   private final StateRepair repair;
+  private final CopyAdmission admission;
   private final FlushSchedule flushes;
   private final long startedAt;
   private Applier<C, R> applier;
@@ -63,6 +64,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   /** The end of the committed log. Only during a repair do the unapplied entries end before it. */
   private LogPosition committed;
 
+  /** The committed index at which a leader last said that this replica needs a copy, or 0. */
+  private long needsCopyAt;
+
+  private boolean deletingOldState;
   private boolean loadingEntries;
   private boolean newGroup;
   private String awaitedIfAlone = "";
@@ -91,6 +96,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         startedAt + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.raft().leaderTimeoutMillis;
     sender = new CopySender(host, group);
     repair = new StateRepair(host, group);
+    admission = new CopyAdmission(host, group);
     flushes = new FlushSchedule(host);
     committed = applier.position();
     log = recovery.replay(this::replay, this::onDurable);
@@ -126,7 +132,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (envelope.hasFetch()) {
       sender.onFetch(from, envelope.getFetch());
     } else if (envelope.hasChunk() && receiver != null) {
-      receiver.onChunk(envelope.getChunk());
+      if (admission.runsOutOfRoom()) {
+        abandonCopy();
+      } else {
+        receiver.onChunk(envelope.getChunk());
+      }
     } else if (envelope.hasDiff()) {
       unapplied.onDiff(envelope.getDiff());
     } else if (envelope.hasTakeOver() && !canLead()) {
@@ -225,7 +235,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (batcher != null) {
       batcher.changeMembers(membershipChanger -> others.forEach(membershipChanger::handOver));
     }
-    if (receiver == null && !sources.isEmpty() && host.copies.tryStartReceiving()) {
+    if (!sources.isEmpty() && mayBeginCopy(false)) {
       long atLeast = repair.lowestUsefulIndex(log.floor());
       var source = repair.nextSource(sources, leader());
       receiver = new CopyReceiver(host, group, source, atLeast, this::install);
@@ -506,6 +516,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (receiver != null && (unreadable || !repair.isNeeded())) {
       return "copying the state from " + receiver.source;
     }
+    if (!stopped && (needsCopyAt == committed.index() || (unreadable && admission.lacksRoom()))) {
+      return admission.lacksRoom()
+          ? "it needs a copy of the state, and its disk has no room for one"
+          : "waiting for its turn to copy the state";
+    }
     if (!stopped && !canLead()) {
       return unreadable
           ? "its state cannot be read, and no other replica has sent one; if there is none, restore a backup"
@@ -572,11 +587,36 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   @Override
-  public void needsCopyFrom(String leader) {
+  public void needsCopyFrom(String leader, long floor) {
     repair.onCopyOffered(leader);
-    if (receiver == null && host.copies.tryStartReceiving()) {
+    needsCopyAt = committed.index();
+    // An entry after this whole log was committed without it, so a majority of others has had all
+    // that the state holds.
+    boolean expendable = floor > log.last() && applier.store.savedIndex() > StateStore.GENESIS;
+    if (mayBeginCopy(expendable && !applier.store.isUnreadable())) {
       receiver = new CopyReceiver(host, group, leader, 0, this::install);
     }
+  }
+
+  private boolean mayBeginCopy(boolean oldStateIsExpendable) {
+    if (receiver != null || deletingOldState) {
+      return false;
+    }
+    var verdict = admission.ask(oldStateIsExpendable);
+    if (verdict == CopyAdmission.Verdict.DELETE_THE_OLD_STATE) {
+      deleteOldState();
+    }
+    return verdict == CopyAdmission.Verdict.BEGIN;
+  }
+
+  /** The replica keeps its log and its vote, and is repaired like one whose state is damaged. */
+  private void deleteOldState() {
+    applier.store.giveUp("it was out of date, and was deleted to make room for a copy");
+    deletingOldState = true;
+    // Saves wait for the log too, so none of them comes after the deletion.
+    log.whenDurable(
+        () ->
+            host.disk.writeState(List.of(Keys.deleteGroup(group)), () -> deletingOldState = false));
   }
 
   /**
@@ -626,6 +666,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (applier.store.checkForDamage() == null) {
       applier.store.sweep();
     }
+    admission.onCopyInstalled();
     applier.store.onFailedRead(this::resume);
     unapplied = new UnappliedEntries(host, applier, log, this::resume);
     lastCommandAtMillis = host.loop.millis();
@@ -642,6 +683,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (receiver != null) {
       receiver.abandon();
       receiver = null;
+      admission.release();
     }
   }
 
@@ -652,6 +694,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     applier.store.close();
     sender.close();
     abandonCopy();
+    admission.release();
     host.loop.soon(this::follow);
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
@@ -21,13 +22,14 @@ final class BackgroundDeleter implements AutoCloseable {
   private static final long BYTES_PER_SECOND = 256 << 20;
 
   private final Path folder;
+  private final AtomicInteger queued = new AtomicInteger();
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("trash").daemon().factory());
 
   BackgroundDeleter(Path folder) throws IOException {
     this.folder = Files.createDirectories(folder);
     try (var left = Files.list(folder)) {
-      left.forEach(old -> thread.execute(() -> delete(old)));
+      left.forEach(this::deleteLater);
     }
   }
 
@@ -37,12 +39,26 @@ final class BackgroundDeleter implements AutoCloseable {
       Files.createDirectories(folder);
       Path moved = Files.move(doomed, folder.resolve(UUID.randomUUID().toString()));
       RecordFiles.sync(doomed.resolveSibling("."), READ);
-      thread.execute(() -> delete(moved));
+      deleteLater(moved);
     } catch (NoSuchFileException _) {
       // Somebody has removed it.
     } catch (IOException e) {
       throw DiskFailure.halt(doomed, e);
     }
+  }
+
+  /** Whether more room is about to be free. */
+  boolean isBusy() {
+    return queued.get() > 0;
+  }
+
+  private void deleteLater(Path doomed) {
+    queued.incrementAndGet();
+    thread.execute(
+        () -> {
+          delete(doomed);
+          queued.decrementAndGet();
+        });
   }
 
   private static void delete(Path doomed) {

@@ -174,6 +174,15 @@ final class Database implements Disk.Reader, AutoCloseable {
     }
   }
 
+  /** The size of its memtables, which a flush will put on disk; 0 once it is closed. */
+  long unflushedBytes() {
+    try {
+      return call(() -> db.getLongProperty("rocksdb.cur-size-all-mem-tables"));
+    } catch (Disk.UnreadableException _) {
+      return 0;
+    }
+  }
+
   Disk.@Nullable Damage damage() {
     return damage.get();
   }

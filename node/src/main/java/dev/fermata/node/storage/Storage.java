@@ -10,7 +10,9 @@ import dev.fermata.node.security.PrivateFolders;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.disk.RoomForCopies;
 import dev.fermata.replication.schema.Mark;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -38,6 +40,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
   private final Marks marks;
   private final RecordFiles records;
   private final DamageReports damageReports = new DamageReports();
+  private final RoomForCopies roomForCopies = new RoomForCopies(this::spareBytes);
   private final BackgroundDeleter deleter;
   private final LogFiles log;
   private final StateDatabases state;
@@ -171,6 +174,17 @@ public final class Storage implements NodeRecords, AutoCloseable {
     return state.all().stream().mapToLong(Database::bytes).sum();
   }
 
+  /**
+   * The free space, less what is still to be flushed, and less slack for the log's next segments
+   * and for compactions.
+   */
+  private long spareBytes() {
+    File disk = folder.toFile();
+    long slack = 2L * LogFiles.SEGMENT_BYTES + stateBytes() / 20;
+    long unflushed = state.all().stream().mapToLong(Database::unflushedBytes).sum();
+    return disk.getUsableSpace() - unflushed - Math.min(slack, disk.getTotalSpace() / 10);
+  }
+
   public Health health() {
     long damaged = state.all().stream().filter(database -> database.damage() != null).count();
     return new Health(
@@ -281,6 +295,28 @@ public final class Storage implements NodeRecords, AutoCloseable {
     public long roomForLog(int group) {
       return Math.min(
           STATE_COMPRESSION * state.bytes(group), folder.resolve("log").toFile().getUsableSpace());
+    }
+
+    @Override
+    public long spareBytes() {
+      return Storage.this.spareBytes();
+    }
+
+    /** What is being deleted is no reason to give up a state, so such a copy waits. */
+    @Override
+    public RoomForCopies.@Nullable Reservation reserveRoomForCopy(int group, boolean alone) {
+      boolean deleting = deleter.isBusy();
+      var reservation = roomForCopies.reserve(state.bytes(group), alone);
+      if (reservation != null && !reservation.fits && deleting) {
+        reservation.release();
+        return null;
+      }
+      return reservation;
+    }
+
+    @Override
+    public void release(RoomForCopies.Reservation reservation) {
+      stateWrites.submit(List.of(), Runnable::run, reservation::release);
     }
 
     @Override

@@ -93,6 +93,15 @@ public interface Disk {
    */
   long roomForLog(int group);
 
+  /** How much more may be written before the disk is too full for comfort. It may be negative. */
+  long spareBytes();
+
+  /** Reserves room for a copy of a group's state. See {@link RoomForCopies#reserve}. */
+  RoomForCopies.@Nullable Reservation reserveRoomForCopy(int group, boolean alone);
+
+  /** Releases a reservation once the changes to the state that were given so far are made. */
+  void release(RoomForCopies.Reservation reservation);
+
   /** The damage that a read, a write or the background scrub has found, if any. Cheap to call. */
   @Nullable Damage stateDamage(int group, long generation);
 

@@ -5,6 +5,7 @@ import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.disk.RoomForCopies;
 import dev.fermata.replication.schema.Mark;
 import dev.fermata.replication.schema.StateHead;
 import java.nio.ByteBuffer;
@@ -93,6 +94,8 @@ public final class MemoryDisk {
   private boolean logHasGap;
   private Runnable onFailure = () -> {};
   private int process;
+  private long capacityBytes = Long.MAX_VALUE;
+  private RoomForCopies roomForCopies = new RoomForCopies(this::spareBytes);
 
   public MemoryDisk(RandomGenerator random) {
     this.random = random;
@@ -107,6 +110,7 @@ public final class MemoryDisk {
   public void crash() {
     process++;
     failing = false;
+    roomForCopies = new RoomForCopies(this::spareBytes);
     keepSome(unsyncedLog, log);
     unflushedState.values().forEach(group -> keepSome(group.writes, flushedState));
     damageFound.clear();
@@ -323,6 +327,23 @@ public final class MemoryDisk {
     syncMillis = millis;
   }
 
+  /**
+   * Sets how much the disk tells its replicas that it can hold. Writes beyond that still succeed.
+   */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  /** The size of the log and the state, over all groups. */
+  public long usedBytes() {
+    byte[] end = {-1};
+    return log.bytes(new byte[0], end) + state.bytes(new byte[0], end);
+  }
+
+  private long spareBytes() {
+    return capacityBytes == Long.MAX_VALUE ? capacityBytes : capacityBytes - usedBytes();
+  }
+
   /** No sync or flush succeeds until the next crash. */
   public void failSyncs() {
     failing = true;
@@ -418,6 +439,21 @@ public final class MemoryDisk {
     public long roomForLog(int group) {
       return state.bytes(
           new Generation(group, 0).firstKey(), new Generation(group + 1, 0).firstKey());
+    }
+
+    @Override
+    public long spareBytes() {
+      return MemoryDisk.this.spareBytes();
+    }
+
+    @Override
+    public RoomForCopies.@Nullable Reservation reserveRoomForCopy(int group, boolean alone) {
+      return roomForCopies.reserve(roomForLog(group), alone);
+    }
+
+    @Override
+    public void release(RoomForCopies.Reservation reservation) {
+      reservation.release();
     }
 
     @Override

@@ -340,7 +340,8 @@ public final class DurableLog {
     // log.
     long margin = (long) Math.ceil((double) count * host.settings.keptLogBytes() / bytes);
     boolean tooLong =
-        bytes > MIN_GROWTH * host.settings.keptLogBytes() && bytes > host.disk.roomForLog(group);
+        (bytes > MIN_GROWTH * host.settings.keptLogBytes() && bytes > host.disk.roomForLog(group))
+            || bytes > host.disk.spareBytes();
     long needed = tooLong ? last() : Math.min(last(), wanted);
     trimUpTo(Math.min(flushed, needed - margin));
   }
