@@ -37,7 +37,7 @@ tool interface still can, as debuggers do, and `java.lang.foreign` can call it w
 
 1. A lane publishes each call into a user's code: running, restoring, saving, and constructing a start's input.
 2. The watchdog looks every 10 ms. A call that it sees twice is asked to yield, which the interpreter does after its next move.
-3. After 80 ms of CPU time, or 128 MiB of allocation, it asks the program to stop. If that stays in a loop of the JDK for 10 ms more, it suspends the thread, checks its stack, and throws an error into it.
+3. After 80 ms of CPU time, or 128 MiB of allocation, it asks the program to stop. If that stays in a loop of the JDK instead, it suspends the thread, checks its stack, and throws an error into it.
    The execution is discarded. That loses nothing, since an execution is only a cache of the journal.
 4. The workflow goes on in a sandbox: a child JVM with its own heap, which serves one workflow at a time. The same watchdog
    runs there with limits of 15 s and the heap. Past those, the workflow is paused, and shows the line from the last stack sample.

@@ -12,7 +12,9 @@ land in the initializer. The JVM never runs one twice. The `NoClassDefFoundError
 ## Fix
 
 1. A program is asked to stop, and does so at the checks that the rewriter already inserts: on each call, turn of a loop and handler.
-2. Force is used only at a line where the thread was already seen 10 ms of CPU time earlier, since it was asked. That is a loop, whose classes are initialized.
+2. Force is used only 2 ms of CPU time later, and only at a line where the thread was already seen 10 ms earlier. That is a loop, whose classes are initialized.
+   The exception is a thread that has just got an array of 32 MiB or more, which is forced at once. The first version of this fix waited there too, and `RunawayIT` failed in two runs of six:
+   a stream that doubles its arrays reached 4 GiB, and stalled its node for 4 s. It is now stopped at the same sizes as before the fix, mostly 128 to 512 MiB.
 3. On a node, no error of the JVM decides an outcome, even one that is wrapped or caught. The execution is discarded, and the workflow goes on in a sandbox.
 4. A sandbox process is replaced after any overrun, so what it says does not rest on such damage.
 
@@ -26,7 +28,7 @@ caches are either avoided by `StackSample` or published in one write.
 
 ## Cost
 
-One volatile read at each check, which was not measured. A runaway inside the JDK holds its lane for at least 10 ms more. Each runaway costs the start of a sandbox process.
+One volatile read at each check, which was not measured. A runaway inside the JDK holds its lane for a few milliseconds more. Each runaway costs the start of a sandbox process.
 A workflow that halts on a `LinkageError` does so in a sandbox, about a second later, and the console's replay stops at that error.
 
 ## Review

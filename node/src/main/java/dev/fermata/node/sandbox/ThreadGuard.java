@@ -55,7 +55,9 @@ final class ThreadGuard implements Guard {
     long lastCpuNanos;
     long fullCollectionsBefore;
 
-    /** For each line at which it was seen since it was asked to stop: its CPU time at first. */
+    long askedAtNanos;
+
+    /** For each line at which it was seen since the last forced error: its CPU time at first. */
     final Map<StackTraceElement, Long> seenAtNanos = new HashMap<>();
 
     Call(String workflow, Limits limits, long bytesBefore) {

@@ -1,5 +1,6 @@
 package dev.fermata.node.sandbox;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -45,6 +46,22 @@ public final class Watchdog implements AutoCloseable {
    * class.
    */
   private static final long LOOP_NANOS = MILLISECONDS.toNanos(10);
+
+  /**
+   * The CPU time in which a call may come to a check. It is short, since a leak grows meanwhile.
+   */
+  private static final long GRACE_NANOS = MILLISECONDS.toNanos(2);
+
+  /**
+   * A call that has allocated this much within a tick is forced at once. The JVM suspends it as it
+   * gets its array, and the next may be twice as large, and hold up the whole process for seconds.
+   */
+  private static final long HUGE_BYTES = 32 << 20;
+
+  /** A long loop has many lines, so each tick looks this often for one that it knows. */
+  private static final int LOOKS_PER_TICK = 8;
+
+  private static final long LOOK_NANOS = MICROSECONDS.toNanos(50);
 
   /** Receives the watchdog's events. */
   public interface Listener {
@@ -211,6 +228,7 @@ public final class Watchdog implements AutoCloseable {
 
   private void sample(ThreadGuard guard, Call call) {
     call.shouldYield = true;
+    long bytesAtTick = guard.allocatedBytes();
     var stack = guard.thread.getStackTrace();
     long cpuNanos = guard.cpuNanos();
     long bytes = guard.allocatedBytes() - call.bytesBefore;
@@ -223,6 +241,7 @@ public final class Watchdog implements AutoCloseable {
     }
     call.lastCpuNanos = cpuNanos;
     call.location = Overrun.locationIn(stack, call.location);
+    var _ = isInLoop(call, stack);
 
     var limits = call.limits;
     long maxMillis =
@@ -233,9 +252,6 @@ public final class Watchdog implements AutoCloseable {
       listener.stuck(call.workflow, call.location);
     } else if (call.overrun != null) {
       alertUntilNanos = System.nanoTime() + ALERT_NANOS;
-      if (isInLoop(call, stack)) {
-        force(guard, call);
-      }
     } else if (bytes > limits.bytes()) {
       requestStop(call, ThreadGuard.tooManyBytes(call));
     } else if (Shared.HEAP.hasFilledSince(call.fullCollectionsBefore)) {
@@ -244,10 +260,14 @@ public final class Watchdog implements AutoCloseable {
       var limit = Math.max(0, maxMillis) + " ms of CPU time without waiting";
       requestStop(call, new Overrun(false, call.location, limit));
     }
+    if (call.overrun != null) {
+      force(guard, call, bytesAtTick);
+    }
   }
 
   private void requestStop(Call call, Overrun why) {
     alertUntilNanos = System.nanoTime() + ALERT_NANOS;
+    call.askedAtNanos = call.chargedNanos;
     call.overrun = why;
     call.oversight.requestStop();
   }
@@ -265,19 +285,31 @@ public final class Watchdog implements AutoCloseable {
    * Sends the call an error, unless that is unsafe right now. A later tick tries again, also if the
    * error was sent and some library has swallowed it.
    */
-  private void force(ThreadGuard guard, Call call) {
+  private void force(ThreadGuard guard, Call call, long bytesAtTick) {
+    for (int i = 0; i < LOOKS_PER_TICK && guard.current == call; i++) {
+      if (tryToForce(guard, call, bytesAtTick)) {
+        return;
+      }
+      LockSupport.parkNanos(LOOK_NANOS);
+    }
+  }
+
+  private boolean tryToForce(ThreadGuard guard, Call call, long bytesAtTick) {
     if (jvmti == null || !jvmti.suspend(guard.handle)) {
-      return;
+      return false;
     }
     try {
       var stack = guard.thread.getStackTrace();
-      if (guard.current == call
-          && isInLoop(call, stack)
-          && StackSample.of(stack) == StackSample.STOPPABLE) {
+      boolean due =
+          guard.allocatedBytes() - bytesAtTick >= HUGE_BYTES
+              || (isInLoop(call, stack) && call.chargedNanos - call.askedAtNanos >= GRACE_NANOS);
+      boolean safe = guard.current == call && due && StackSample.of(stack) == StackSample.STOPPABLE;
+      if (safe) {
         call.forced = true;
         call.seenAtNanos.clear();
         jvmti.stop(guard.handle);
       }
+      return safe;
     } finally {
       jvmti.resume(guard.handle);
     }
