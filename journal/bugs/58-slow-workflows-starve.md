@@ -11,14 +11,17 @@ A workflow that only read, aborted or called never got a turn at all, and a turn
 
 ## Fix
 
-A worker asks for a turn of twice the time that its lost tries took, and at most four times the last one. So a turn also outlasts the tries that are lost on other busy shards.
+A worker asks for a turn of twice the time that its lost tries took, at first up to 30 s, and later up to four times the last one. So a turn also outlasts the tries that are lost on other busy shards.
 After three failed checks in a row, a workflow queues for a turn as a refused attempt does. It keeps its turns until its check has passed, and gives all of them up before it waits.
+
+That did not cure the `takeAll` on real nodes. Its request for a turn had 50,000 claims, which the leader judged again whenever a hold ended. That stalled
+one leader after another, thirty in a minute. The request now has only a sample of each channel's tuples.
 
 What is left: a turn lasts at most two minutes. A workflow that runs for longer than that without waiting can still be overtaken.
 
 ## Test
 
-`StarvationTest`.
+`StarvationTest` and `ReservedPartTest`.
 
 ## Cost
 

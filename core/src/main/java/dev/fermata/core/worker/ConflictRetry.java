@@ -119,8 +119,8 @@ final class ConflictRetry {
     contender = contender.toBuilder().setConflicts(conflicts).build();
     endTry();
     // With several busy shards, the first reservation must outlast one lost try for each other one.
-    long usual = loop.timings().commit().conflictTurnMillis;
-    turnMillis = Math.min(2 * triedMillis, MAX_TURN_GROWTH * Math.max(usual, turnMillis));
+    long most = Math.max(loop.timings().commit().firstLongTurnMillis, MAX_TURN_GROWTH * turnMillis);
+    turnMillis = Math.min(2 * triedMillis, most);
     keepQueueing(part, loop.timings().commit().firstQueuePollMillis, granted);
   }
 

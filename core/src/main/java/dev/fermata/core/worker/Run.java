@@ -297,7 +297,7 @@ final class Run {
       end(execution, Endings.OVERFLOW);
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       permit.release();
-      conflictRetry.queue(contested.get(), then(stale -> onReserved(execution, stale)));
+      conflictRetry.queue(ReservedPart.of(contested.get(), List.of()), then(stale -> onReserved(execution, stale)));
     } else if (conflict == null && worker.speculativeReads.distrusts(execution.claims())) {
       // A claim is probably false, so check first. A check costs a fraction of a failed attempt.
       verify(execution, () -> worker.speculativeReads.trust(execution.claims()));
@@ -420,9 +420,10 @@ final class Run {
   private void rewindInTurn(ExecutionHandle execution, List<Claim> stale) {
     int shard = worker.router.shardOf(stale.getFirst().getPattern().getChannel().getKey());
     var parts = conflictRetry.parts(execution.claims(), List.of());
+    var contested = parts.stream().filter(it -> it.getShard() == shard).findFirst().orElseThrow();
     permit.release();
     conflictRetry.queue(
-        parts.stream().filter(part -> part.getShard() == shard).findFirst().orElseThrow(),
+        ReservedPart.of(contested, stale),
         then(more -> rewind(execution, Stream.concat(stale.stream(), more.stream()).toList())));
   }
 
