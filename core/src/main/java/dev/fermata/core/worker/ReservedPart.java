@@ -38,7 +38,9 @@ final class ReservedPart {
       }
     }
     var part = whole.toBuilder().clearClaims().clearDeltas();
-    whole.getClaimsList().stream().filter(it -> kept.contains(it.getPattern())).forEach(part::addClaims);
+    whole.getClaimsList().stream()
+        .filter(it -> kept.contains(it.getPattern()))
+        .forEach(part::addClaims);
     var put = new HashMap<ChannelId, Integer>();
     for (var delta : whole.getDeltasList()) {
       if (delta.getChange() < 0

@@ -297,7 +297,8 @@ final class Run {
       end(execution, Endings.OVERFLOW);
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       permit.release();
-      conflictRetry.queue(ReservedPart.of(contested.get(), List.of()), then(stale -> onReserved(execution, stale)));
+      conflictRetry.queue(
+          ReservedPart.of(contested.get(), List.of()), then(stale -> onReserved(execution, stale)));
     } else if (conflict == null && worker.speculativeReads.distrusts(execution.claims())) {
       // A claim is probably false, so check first. A check costs a fraction of a failed attempt.
       verify(execution, () -> worker.speculativeReads.trust(execution.claims()));

@@ -17,7 +17,9 @@ public final class CommitTimings extends TimingGroup {
    */
   public final long conflictTurnMillis = vary(300);
 
-  /** The most that a slow contender asks for at first. It leaves room for a program's longest step. */
+  /**
+   * The most that a slow contender asks for at first. It leaves room for a program's longest step.
+   */
   public final long firstLongTurnMillis = 100 * conflictTurnMillis;
 
   /** The longest exclusive turn. A worker that dies may hold up its channels for this long. */
