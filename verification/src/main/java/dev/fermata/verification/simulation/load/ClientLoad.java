@@ -12,6 +12,7 @@ import dev.fermata.verification.history.Event;
 import dev.fermata.verification.history.Json;
 import dev.fermata.verification.simulation.programs.Accounts;
 import dev.fermata.verification.simulation.programs.Counters;
+import dev.fermata.verification.simulation.programs.Improvisations;
 import dev.fermata.verification.simulation.programs.Marker;
 import dev.fermata.verification.simulation.programs.Queues;
 import dev.fermata.verification.simulation.programs.Reports;
@@ -50,6 +51,7 @@ public final class ClientLoad {
           Reports.class,
           Rooms.class,
           Rota.class);
+  private static final ByteString IMPROVISATIONS = Program.pack(List.of(Improvisations.class));
   private static final ByteString TRIALS = Program.pack(TRIAL_CLASSES);
 
   // These behave as those above, but one more class makes them other programs.
@@ -100,6 +102,7 @@ public final class ClientLoad {
   /** Deploys the programs, and fills the space. */
   public void open() {
     List.of(TIDEWELL, CLASSICS).forEach(this::deploy);
+    deploy(IMPROVISATIONS, Map.of("oracle", "http://oracle"));
     deploy(TRIALS, Map.of("oracle", "http://oracle"));
     repairs.open();
     for (var key : inputs.keys) {

@@ -6,6 +6,7 @@ import dev.fermata.verification.driver.Purchase;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.programs.Accounts;
 import dev.fermata.verification.simulation.programs.Counters;
+import dev.fermata.verification.simulation.programs.Improvisations;
 import dev.fermata.verification.simulation.programs.Permits;
 import dev.fermata.verification.simulation.programs.Queues;
 import dev.fermata.verification.simulation.programs.Reports;
@@ -98,6 +99,7 @@ final class InputGenerator {
                         putting("mail", "k1", new Waiting.Letter("l" + jobs++))),
                 one(this::transfer),
                 one(this::transaction),
+                this::improvisationAndItsRewinds,
                 () -> List.of(declaration(), transfer(), transaction()),
                 one(() -> new Item("inspect", new Accounts.Inspection(keys))),
                 one(() -> new Item("plead", new SideEffects.Plea(random.scale(5, 1_000)))),
@@ -205,6 +207,28 @@ final class InputGenerator {
     return items;
   }
 
+  private List<Item> improvisationAndItsRewinds() {
+    var pair = pair();
+    var score = new Improvisations.Score(pair.getFirst(), parts(2));
+    var items = new ArrayList<>(List.of(new Item("improvise", score)));
+    for (int i = 0; i < 2; i++) {
+      var way = random.shuffled(pair);
+      var transfer = new Accounts.Transfer(way.getFirst(), way.getLast(), random.between(1, 3));
+      items.add(new Item("transfer", transfer));
+    }
+    return items;
+  }
+
+  private List<Improvisations.Part> parts(int depth) {
+    var parts = new ArrayList<Improvisations.Part>();
+    for (int id = depth == 0 ? 0 : random.between(1, depth + 1); id > 0; id--) {
+      var figure = random.pick(List.of(Improvisations.Figure.values()));
+      int item = random.between(0, Improvisations.ITEMS - 1);
+      parts.add(new Improvisations.Part(id, figure, item, parts(depth - 1)));
+    }
+    return parts;
+  }
+
   Item report(long pauseMillis) {
     return new Item("summarize", new Reports.Request(random.shuffled(keys), pauseMillis));
   }
@@ -229,7 +253,7 @@ final class InputGenerator {
 
   /** Whether a commit of this type always changes some tuple, and so is exact in a backup. */
   static boolean alwaysChangesTuples(String type) {
-    return !List.of("inspect", "declare", "doze", "book", "work", "receive", "plead", "summarize")
+    return !List.of("inspect", "declare", "doze", "book", "work", "receive", "plead", "summarize", "improvise")
         .contains(type);
   }
 
