@@ -25,6 +25,8 @@ A workflow of an earlier version gets its notes from the replay that precedes an
 **What is left.** These concern requests that hold `now()` or `random()`, which then differ and are new calls:
 
 - One branch that loops over matched items gets its draws by their count, so an item that moves gets another one. Nothing says which item a draw is for.
+  The same holds for forks that are given an index into a shifted list. `KnownRewindBugsTest` shows it, and is expected to fail.
+- A draw that is reached through other callers, or that a migration finds cut off and shifted, is not recognized.
 - A lone fork whose captured values all change counts as the same branch. If a later run has both the old and the new values, one gets new draws.
 - Only a branch's first 200 draws and a workflow's first 60,000 notes are kept.
 
@@ -35,13 +37,16 @@ if its first rewind needs a reload, as in a sandbox. For those calls the old rul
 
 `RewindsTest`, with and without checkpoints. `GeneratedRewindsTest` runs generated programs on the in-memory cluster, rewinds each three
 times among failovers, and fails if a service sees a once request more often than one run made it. It found that the first version of this fix gave
-a removed item's random numbers to a new item.
+a removed item's random numbers to a new item. The simulation has such programs too (`Improvisations`), and `SENT_ONCE` fails on the old code.
 
 ## Cost
 
 Format 7: the memos, the event `RENAME`, and more fields in checkpoints. Until it is on, the old rules hold. A note takes about 35 bytes for a call and 60 for a
-fork, in the log and for as long as the journal is kept. Each call hashes its request once more, and a noted draw looks up its line. The effect on speed was not measured.
+fork, in the log and for as long as the journal is kept. Each call hashes its request once more, and each timer and noted draw walks its stack.
+A call that has moved to another branch waits while its old branch waits for a service. The effect on speed was not measured.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer broke the first version in five ways, which are fixed and in `RewindsTest`: a new branch took an answer whose own branch was still waiting for
+another call; a migration hid the cut-off forks; items in maps, in groups or with equal hashes were confused; and a draw in a helper method was known by its top line alone.
+The sixth, a fork that is given an index, is left. A purchase that the previous version had parked was rewound after a rolling upgrade, and paid once.

@@ -24,4 +24,4 @@ A migration replays twice. It is also refused if the changed match comes after t
 
 ## Review
 
-Not yet reviewed.
+A second reviewer read it, and found that a migration hid cut-off forks. That is fixed under [bug 1](01-rewind-repeats-a-call.md). The comparison of claims was not attacked further.

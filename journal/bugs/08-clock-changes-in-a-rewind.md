@@ -22,4 +22,4 @@ A few bytes in a workflow's last append.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer found that one more draw through a helper method shifted the others. Draws are now known by their whole stack.

@@ -26,4 +26,5 @@ Format 7: a flag in each append, and a note for each match that waited while an 
 
 ## Review
 
-Not yet reviewed.
+A second reviewer found a flip that the fixes of 24 and 25 had made: a timer that had won started again after a new call, and the call that had lost was sent again and won.
+Calls and takes that lost to a timer now wait for its successor (`aTimerThatHasWonWinsAgainThoughItStartsAgain`).

@@ -23,4 +23,5 @@ Format 7. A wait that follows a new call starts again, so a deadline can be late
 
 ## Review
 
-Not yet reviewed.
+A second reviewer found two early timers: a sleep in a helper method that was reached by another way, and the sleep of a new item that resembled an old one.
+The note now has the whole stack and the item. Both cases are in `aNewWaitTakesItsWholeTime`.

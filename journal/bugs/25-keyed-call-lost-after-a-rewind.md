@@ -24,4 +24,4 @@ Format 7: flags on intents, on cancellations and on posted answers.
 
 ## Review
 
-Not yet reviewed.
+It held against a second reviewer, apart from the race that [bug 9](09-rewind-flips-a-race.md) describes.

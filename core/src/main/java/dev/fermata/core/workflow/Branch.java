@@ -37,6 +37,9 @@ final class Branch implements OwnChannels.Observer {
       long content,
       int[] parts,
       boolean hasItem,
+      int item,
+      int timerStack,
+      List<ByteString> replacedTimers,
       int latestCall,
       int draws,
       int waitsForSpace,
@@ -59,6 +62,15 @@ final class Branch implements OwnChannels.Observer {
 
   /** Whether it is a member of a {@code forkEach}. */
   boolean hasItem;
+
+  /** A hash of the item of the nearest such member: itself, or an ancestor. */
+  int item;
+
+  /** A hash of the stack that asked for its latest timer. */
+  int timerStack;
+
+  /** The timers of earlier runs for the very wait that it now waits out again. */
+  List<ByteString> replacedTimers = List.of();
 
   /** Whether its path is known to be in the notes. Not saved. */
   boolean noted;
@@ -181,7 +193,18 @@ final class Branch implements OwnChannels.Observer {
         counts.entrySet().stream()
             .flatMapToLong(count -> LongStream.of(count.getKey(), count.getValue()))
             .toArray();
-    return new Marks(site, content, parts, hasItem, latestCall, draws, waitsForSpace, pairs);
+    return new Marks(
+        site,
+        content,
+        parts,
+        hasItem,
+        item,
+        timerStack,
+        replacedTimers,
+        latestCall,
+        draws,
+        waitsForSpace,
+        pairs);
   }
 
   Branch with(Marks marks) {
@@ -189,6 +212,9 @@ final class Branch implements OwnChannels.Observer {
     content = marks.content();
     parts = marks.parts();
     hasItem = marks.hasItem();
+    item = marks.item();
+    timerStack = marks.timerStack();
+    replacedTimers = marks.replacedTimers();
     latestCall = marks.latestCall();
     draws = marks.draws();
     waitsForSpace = marks.waitsForSpace();

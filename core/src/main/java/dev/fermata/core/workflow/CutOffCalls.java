@@ -4,16 +4,20 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.CallNote;
+import dev.fermata.core.schema.journal.MatchNote;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +27,11 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A call whose key is new takes over one with the same operation and request. It does so only
  *       when that answer is next in the order of answers. So races keep their winners, and the
- *       branch that first made the call has had its chance to make it again.
+ *       branch that first made the call has had its chance to make it again. While that branch
+ *       waits for another call, the answer is kept for it.
  *   <li>A timer counts only for the same wait at the same line, and only if it was started after
  *       every call and timer that its branch has since waited for. Otherwise a new one is started.
+ *       If the old one had won a race, the losers wait for the new one.
  * </ul>
  */
 final class CutOffCalls {
@@ -48,6 +54,13 @@ final class CutOffCalls {
   private final Map<Long, List<ByteString>> cutOffByRequest = new HashMap<>();
   private final Map<Long, Deque<Held>> heldCalls = new LinkedHashMap<>();
   private final Deque<Held> heldTimers = new ArrayDeque<>();
+
+  /** Offers that are kept back for the branches that made those calls. */
+  private final List<Offer> reserved = new ArrayList<>();
+
+  /** For each timer that is being waited out again, the calls that had lost to it. */
+  private final Map<ByteString, List<Held>> losers = new HashMap<>();
+
   private final PriorityQueue<Offer> offers =
       new PriorityQueue<>(Comparator.comparingInt(Offer::answeredAs));
 
@@ -69,6 +82,11 @@ final class CutOffCalls {
     boolean held;
     if (intent.getKind() == Intent.Kind.TIMER) {
       held = isOfAnotherWait(key, note, branch) && heldTimers.add(new Held(branch, wait, note));
+      if (held && isSameWait(Objects.requireNonNull(notes.call(key)), note)) {
+        branch.replacedTimers =
+            Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
+      }
+      branch.replacedTimers.forEach(old -> losers.putIfAbsent(old, new ArrayList<>()));
     } else {
       held = !calls.isRecorded(key) && hold(new Held(branch, wait, note));
     }
@@ -88,6 +106,24 @@ final class CutOffCalls {
         });
   }
 
+  /** Called when a branch's wait for a call or timer has ended. */
+  void detached(Branch branch, Intent intent, boolean cancelled) {
+    for (var timer : branch.replacedTimers) {
+      release(Objects.requireNonNullElse(losers.remove(timer), List.of()));
+    }
+    branch.replacedTimers = List.of();
+    var key = intent.getCall();
+    if (cancelled && intent.getKind() != Intent.Kind.TIMER && notes.call(key) != null) {
+      var note = MatchNote.newBuilder().setMatch(Keys.number(key)).setCancelled(true);
+      notes.add(note.setAfter(names.lastAnswer).build());
+    }
+  }
+
+  /** Whether a wait was cancelled when a timer ended, and that timer has been started again. */
+  boolean lostToARunningTimer(MatchNote wait) {
+    return wait.getCancelled() && losers.containsKey(wait.getAfter());
+  }
+
   /** Notes that the branch has had the answer to this call or timer. */
   void answered(Branch branch, ByteString key) {
     var note = notes.call(key);
@@ -97,6 +133,9 @@ final class CutOffCalls {
 
   /** Returns the place of the next answer that a branch can get, or the largest int if none can. */
   int nextAnswer() {
+    if (firstHeldTimer() != null) {
+      return 0;
+    }
     var offer = firstOffer();
     var intent = awaitedBy(calls.nextAnswered());
     return Math.min(
@@ -106,28 +145,64 @@ final class CutOffCalls {
 
   /** Returns the move that must come before the next answer is delivered, if there is one. */
   @Nullable Move nextMove() {
-    while (!heldTimers.isEmpty() && !heldTimers.peek().stillWaits()) {
-      heldTimers.remove();
-    }
-    if (!heldTimers.isEmpty()) {
-      var timer = heldTimers.peek();
+    var timer = firstHeldTimer();
+    if (timer != null) {
       return toSuccessor(timer.branch(), timer.note().getCall());
     }
     var offer = firstOffer();
-    while (true) {
-      var branch = calls.nextAnswered();
-      var intent = awaitedBy(branch);
-      int next = intent == null ? Integer.MAX_VALUE : calls.answeredAs(intent.getCall());
-      if (offer != null && offer.answeredAs() <= next) {
-        var waiting = Objects.requireNonNull(heldCalls.get(offer.request()));
-        return new Move(waiting.getFirst().branch(), offer.key());
-      } else if (branch == null || intent == null || !isWantedAgain(intent)) {
+    for (Branch branch; (branch = calls.nextAnswered()) != null; ) {
+      var wait = Objects.requireNonNull(branch.waitingFor);
+      var intent = Objects.requireNonNull(wait.awaitedCall());
+      var key = intent.getCall();
+      var earlier = losers.isEmpty() ? null : notes.match(Keys.number(key));
+      if (offer != null && offer.answeredAs() <= calls.answeredAs(key)) {
+        return accept(offer);
+      } else if (earlier != null && lostToARunningTimer(earlier)) {
+        calls.hold(key);
+        var loser = new Held(branch, wait, note(branch, wait, intent));
+        Objects.requireNonNull(losers.get(earlier.getAfter())).add(loser);
+      } else if (!isWantedAgain(intent)) {
         return null;
-      } else if (isWithdrawn(intent.getCall())) {
-        return toSuccessor(branch, intent.getCall());
+      } else if (isWithdrawn(key)) {
+        return toSuccessor(branch, key);
+      } else {
+        calls.reopen(key);
       }
-      calls.reopen(intent.getCall());
     }
+    return offer == null ? settleHeldCalls() : accept(offer);
+  }
+
+  private Move accept(Offer offer) {
+    var waiting = Objects.requireNonNull(heldCalls.get(offer.request()));
+    return new Move(waiting.getFirst().branch(), offer.key());
+  }
+
+  /** Looks at the reserved offers again. A held call that has none left is new. */
+  private @Nullable Move settleHeldCalls() {
+    offers.addAll(reserved);
+    reserved.clear();
+    var offer = firstOffer();
+    if (offer != null) {
+      return accept(offer);
+    }
+    if (!heldCalls.isEmpty()) {
+      var undecided = new HashSet<Long>();
+      reserved.forEach(it -> undecided.add(it.request()));
+      heldCalls.forEach((request, held) -> release(undecided.contains(request) ? List.of() : held));
+      heldCalls.keySet().retainAll(undecided);
+    }
+    return null;
+  }
+
+  private void release(Collection<Held> held) {
+    held.stream().filter(Held::stillWaits).forEach(it -> calls.release(it.note().getCall()));
+  }
+
+  private @Nullable Held firstHeldTimer() {
+    while (!heldTimers.isEmpty() && !heldTimers.peek().stillWaits()) {
+      heldTimers.remove();
+    }
+    return heldTimers.peek();
   }
 
   private static @Nullable Intent awaitedBy(@Nullable Branch branch) {
@@ -149,18 +224,36 @@ final class CutOffCalls {
     return new Move(branch, next);
   }
 
-  /** Returns the earliest cut-off call that a branch wants. With none, all held calls are new. */
+  /** Returns the earliest cut-off call that a branch wants and may have. */
   private @Nullable Offer firstOffer() {
     for (Offer offer; (offer = offers.peek()) != null; offers.remove()) {
       if (!names.isUsed(offer.key()) && isWanted(offer.request())) {
-        return offer;
+        if (!isReserved(offer)) {
+          return offer;
+        }
+        reserved.add(offer);
       }
     }
-    for (var waiting : heldCalls.values()) {
-      waiting.stream().filter(Held::stillWaits).forEach(it -> calls.release(it.note().getCall()));
-    }
-    heldCalls.clear();
     return null;
+  }
+
+  /** Whether the branch that made the call may get there again, once a service has answered it. */
+  private boolean isReserved(Offer offer) {
+    var maker = names.living(Objects.requireNonNull(notes.call(offer.key())).getPath());
+    if (maker == null) {
+      return false;
+    }
+    var asker = Objects.requireNonNull(heldCalls.get(offer.request())).getFirst().branch();
+    var pending = new ArrayDeque<>(List.of(maker));
+    for (Branch branch; (branch = pending.poll()) != null; ) {
+      if (branch.waitingFor instanceof Wait.Calling(var intent, _)
+          && !calls.isHeld(intent.getCall())) {
+        return true;
+      } else if (!asker.isWithin(branch.number())) {
+        pending.addAll(branch.children());
+      }
+    }
+    return false;
   }
 
   private boolean isWanted(long request) {
@@ -194,16 +287,21 @@ final class CutOffCalls {
     var known = notes.call(key);
     return known != null
         && !isCancelled(key)
-        && (known.getRequest() != wanted.getRequest()
-            || (known.getProgram() == wanted.getProgram() && known.getLine() != wanted.getLine())
+        && (!isSameWait(known, wanted)
+            || (known.getProgram() == wanted.getProgram() && known.getItem() != wanted.getItem())
             || known.getOrder() < branch.latestCall);
+  }
+
+  private static boolean isSameWait(CallNote known, CallNote wanted) {
+    return known.getRequest() == wanted.getRequest()
+        && (known.getProgram() != wanted.getProgram() || known.getLine() == wanted.getLine());
   }
 
   private void noteIfUnknown(CallNote note) {
     var known = notes.call(note.getCall());
     if (known == null) {
       notes.started(note);
-    } else if (known.getProgram() != note.getProgram()) {
+    } else if (known.getProgram() != note.getProgram() || known.getPath() != note.getPath()) {
       notes.add(note.toBuilder().setOrder(known.getOrder()).build());
     }
   }
@@ -222,12 +320,13 @@ final class CutOffCalls {
     var note = CallNote.newBuilder().setCall(intent.getCall());
     if (intent.getKind() != Intent.Kind.TIMER) {
       var request = Keys.derive(secret, 0, Requests.signature(intent), intent.getRequest());
-      return note.setRequest(Keys.number(request)).build();
+      return note.setRequest(Keys.number(request)).setPath(branch.path).build();
     }
     int match = wait instanceof Wait.Matching ? wait.event().getDigest() : 0;
     return note.setRequest(Keys.mix(intent.getTimeoutMillis(), match))
         .setProgram(names.program())
-        .setLine(branch.location().toString().hashCode())
+        .setLine(branch.timerStack)
+        .setItem(branch.item)
         .build();
   }
 }

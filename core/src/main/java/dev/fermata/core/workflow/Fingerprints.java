@@ -1,11 +1,13 @@
 package dev.fermata.core.workflow;
 
 import dev.fermata.api.Flow;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.List;
@@ -24,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Fingerprints {
   private static final int MAX_VALUES = 256;
   private static final int MAX_DEPTH = 6;
-  private static final int MAX_ELEMENTS = 8;
-  private static final int MAX_PARTS = 8;
+  private static final int MAX_ELEMENTS = 32;
+  private static final int MAX_PARTS = 12;
+  private static final int MAX_CHARS = 1_024;
 
   /**
    * @param parts a hash of each of the first values in it, with records taken apart
@@ -60,11 +63,29 @@ final class Fingerprints {
   static Fingerprint of(@Nullable Object value, Object task) {
     var fingerprint = new Fingerprints(task.getClass().getClassLoader());
     try {
-      fingerprint.addParts(value, 0);
+      if (value instanceof Collection<?> members && !fingerprint.isReadByFields(value.getClass())) {
+        fingerprint.addMembers(members);
+      } else {
+        fingerprint.addParts(value, 0);
+      }
     } catch (ConcurrentModificationException _) {
       // A view of a list is out of date. That is no failure unless the program reads it.
     }
     return new Fingerprint(fingerprint.hash, fingerprint.parts.build().toArray());
+  }
+
+  /** A group is known by its members, wherever they stand in it. */
+  private void addMembers(Collection<?> members) {
+    var each = members.iterator();
+    for (int i = 0; i < MAX_ELEMENTS && each.hasNext(); i++) {
+      long before = hash;
+      hash = 0;
+      add(each.next(), 1);
+      if (i < MAX_PARTS) {
+        parts.add(Long.hashCode(hash));
+      }
+      mix(before);
+    }
   }
 
   private void addParts(@Nullable Object value, int depth) {
@@ -94,26 +115,50 @@ final class Fingerprints {
       case Object _ when isReadByFields(value.getClass()) ->
           forEachField(value, field -> add(field, depth + 1));
       case Long number -> mix(number);
-      case String _, Integer _, Short _, Byte _, Character _, Boolean _, Double _, Float _ ->
-          mix(value.hashCode());
-      case BigDecimal _, BigInteger _, UUID _ -> mix(value.hashCode());
+      case Integer _, Short _, Byte _, Character _, Boolean _, Float _ -> mix(value.hashCode());
+      case Double number -> mix(Double.doubleToLongBits(number));
+      case String text -> addText(text);
+      case UUID id -> addText(id.toString());
+      case BigInteger number -> addNumber(number);
+      case BigDecimal number -> {
+        mix(number.scale());
+        addNumber(number.unscaledValue());
+      }
+      case Map<?, ?> map -> add(map.entrySet(), depth);
       case Optional<?> optional -> add(optional.orElse(null), depth + 1);
       case Map.Entry<?, ?> entry -> {
         add(entry.getKey(), depth + 1);
         add(entry.getValue(), depth + 1);
       }
-      case List<?> list -> {
-        var elements = list.iterator();
+      case Collection<?> collection -> {
+        var elements = collection.iterator();
         for (int i = 0; i < MAX_ELEMENTS && elements.hasNext(); i++) {
           add(elements.next(), depth + 1);
         }
       }
       default -> {
         if (value.getClass().getPackageName().equals("java.time")) {
-          mix(value.toString().hashCode());
+          addText(value.toString());
+        } else if (value.getClass().isArray()) {
+          for (int i = 0; i < Math.min(Array.getLength(value), MAX_ELEMENTS); i++) {
+            add(Array.get(value, i), depth + 1);
+          }
         }
       }
     }
+  }
+
+  /** A string's own hash alone is too easily the same for two texts. */
+  private void addText(String text) {
+    mix(text.hashCode());
+    for (int i = 0; i < Math.min(text.length(), MAX_CHARS); i++) {
+      mix(text.charAt(i));
+    }
+  }
+
+  private void addNumber(BigInteger number) {
+    mix(number.longValue());
+    mix(number.hashCode());
   }
 
   private boolean isReadByFields(Class<?> type) {

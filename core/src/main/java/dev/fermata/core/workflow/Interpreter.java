@@ -70,7 +70,7 @@ final class Interpreter {
     notes = calls.notes();
     names = new Names(notes, journal, start.getSecret(), program.hash());
     cutOffCalls = new CutOffCalls(calls, names, start.getSecret());
-    queues = new Queues(calls, cutOffCalls, new ReadOrder(calls, names));
+    queues = new Queues(calls, cutOffCalls, new ReadOrder(calls, names, cutOffCalls));
     tree = new Tree(channels, queues);
   }
 

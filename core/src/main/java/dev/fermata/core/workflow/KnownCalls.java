@@ -165,6 +165,16 @@ final class KnownCalls {
     enqueue(entry);
   }
 
+  void hold(ByteString key) {
+    var entry = entry(key);
+    deliverable.remove(entry);
+    entry.held = true;
+  }
+
+  boolean isHeld(ByteString key) {
+    return entry(key).held;
+  }
+
   void release(ByteString key) {
     var entry = entry(key);
     entry.held = false;

@@ -6,8 +6,10 @@ import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.NameNote;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,8 @@ final class Names {
 
   /** The branches that are forked and have not started, by their {@link #identity}. */
   private final Set<Long> unstarted = new HashSet<>();
+
+  private final Map<Long, Branch> byPath = new HashMap<>();
 
   /** The highest {@link Branch#latestCall} of any branch at a put on a private channel. */
   int latestOnPrivateChannels;
@@ -91,11 +95,12 @@ final class Names {
    */
   void forked(Branch parent, Branch child, Object task, @Nullable Object given) {
     if (notes.isEnabled()) {
-      child.site = Keys.mix(program, task.getClass().getName().hashCode());
+      child.site = Keys.mix(0, task.getClass().getName().hashCode());
       child.hasItem = given != task;
       var fingerprint = Fingerprints.of(given, task);
       int repeats = parent.repeatsOf(Keys.mix(child.site, fingerprint.whole()));
       child.content = Keys.mix(fingerprint.whole(), repeats);
+      child.item = child.hasItem ? Long.hashCode(child.content) : parent.item;
       child.parts = Arrays.copyOf(fingerprint.parts(), fingerprint.parts().length + 1);
       child.parts[fingerprint.parts().length] = repeats;
       unstarted.add(identity(note(parent, child)));
@@ -113,6 +118,7 @@ final class Names {
   void starting(Branch branch) {
     var parent = branch.parent;
     if (parent == null) {
+      byPath.put(branch.path, branch);
       return;
     }
     var wanted = note(parent, branch);
@@ -126,7 +132,14 @@ final class Names {
     branch.path = Keys.number(name);
     if (!notes.usesOf(name).isEmpty()) {
       use(name);
+      byPath.put(branch.path, branch);
     }
+  }
+
+  /** Returns the running branch that has this path from an earlier run, if there is one. */
+  @Nullable Branch living(long path) {
+    var branch = byPath.get(path);
+    return branch == null || branch.outcome != null ? null : branch;
   }
 
   /** Notes the paths of a branch and its ancestors, since a key now depends on them. */
@@ -144,7 +157,8 @@ final class Names {
   }
 
   /**
-   * Returns the key of a draw: the one that it had at this line in an earlier run, if it had one.
+   * Returns the key of a draw: the one that it had with this stack in an earlier run, if it had
+   * one.
    *
    * @param unique whether it must differ from all others. Two readings of the clock may be equal.
    */
@@ -154,7 +168,7 @@ final class Names {
       return settle(branch, usual, usual);
     }
     branch.draws++;
-    long site = Keys.mix(Keys.mix(program, unique ? 1 : 0), Location.here().toString().hashCode());
+    long site = Keys.mix(Keys.mix(program, unique ? 1 : 0), Location.hashOfStack());
     var wanted = note(branch.path, site, branch.repeatsOf(site), usual);
     var name = usual;
     var own = notes.namesOf(wanted);
@@ -180,6 +194,8 @@ final class Names {
   void restored(Branch branch) {
     if (branch.parent != null && branch.waitingFor == null && branch.outcome == null) {
       unstarted.add(identity(note(branch.parent, branch)));
+    } else {
+      byPath.put(branch.path, branch);
     }
   }
 
@@ -190,13 +206,20 @@ final class Names {
    */
   private ByteString choosePath(NameNote wanted, ByteString usual, boolean hasItem) {
     var own = notes.namesOf(wanted);
-    if (own.contains(usual)) {
+    // After a migration a lambda may have another name or other captures, and be the same fork.
+    var uses = notes.usesOf(usual);
+    boolean migrated = !uses.isEmpty() && uses.stream().allMatch(it -> it.getProgram() != program);
+    if (own.contains(usual)
+        || (migrated && uses.stream().anyMatch(it -> it.getContent() == wanted.getContent()))) {
       return usual;
     }
     for (var name : own) {
       if (isFree(name)) {
         return name;
       }
+    }
+    if (migrated) {
+      return isSpare(usual) ? usual : unnoted(nextPath(usual), Names::nextPath);
     }
     for (int part : wanted.getPartsList()) {
       var name = notes.onlyNameWith(wanted, part);
@@ -253,7 +276,7 @@ final class Names {
   private ByteString unnoted(ByteString first, UnaryOperator<ByteString> next) {
     var name = first;
     while (notes.usesOf(name).stream().anyMatch(use -> use.getProgram() == program)
-        || !isFree(name)) {
+        || !isSpare(name)) {
       name = next.apply(name);
     }
     return name;

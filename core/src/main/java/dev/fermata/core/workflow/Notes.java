@@ -136,7 +136,7 @@ public final class Notes {
   }
 
   void add(NameNote name) {
-    if (count < MAX_NOTES && !namesOf(name).contains(name.getName())) {
+    if (count < MAX_NOTES && !usesOf(name.getName()).contains(name)) {
       index(name);
       undrained.addNames(name);
     }

@@ -110,6 +110,7 @@ final class Queues {
     var intent = wait.awaitedCall();
     if (intent != null) {
       calls.detach(intent.getCall());
+      cutOffCalls.detached(branch, intent, cancelled);
     }
   }
 

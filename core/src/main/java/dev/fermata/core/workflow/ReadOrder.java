@@ -21,8 +21,10 @@ final class ReadOrder {
   private final KnownCalls calls;
   private final Notes notes;
   private final Names names;
+  private final CutOffCalls cutOffCalls;
 
-  ReadOrder(KnownCalls calls, Names names) {
+  ReadOrder(KnownCalls calls, Names names, CutOffCalls cutOffCalls) {
+    this.cutOffCalls = cutOffCalls;
     this.calls = calls;
     this.notes = calls.notes();
     this.names = names;
@@ -57,7 +59,7 @@ final class ReadOrder {
         !earlier.getAfter().isEmpty()
             && nextAnswer != Integer.MAX_VALUE
             && nextAnswer <= calls.answeredAs(earlier.getAfter());
-    if (behind) {
+    if (behind || cutOffCalls.lostToARunningTimer(earlier)) {
       return Turn.AFTER_THE_NEXT_ANSWER;
     }
     return earlier.getCancelled() ? Turn.LAST : Turn.AFTER_OTHER_READS;

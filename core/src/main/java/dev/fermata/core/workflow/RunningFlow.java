@@ -285,6 +285,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   }
 
   private Intent timer(long millis) {
+    interpreter.running().timerStack = interpreter.takesNotes() ? Location.hashOfStack() : 0;
     var key = interpreter.nextKey("timer " + millis, ByteString.EMPTY);
     return Intent.newBuilder()
         .setCall(key)

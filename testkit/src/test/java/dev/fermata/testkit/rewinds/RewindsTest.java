@@ -98,7 +98,7 @@ class RewindsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"afterANewCall", "forAnotherTuple", "atAnotherLine"})
+  @ValueSource(strings = {"afterANewCall", "forAnotherTuple", "atAnotherLine", "forAnotherItem"})
   void aNewWaitTakesItsWholeTime(String variant) {
     cluster.put(SEATS, new Item(1));
     rewound("waits", variant, this::swapSeat);
@@ -171,6 +171,57 @@ class RewindsTest {
 
     assertThat(run.result(String.class)).isEqualTo(winner);
     assertThat(bank.requests()).containsExactly(new Ask(winner));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"call", "take"})
+  void aTimerThatHasWonWinsAgainThoughItStartsAgain(String rival) {
+    var agency = cluster.stub(AGENCY, Ask.class);
+    cluster.put(SEATS, new Item(1));
+    Runnable change =
+        () -> {
+          swapSeat();
+          agency.answer(ask -> ask);
+          cluster.put(FIRST, new Item(0));
+        };
+
+    assertThat(rewound("racesAfterACall", rival, change).result(String.class)).isEqualTo("timer");
+    assertThat(bank.requests()).hasSize(1);
+  }
+
+  @Test
+  void aNewBranchLeavesAnAnswerToTheBranchThatHadIt() {
+    list(2, 3);
+    rewound("announcesThenNumbers", "", () -> list(1)).result(String.class);
+
+    assertThat(bank.requests()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"maps", "equalHashes", "groups"})
+  void itemsOfOtherShapesAreKnownToo(String variant) {
+    list(2, 3);
+    rewound("paysOddItems", variant, () -> list(1)).result(String.class);
+
+    assertThat(bank.requests()).hasSize(3);
+  }
+
+  @Test
+  void branchesThatWereCutOffAreKnownAfterAMigration() {
+    var agency = cluster.stub(AGENCY, Ask.class);
+    list(2, 3);
+    var run = cluster.start("asksThenPaysEach", new Show(""));
+    agency.next().answer(new Ask(""));
+    var held = gate.next();
+    list(1);
+    held.answer(new Ask(""));
+    var second = agency.next();
+    cluster.redeploy(Theatre.class, Extra.class);
+    run.migrate();
+    second.answer(new Ask(""));
+
+    run.result(String.class);
+    assertThat(bank.requests()).hasSize(3);
   }
 
   /** Changes the space while the workflow waits at its gate, and lets it find that out. */

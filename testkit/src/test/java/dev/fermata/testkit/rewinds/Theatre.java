@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** Programs whose forks, timers and races depend on what they match. Each ends at a gate. */
 final class Theatre {
@@ -98,7 +99,7 @@ final class Theatre {
   static String drawsMore(Flow flow, Show show) {
     if (flow.take(SEATS).number() == 2) {
       var _ = flow.now();
-      var _ = flow.random(10);
+      var _ = reference(flow);
     }
     return pass(flow, pay(flow, "seat"));
   }
@@ -115,11 +116,14 @@ final class Theatre {
       case "forAnotherTuple" -> flow.take(ITEMS.at("approval " + seat), HOUR);
       case "atAnotherLine" -> {
         if (seat == 1) {
-          flow.sleep(HOUR);
+          rest(flow);
         } else {
-          flow.sleep(HOUR);
+          rest(flow);
         }
       }
+      case "forAnotherItem" ->
+          flow.forkEach(List.of(new Leg("out", new Item(seat))), (branch, _) -> rest(branch))
+              .join();
       default -> {
         flow.call(QUOTE, new Ask("any seat"));
         flow.sleep(HOUR);
@@ -165,6 +169,79 @@ final class Theatre {
     return pass(flow, flow.call(PAY, new Ask(racers.first(1).getFirst())).text());
   }
 
+  /** Each branch makes a call that changes with the list, and then asks what all the others ask. */
+  @Workflow
+  static String announcesThenNumbers(Flow flow, Show show) {
+    var items = list(flow);
+    flow.forkEach(
+            items,
+            (branch, item) -> {
+              branch.call(QUOTE, new Ask(item + " of " + items.size()));
+              return branch.call(PAY, new Ask(item + branch.call(QUOTE, new Ask("id")).text()));
+            })
+        .join();
+    return pass(flow, "");
+  }
+
+  @Workflow
+  static String paysOddItems(Flow flow, Show show) {
+    var items = list(flow);
+    switch (show.variant()) {
+      case "maps" ->
+          flow.forkEach(
+                  items.stream().map(item -> Map.of("item", item)).toList(),
+                  (branch, map) -> pay(branch, "" + map.get("item")))
+              .join();
+      case "equalHashes" -> {
+        var names = List.of("", "AaAa", "AaBB", "BBAa");
+        flow.forkEach(items.stream().map(it -> names.get(it.number())).toList(), Theatre::pay)
+            .join();
+      }
+      default ->
+          flow.forkEach(
+                  List.of(items, List.<Item>of()),
+                  (outer, group) ->
+                      outer.forkEach(group, (inner, it) -> pay(inner, "" + it)).join())
+              .join();
+    }
+    return pass(flow, "");
+  }
+
+  @Workflow
+  static String asksThenPaysEach(Flow flow, Show show) {
+    var items = list(flow);
+    flow.call(AGENCY, new Ask("" + items));
+    flow.forkEach(items, (branch, item) -> pay(branch, "" + item)).join();
+    return pass(flow, "");
+  }
+
+  /** Races a timer against a call or a take, after a call that changes with the seat. */
+  @Workflow
+  static String racesAfterACall(Flow flow, Show show) {
+    flow.call(QUOTE, new Ask("" + flow.take(SEATS)));
+    var racers =
+        flow.forkEach(
+            List.of(show.variant(), "timer"),
+            (branch, name) -> {
+              switch (name) {
+                case "timer" -> branch.sleep(HOUR);
+                case "take" -> branch.take(FIRST);
+                default -> branch.call(AGENCY, new Ask("approve"));
+              }
+              return name;
+            });
+    return pass(flow, flow.call(PAY, new Ask(racers.first(1).getFirst())).text());
+  }
+
+  private static String rest(Flow flow) {
+    flow.sleep(HOUR);
+    return "";
+  }
+
+  private static long reference(Flow flow) {
+    return flow.random(1L << 60);
+  }
+
   private static List<Item> list(Flow flow) {
     var items = new ArrayList<Item>();
     flow.readAll(LIST).forEach(copies -> items.add(copies.tuple()));
@@ -173,7 +250,7 @@ final class Theatre {
   }
 
   private static String pay(Flow flow, String what) {
-    return flow.call(PAY, new Ask(what + " " + flow.random(1L << 60) + " " + flow.now())).text();
+    return flow.call(PAY, new Ask(what + " " + reference(flow) + " " + flow.now())).text();
   }
 
   private static String pass(Flow flow, String result) {

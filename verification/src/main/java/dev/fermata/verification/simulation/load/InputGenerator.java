@@ -253,7 +253,16 @@ final class InputGenerator {
 
   /** Whether a commit of this type always changes some tuple, and so is exact in a backup. */
   static boolean alwaysChangesTuples(String type) {
-    return !List.of("inspect", "declare", "doze", "book", "work", "receive", "plead", "summarize", "improvise")
+    return !List.of(
+            "inspect",
+            "declare",
+            "doze",
+            "book",
+            "work",
+            "receive",
+            "plead",
+            "summarize",
+            "improvise")
         .contains(type);
   }
 

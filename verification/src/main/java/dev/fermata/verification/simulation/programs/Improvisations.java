@@ -59,7 +59,8 @@ public final class Improvisations {
         names.add(within + "/" + part.id());
       }
     }
-    flow.forkEach(names, (branch, name) -> play(branch, played.get(names.indexOf(name)), coins, name))
+    flow.forkEach(
+            names, (branch, name) -> play(branch, played.get(names.indexOf(name)), coins, name))
         .join();
     return true;
   }

@@ -1,0 +1,6 @@
+package dev.fermata.testkit.rewinds;
+
+/** Makes a JAR another program, which behaves the same. */
+final class Extra {
+  private Extra() {}
+}
