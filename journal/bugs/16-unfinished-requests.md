@@ -22,6 +22,9 @@ What is left: the buffers of an idle connection that has shown a token, or needs
 
 `HostileClientTest`, from `unfinishedStreamsCountWithTheirHeaders` on, and `BodyAggregatorTest.wholeRequestsAreLimitedByTheirBytesUntilTheyAreAnswered`.
 
+By hand, a node with TLS and 512 MB of heap outlasted 20 s each of unread pings, pipelined requests, unfinished heads, responses without a window and unfinished replies.
+A client with a token got every answer meanwhile.
+
 ## Cost
 
 With three lanes or more, each may hold fewer unread responses than before. If more TLS connections are opened at once than the heap has MiB, some are closed before their first request.

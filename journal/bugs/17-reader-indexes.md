@@ -23,6 +23,9 @@ versions that each apply the log themselves differ in such an index's entries, i
 
 `ChannelMemoryTest`.
 
+By hand, the earlier version was attacked until a node exited, with 1,540 such reads, and its data was then started with this one. No node exited. The first read and put
+of all 200 keys took 25 s and several elections, since every old record is parsed once, and later ones 0.2 s.
+
 ## Cost
 
 A match on an overlong path scans. A shard with thousands of busy indexed channels loads their records more often. No format changes.
