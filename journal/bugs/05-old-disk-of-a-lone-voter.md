@@ -15,21 +15,24 @@ An unproven lone voter does not elect itself until `LoneVoterCheck` has released
 
 - A shard needs the current view from the control group. The control group needs an answer from every node in its seeds and its view, and the newest view that any of them has.
 - If that view lists other replicas of the group, each must say how far the log is committed. A disk that ends before that counts as lost.
+- The disk also counts as lost if the view shows a finished move to this node that the disk did not expect, or, for the control group, a version that its log never made.
 
 A replica that is told to leave while its disk names no other voter sets its state and its log aside. [Bug 6](06-only-copy-deleted.md) lists all deletions.
 
-What is left cannot be told from a sound reboot: an old disk of a group that is still on that node alone, and an old disk that knows no node that has heard of the move,
+What is left cannot be told from a sound reboot: an old disk of a group that is still on that node alone, with no change of the view to show for it, and an old disk that knows no node that has heard of the move,
 such as one from a cluster of one with no seeds. In the second case its commits are set aside when it learns of the move.
+A crash in the tenth of a second between saving a view and judging the disk by it loses the evidence of a finished move.
 
 ## Test
 
-`LoneVoterTest`, of which four cases failed before the fix. The other two show that one node, or all, reboot unattended. `OnlyCopyTest` covers the setting aside.
+`LoneVoterTest`, whose cases with an old disk failed before the fix. The others show that sound disks reboot unattended, also in the middle of moves. `OnlyCopyTest` covers the setting aside.
 
 ## Cost
 
-Availability, with one replica a shard only: after a reboot of the control group's node, the cluster waits until every node that it knows of is up, or an operator trusts the disk.
-That includes a seed that is gone for good. A shard waits for the control group, without which it could commit nothing anyway. No format or message changes.
+Availability, with one replica a shard only: if the control group has one voter and its node reboots, the cluster waits until every node that it knows of is up, or an operator trusts the disk.
+That includes a seed that is gone for good. A shard waits for the control group, without which it could commit nothing anyway. If it was moving, it also waits for the move's target, which may have taken over: if that is gone for good, an operator must trust the disk. No format or message changes.
 
 ## Review
 
-Not yet attacked.
+A second reviewer found two old disks that still led although the cluster could tell: after a shard had moved away and back, and when another node held a newer view than the control group's log.
+Both are fixed, and tested. The same review found the wait for a move's dead target, which is kept for safety. Power cuts of both nodes within a move held.

@@ -115,7 +115,7 @@ final class Applier<C, R> {
     return machine();
   }
 
-  private C parse(ByteString command) {
+  C parse(ByteString command) {
     try {
       return commands.parseFrom(command);
     } catch (InvalidProtocolBufferException e) {

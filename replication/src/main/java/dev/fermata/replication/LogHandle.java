@@ -210,6 +210,18 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public void distrustLoneVoter(String why) {
+    if (replica != null && isHeldAsLoneVoter()) {
+      replica.distrust(why);
+    }
+  }
+
+  @Override
+  public List<C> heldCommands() {
+    return replica == null ? List.of() : replica.uncommittedCommands();
+  }
+
+  @Override
   public void trustDisk() {
     host.loop.soon(
         () -> {

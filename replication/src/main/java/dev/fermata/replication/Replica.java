@@ -318,16 +318,27 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   boolean isHeldAsLoneVoter() {
-    return !stopped && guard.isHeldAsLoneVoter();
+    return !stopped && canLead() && guard.isHeldAsLoneVoter();
   }
 
   void releaseLoneVoter(long committedElsewhere) {
     awaitedIfAlone = "";
     if (committedElsewhere > log.last()) {
-      damage = "its disk is older than another replica's";
-      LOG.warn("This replica of group {} must be refilled before it counts: {}", group, damage);
-      log.markLost();
+      distrust("its disk is older than another replica's");
     }
+  }
+
+  void distrust(String why) {
+    damage = why;
+    LOG.warn("This replica of group {} must be refilled before it counts: {}", group, why);
+    log.markLost();
+  }
+
+  List<C> uncommittedCommands() {
+    return log.recent().from(committed.index() + 1, Integer.MAX_VALUE, Integer.MAX_VALUE).stream()
+        .flatMap(entry -> entry.getCommandsList().stream())
+        .map(applier::parse)
+        .toList();
   }
 
   void prepareToStop(Runnable done) {

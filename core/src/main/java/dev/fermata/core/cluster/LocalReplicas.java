@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,7 @@ public final class LocalReplicas {
 
   private static final int TICKS_UNTIL_EXPLAINING = 30;
 
-  private record LocalReplica(Log<?, ?> log, GroupReconciler reconciler) {}
+  private record LocalReplica(Log<?, ?> log, GroupReconciler reconciler, GroupInfo openedAs) {}
 
   private final NodeState nodeState;
   private final int lane;
@@ -69,6 +70,7 @@ public final class LocalReplicas {
   private final Set<Integer> trustedWhenOpened = new TreeSet<>();
 
   private boolean hasSeenAView;
+  private @Nullable Control control;
 
   public LocalReplicas(
       NodeState nodeState,
@@ -170,7 +172,8 @@ public final class LocalReplicas {
   }
 
   private Control control(Log<ControlCommand, View> log, Store store) {
-    return new Control(log, store, router, loop, nodeState.settings().rebuildAfterMillis());
+    control = new Control(log, store, router, loop, nodeState.settings().rebuildAfterMillis());
+    return control;
   }
 
   private Shard shard(int shard, Log<Command, Object> log, Store store) {
@@ -205,7 +208,7 @@ public final class LocalReplicas {
             commands,
             machines.andThen(reconciler::watching));
     log.holdLoneVoter("the other nodes");
-    localReplicas.put(group, new LocalReplica(log, reconciler));
+    localReplicas.put(group, new LocalReplica(log, reconciler, info));
     router.replicaOpened(group, log);
     if (trustedWhenOpened.remove(group)) {
       log.trustDisk();
@@ -230,12 +233,18 @@ public final class LocalReplicas {
         .forEach(localReplica -> localReplica.reconciler().tick(localReplica.log(), stopping));
     localReplicas.forEach((group, localReplica) -> explainIfLeaderless(group, localReplica.log()));
     loneVoterChecks.values().removeIf(LoneVoterCheck::hasEnded);
-    localReplicas.forEach((group, localReplica) -> checkIfHeld(group, localReplica.log()));
+    localReplicas.forEach(this::checkIfHeld);
   }
 
-  private void checkIfHeld(int group, Log<?, ?> log) {
+  private void checkIfHeld(int group, LocalReplica localReplica) {
+    var log = localReplica.log();
     if (log.isHeldAsLoneVoter() && !loneVoterChecks.containsKey(group)) {
-      loneVoterChecks.put(group, new LoneVoterCheck(jobs, group, log));
+      long newestView =
+          group == Groups.CONTROL && control != null
+              ? control.newestVersionOnDisk()
+              : Long.MAX_VALUE;
+      var disk = new LoneVoterCheck.OnDisk(localReplica.openedAs(), newestView);
+      loneVoterChecks.put(group, new LoneVoterCheck(jobs, group, log, disk));
     }
   }
 

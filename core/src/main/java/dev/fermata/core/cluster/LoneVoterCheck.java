@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Probe;
@@ -23,9 +24,19 @@ import java.util.stream.Stream;
  *       group itself it asks every other node that it knows of, by its seeds or by a view.
  *   <li>If that view has moved the group away, the replica is retired as usual.
  *   <li>If it lists other replicas, the group is moving, and each says how far it has come.
+ *   <li>If it shows something that this disk would have taken part in, the disk is old.
  * </ol>
  */
 final class LoneVoterCheck {
+  /**
+   * What the disk knew when its replica was opened.
+   *
+   * @param newestView for the control group, the last version that its log has made. No limit for a
+   *     shard
+   */
+  record OnDisk(GroupInfo group, long newestView) {}
+
+  private final OnDisk onDisk;
   private final AdminJobs jobs;
   private final NodeState nodeState;
   private final int group;
@@ -38,7 +49,8 @@ final class LoneVoterCheck {
   private long committedElsewhere;
 
   /** Starts the check. It ends at a deadline if somebody stays silent, and is then begun again. */
-  LoneVoterCheck(AdminJobs jobs, int group, Log<?, ?> log) {
+  LoneVoterCheck(AdminJobs jobs, int group, Log<?, ?> log, OnDisk onDisk) {
+    this.onDisk = onDisk;
     this.jobs = jobs;
     this.nodeState = jobs.nodeState;
     this.group = group;
@@ -80,10 +92,29 @@ final class LoneVoterCheck {
       return;
     }
     var view = nodeState.view();
-    if (isCurrent(view) && haveOtherReplicasAnswered(view)) {
+    if (provesTheDiskOld(view)) {
+      log.distrustLoneVoter("its disk is older than the cluster's view of it");
+      job.end(false);
+    } else if (isCurrent(view) && haveOtherReplicasAnswered(view)) {
       log.releaseLoneVoter(committedElsewhere);
       job.end(true);
     }
+  }
+
+  /**
+   * Only the control group's voter makes views. And a move ends on a node only when that node, as
+   * the leader, says so, which it does long after it has saved the view that began the move.
+   */
+  private boolean provesTheDiskOld(View view) {
+    var self = List.of(nodeState.self().getNode());
+    var before = onDisk.group();
+    var now = view.getGroups(group);
+    boolean arrived =
+        !now.getMoving()
+            && now.getReplicasList().equals(self)
+            && now.getSince() > before.getSince();
+    boolean expected = before.getMoving() && before.getWantedList().equals(self);
+    return view.getVersion() > onDisk.newestView() || (arrived && !expected);
   }
 
   /** Asks those who have yet to answer. {@link Membership} fetches and saves a newer view. */

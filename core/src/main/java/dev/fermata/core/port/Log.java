@@ -141,6 +141,14 @@ public interface Log<C, R> {
    */
   default void releaseLoneVoter(long committedElsewhere) {}
 
+  /** Ends that hold the other way: the disk is an old copy, and never elects itself. */
+  default void distrustLoneVoter(String why) {}
+
+  /** During that hold: the commands at the end of the log that have not been applied yet. */
+  default List<C> heldCommands() {
+    return List.of();
+  }
+
   /**
    * Trusts this replica's disk to hold everything that it ever acknowledged, as an operator asks.
    */

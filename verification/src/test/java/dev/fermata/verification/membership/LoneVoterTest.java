@@ -9,8 +9,11 @@ import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group's only voter has rebooted, so its disk may be from before the group moved. */
 class LoneVoterTest {
@@ -70,6 +73,58 @@ class LoneVoterTest {
 
     fleet.dropped = (_, _) -> false;
     fleet.awaitRest();
+  }
+
+  @Test
+  void anOldDiskLeadsNothingOnceItsGroupsHaveMovedAwayAndBack() {
+    List.of("n1", "n2").forEach(fleet::add);
+    fleet.found("n1", 4, 1);
+    fleet.awaitRest();
+    String node = fleet.view().getGroups(0).getReplicasList().contains("n1") ? "n2" : "n1";
+    var held = Views.groupsOn(fleet.view(), node);
+    var old = copyOf(node);
+    drain(node);
+    fleet.<Outcome<Integer>>await(then -> fleet.admin(node).drain(node, false, then));
+    fleet.scheduler.runFor(30_000);
+    fleet.awaitRest();
+    assertThat(Views.groupsOn(fleet.view(), node)).containsAnyElementsOf(held);
+
+    rebootOn(node, old);
+    expectNoLeadAt(node);
+    rebootOn(node, copyOf(node));
+    expectNoLeadAt(node);
+  }
+
+  @Test
+  void anOldDiskOfTheControlGroupLeadsNothingIfAnotherNodeHasANewerView() {
+    foundOnN1(Fleet.peers("n1", "n2"));
+    fleet.add(MemoryNode.info("n2").toBuilder().setStorage(false).build(), Fleet.peers("n1"));
+    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
+    var old = copyOf("n1");
+    fleet.<Outcome<Integer>>await(then -> fleet.admin("n1").reshard(3, then));
+    fleet.scheduler.runFor(20_000);
+
+    rebootOn("n1", old);
+    expectNoLeadAt("n1");
+  }
+
+  /** A sound disk may lack the newest view, or the news that its last entries are committed. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void soundDisksAreNotTakenForOldWhileTheirGroupsMove(long seed) {
+    var random = new Random(seed);
+    var nodes = List.of("n1", "n2", "n3");
+    nodes.forEach(fleet::add);
+    fleet.found("n1", 4, 1);
+    fleet.awaitRest();
+    for (int round = 0; round < 12; round++) {
+      String node = nodes.get(round / 2 % nodes.size());
+      boolean draining = round % 2 == 0;
+      fleet.admin(node).drain(node, draining, _ -> {});
+      fleet.scheduler.runFor(random.nextInt(1 << random.nextInt(1, 12)));
+      nodes.forEach(it -> rebootOn(it, copyOf(it)));
+      fleet.awaitRest();
+    }
   }
 
   @Test
