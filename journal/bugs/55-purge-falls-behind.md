@@ -1,21 +1,23 @@
-# 55. The purge cannot keep up with a peak
+# 55. The purge could not keep up with a peak
 
-## How it shows
+## How it showed
 
 With `--journal-retention-bytes 20M` and 600 results of 33 KB a second, one shard kept 541 MB after a minute.
 
 ## Cause
 
-A leader purges at most 32 batches in each tick of 100 ms, and a batch closes at 32 KiB (`Retention`, `HomeLeader`).
+A leader purged at most 32 batches in each tick of 100 ms, and a batch closes at 32 KiB.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+The next purge is proposed as soon as the last is applied. Each is as small as before, so other commands still go on between them.
 
 ## Test
 
-`KnownBugsTest.theRetentionInBytesHoldsDuringAPeak`, which is expected to fail.
+`KnownBugsTest.theRetentionInBytesHoldsDuringAPeak`.
 
-## Suggested fix
+## Cost
 
-Propose the next purge as soon as the last is applied.
+While a backlog is purged, each write of the shard's log may carry one purge. No format changes.
+
+## Review

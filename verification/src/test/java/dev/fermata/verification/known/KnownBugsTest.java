@@ -75,7 +75,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug(number = 55, failsWith = "bytes of journals that are kept")
   void theRetentionInBytesHoldsDuringAPeak() {
     long limit = 2 << 20;
     var policy = new HomePolicy(Duration.ofDays(1), Duration.ofDays(7), limit, 0, false);

@@ -57,6 +57,7 @@ public final class HomeLeader implements Home.Listener {
   private final List<LeaderTask> tasks;
 
   private boolean purging;
+  private boolean mayPurge;
 
   public HomeLeader(
       int shard,
@@ -122,6 +123,7 @@ public final class HomeLeader implements Home.Listener {
   public void tick() {
     coordinator.tick(loop.millis());
     tasks.forEach(LeaderTask::tick);
+    mayPurge = true;
     purgeIfDue();
   }
 
@@ -130,6 +132,7 @@ public final class HomeLeader implements Home.Listener {
    * and nothing is purged.
    */
   public void tickReadOnly() {
+    mayPurge = false;
     coordinator.tick(loop.millis());
     coordinator.forgetSettled();
     longPolls.tick();
@@ -409,7 +412,15 @@ public final class HomeLeader implements Home.Listener {
     var purge = policy.purgeAt(homeLog.now());
     if (!purging && home.retention.isDue(purge)) {
       purging = true;
-      homeLog.propose(HomeCommand.newBuilder().setPurge(purge).build(), _ -> purging = false);
+      homeLog.propose(HomeCommand.newBuilder().setPurge(purge).build(), _ -> purged());
+    }
+  }
+
+  /** One purge is small, so a peak needs many for each tick. */
+  private void purged() {
+    purging = false;
+    if (mayPurge) {
+      purgeIfDue();
     }
   }
 }
