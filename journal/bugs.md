@@ -216,7 +216,7 @@ Each failure is in one of these rows.
 | [Fixed since](bugs/02-started-twice.md). The same, where the late start is a deposed leader's only packet, and its successor started the child on its own node. `PurgeLimit` sees one packet, and so no repeat. A real child would also run twice if its start were delayed for longer than `--outcome-retention`. | Seed 9338080, `SERIAL_ORDER` | `StartOnceTest` |
 | **Still open.** Behind a link that is broken in one direction, a long poll of the change feed never returned while nothing changed. The leader forgot its relay during each wait, and answered on the broken link. That seed forgets a route within 9 s; the default is 20 s. | Seed 9088847, `NOTHING_LEFT` | None yet. |
 | **Still open.** A new node got a view from the cluster's only member, and then that member's link to it broke before it was admitted. The member was drained, and the new node was left asking nobody else. It held no data, and needs a live seed from its operator. | Seed 9130921, `NOTHING_LEFT` | None yet. |
-| **Still open.** A read at an old position takes a whole block of the archive's summaries in one task: up to 256 records beyond its slice. That passed the simulation's shrunken bound of 380. | Seed 9121853, `BOUNDS` | None yet. |
+| **Fixed later, as [bug 72](bugs/72-old-read-passes-its-slice.md).** A read at an old position takes a whole block of the archive's summaries in one task: up to 256 records beyond its slice. That passed the simulation's shrunken bound of 380. | Seed 9121853, `BOUNDS` | None yet. |
 
 ## Found by the last fault tests
 

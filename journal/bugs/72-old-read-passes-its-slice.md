@@ -1,21 +1,23 @@
-# 72. A read at an old position passes its slice
+# 72. A read at an old position passed its slice
 
-## How it shows
+## How it showed
 
 Seed 9121853 at `ed741bd2`: one task did more work than the simulation's bound allows.
 
 ## Cause
 
-`DeltaArchive.segmentsOf` reads all 256 summaries of a block, whatever is left of the slice.
+A search of the archive read all 256 summaries of a block, whatever was left of its slice.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+It stops at the end of the slice, and the next slice goes on from there. That holds for the change feed and for read-only workflows.
 
 ## Test
 
-`KnownBugsTest.aReadAtAnOldPositionStaysWithinItsSlice`, which is expected to fail.
+`KnownBugsTest.aReadAtAnOldPositionStaysWithinItsSlice`.
 
-## Suggested fix
+## Cost
 
-Stop at the end of the slice, and leave the rest of the block for the next.
+A long search takes more slices. No format changes.
+
+## Review

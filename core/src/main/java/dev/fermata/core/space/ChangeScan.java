@@ -90,7 +90,11 @@ public final class ChangeScan {
     if (run.end() - run.first() == 1) {
       recent.archive.read(run.first(), slice).getCommitsList().forEach(this::offer);
     } else {
-      unread.addAll(recent.archive.segmentsOf(run, read.getChannel(), read.getAfter(), slice));
+      var listed = recent.archive.segmentsOf(run, read.getChannel(), read.getAfter(), slice);
+      unread.addAll(listed.segments());
+      if (listed.end() < run.end()) {
+        unread.add(new Run(listed.end(), run.end(), run.summary()));
+      }
     }
   }
 

@@ -30,6 +30,9 @@ public final class DeltaArchive {
   /** The segments from {@code first} to below {@code end}, and a summary that covers them. */
   record Run(long first, long end, SegmentSummary summary) {}
 
+  /** The segments that a search found in a block, below the segment {@code end}. */
+  record Listed(List<Run> segments, long end) {}
+
   private static final int BLOCK_SEGMENTS = 256;
 
   /**
@@ -161,10 +164,11 @@ public final class DeltaArchive {
 
   /**
    * Returns the segments of a block that may have a change to a channel of this name above the
-   * position.
+   * position, as far as the slice reaches.
    */
-  List<Run> segmentsOf(Run block, String name, Position above, Slice slice) {
+  Listed segmentsOf(Run block, String name, Position above, Slice slice) {
     var found = new ArrayList<Run>();
+    long[] end = {block.end()};
     store.scan(
         Tables.SUMMARIES.and(block.first()).bytes(),
         Tables.SUMMARIES.and(block.end()).bytes(),
@@ -175,9 +179,10 @@ public final class DeltaArchive {
           if (Summaries.mayHave(summary, name, above)) {
             found.add(new Run(number, number + 1, summary));
           }
-          return true;
+          end[0] = slice.isUsedUp() ? number + 1 : block.end();
+          return !slice.isUsedUp();
         });
-    return found;
+    return new Listed(found, end[0]);
   }
 
   /** Reads a segment that is still stored, whether it is archived or recent. */

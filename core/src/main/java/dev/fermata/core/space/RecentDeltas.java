@@ -130,15 +130,21 @@ public final class RecentDeltas {
         }
         // The summaries are charged to the slice afterwards, so that each slice reads at least one
         // segment.
-        for (var segment : archive.segmentsOf(block, name, position, Slice.unlimited())) {
+        var listed = archive.segmentsOf(block, name, position, slice.copy());
+        for (var segment : listed.segments()) {
           if (slice.isUsedUp()) {
             return false;
           }
           archive.read(segment.first(), slice).getCommitsList().forEach(it -> visit(it, visitor));
           nextSegment = segment.end();
         }
-        slice.spend(block.summary().getSerializedSize() * (int) (block.end() - block.first()));
-        nextSegment = block.end();
+        for (long number = block.first(); number < listed.end(); number++) {
+          slice.spend(block.summary().getSerializedSize());
+        }
+        nextSegment = listed.end();
+        if (listed.end() < block.end()) {
+          return false;
+        }
       }
       return true;
     }

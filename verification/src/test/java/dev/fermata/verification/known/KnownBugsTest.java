@@ -110,7 +110,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug(number = 72, failsWith = "records that one slice of 10 read")
   void aReadAtAnOldPositionStaysWithinItsSlice() {
     var store = new CountingStore();
     var space = new Space(store);

@@ -17,6 +17,11 @@ public final class Slice {
     return new Slice(Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
+  /** A budget of its own, as large as what is left of this one. */
+  public Slice copy() {
+    return new Slice(tuples, bytes);
+  }
+
   public boolean isUsedUp() {
     return tuples <= 0 || bytes <= 0;
   }
