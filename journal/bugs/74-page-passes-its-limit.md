@@ -1,21 +1,24 @@
-# 74. A page of the change feed can pass its `limit`
+# 74. A page of the change feed could pass its `limit`
 
-## How it shows
+## How it showed
 
-A page goes on beyond the commit that reaches its limit, if the next commit has the very next position. No change is lost or repeated. When the audit found this, the documents were changed and the code was not (e90ceee3).
+A page went on beyond the commit that reached its limit, if the next commit had the very next position. When the audit found this, the documents were changed and the code was not (e90ceee3).
 
 ## Cause
 
-A page's `next` must lie between two commits, and between those two there is no position (`ChangeMerge.mayEndHere`).
+A page's `next` must lie between two commits. Two voters of the counter could hand out neighbouring positions, and between those there is none.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+Each voter's place within a tick is now even, so there is a position between any two commits. The places were chosen so that old and new nodes never hand out the same position.
+Commits that an earlier version made keep their positions.
 
 ## Test
 
-`KnownClusterBugsTest.aPageOfTheFeedEndsWithTheCommitThatReachesItsLimit`, which is expected to fail.
+`KnownClusterBugsTest.aPageOfTheFeedEndsWithTheCommitThatReachesItsLimit`.
 
-## Suggested fix
+## Cost
 
-Hand out positions with a gap between any two, so that a page can end after every commit.
+None. Positions keep their form.
+
+## Review

@@ -122,9 +122,24 @@ public final class Positions implements Sequencer {
           long counter =
               router.view().getCounterOffset()
                   + tick.getCounter() * CounterQuorum.MAX_VOTERS
-                  + voter;
+                  + slotOf(voter);
           then.accept(Position.newBuilder().setTerm(term).setCounter(counter).build());
         });
+  }
+
+  /**
+   * A voter's place within a tick. The first eight, more than a group has, get even places. So
+   * there is a position between any two commits, at which a page of the change feed can end.
+   *
+   * <p>Earlier versions used the voter's own number. None of the eight gets another's number, so
+   * positions stay unique while both versions run.
+   */
+  static int slotOf(int voter) {
+    int half = CounterQuorum.MAX_VOTERS / 2;
+    if (voter >= half) {
+      return 2 * (voter - half) + 1;
+    }
+    return voter % 2 == 0 ? voter : half + voter - 1;
   }
 
   public void onOffer(String node, Packet packet) {

@@ -152,7 +152,6 @@ class KnownClusterBugsTest {
   }
 
   @Test
-  @KnownBug(number = 74, failsWith = "pages with more than one commit")
   void aPageOfTheFeedEndsWithTheCommitThatReachesItsLimit() {
     var fleet = Fleet.founded(1, 3, SHARDS, 3);
     for (int i = 0; i < 1_500; i++) {
