@@ -214,7 +214,7 @@ Each failure is in one of these rows.
 | A node with a broken link to a replica, and no other traffic for it, reported that replica as silent for ever. Requests for a backup's image had the same gap. | Seed 8059043, `NOTHING_LEFT` | Both now make the node look for a relay (`RelayNetworkTest`). |
 | A mistake of the simulation: a child workflow ran twice, since a delayed repeat of its start arrived after its outcome was purged. The simulated retention is 1 s, and the default 7 days. | Seeds 9058719, 9078189 and 9144848, `SERIAL_ORDER` | [The simulation keeps the outcome](changed-tests.md) while a repeat is on its way. |
 | [Fixed since](bugs/02-started-twice.md). The same, where the late start is a deposed leader's only packet, and its successor started the child on its own node. `PurgeLimit` sees one packet, and so no repeat. A real child would also run twice if its start were delayed for longer than `--outcome-retention`. | Seed 9338080, `SERIAL_ORDER` | `StartOnceTest` |
-| **Still open.** Behind a link that is broken in one direction, a long poll of the change feed never returned while nothing changed. The leader forgot its relay during each wait, and answered on the broken link. That seed forgets a route within 9 s; the default is 20 s. | Seed 9088847, `NOTHING_LEFT` | None yet. |
+| **Fixed later, as [bug 70](bugs/70-idle-poll-behind-a-broken-link.md).** Behind a link that is broken in one direction, a long poll of the change feed never returned while nothing changed. The leader forgot its relay during each wait, and answered on the broken link. That seed forgets a route within 9 s; the default is 20 s. | Seed 9088847, `NOTHING_LEFT` | None yet. |
 | **Still open.** A new node got a view from the cluster's only member, and then that member's link to it broke before it was admitted. The member was drained, and the new node was left asking nobody else. It held no data, and needs a live seed from its operator. | Seed 9130921, `NOTHING_LEFT` | None yet. |
 | **Fixed later, as [bug 72](bugs/72-old-read-passes-its-slice.md).** A read at an old position takes a whole block of the archive's summaries in one task: up to 256 records beyond its slice. That passed the simulation's shrunken bound of 380. | Seed 9121853, `BOUNDS` | None yet. |
 

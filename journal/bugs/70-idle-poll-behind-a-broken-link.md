@@ -1,21 +1,23 @@
-# 70. An idle poll of the change feed never returns behind a broken link
+# 70. An idle poll of the change feed never returned behind a broken link
 
-## How it shows
+## How it showed
 
 Seed 9088847 at `ed741bd2`: a node's poll at a shard stayed open for as long as nothing changed. It has not shown on real nodes.
 
 ## Cause
 
-The leader forgets its relay while the poll waits, and answers on the broken link (`RelayNetwork`). That needs a wait that outlasts a route. By default a poll waits for 5 s, and a route is kept for 20 s.
+The leader forgot its relay while the poll waited, and answered on the broken link. That needs a wait that outlasts an unused route, which was kept for 20 s. Polls for a status or a turn wait for up to 60 s.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+A route with a relay is kept for 15 minutes, which is longer than any poll.
 
 ## Test
 
-`KnownClusterBugsTest.anIdlePollOfTheFeedReturnsBehindABrokenLink`, which is expected to fail. Like the seed, it shortens the life of a route.
+`KnownClusterBugsTest.anIdlePollOfTheFeedReturnsBehindABrokenLink`.
 
-## Suggested fix
+## Cost
 
-Keep a route for as long as a request that came by it is open.
+After a link has healed unused, the first packets on it still go through the relay, until a probe is echoed. No format changes.
+
+## Review

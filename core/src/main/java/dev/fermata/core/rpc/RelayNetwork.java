@@ -212,10 +212,15 @@ public final class RelayNetwork implements Network, Network.Receiver {
 
   private void tick() {
     ticks++;
-    routes.values().removeIf(route -> ticks - route.usedAt > timings.forgetRouteTicks);
+    routes.values().removeIf(this::isForgotten);
     for (var node : routesWhere(this::needsProbing)) {
       probeRoute(node, routeTo(node));
     }
+  }
+
+  private boolean isForgotten(PeerRoute route) {
+    return ticks - route.usedAt
+        > (route.relay == null ? timings.forgetRouteTicks : timings.forgetRelayTicks);
   }
 
   private boolean needsProbing(PeerRoute route) {

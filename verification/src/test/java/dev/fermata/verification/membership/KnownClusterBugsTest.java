@@ -84,7 +84,6 @@ class KnownClusterBugsTest {
 
   /** Routes are forgotten after 4 s here, in place of 20 s, which is less than a poll waits. */
   @Test
-  @KnownBug(number = 70, failsWith = "idle poll has not returned")
   void anIdlePollOfTheFeedReturnsBehindABrokenLink() {
     var fleet = new Fleet(1, 0);
     fleet.scheduler.setTimings(withRpc(new RpcTimings(ticks -> ticks == 400 ? 80 : ticks)));

@@ -49,6 +49,12 @@ public final class RpcTimings extends TimingGroup {
   /** A route that is unused for this long is forgotten, which bounds the table of routes. */
   public final long forgetRouteTicks = vary(400);
 
+  /**
+   * The same for a route with a relay. It outlasts every long poll, whose answer would otherwise be
+   * sent on the broken link.
+   */
+  public final long forgetRelayTicks = 15 * 60_000 / TICK_MILLIS;
+
   public RpcTimings(Variation variation) {
     super(variation);
     require(
