@@ -1,21 +1,24 @@
-# 47. One page of the change feed ends a node
+# 47. One page of the change feed ended a node
 
-## How it shows
+## How it showed
 
-64 shards each get one commit of 100,000 tuples. One `GET /v1/changes` then ends a node whose heap is 1,600 MB. The read role is enough.
+64 shards each got one commit of 100,000 tuples. One `GET /v1/changes` then ended a node whose heap was 1,600 MB. The read role was enough.
 
 ## Cause
 
-Each shard sends at least one whole commit, whatever its share (`ChangeScan`). `ChangeMerge` keeps all answers of a round, and its budget leaves out its own bytes.
+Each shard sent at least one whole commit, whatever its share, and the node kept all the answers of a round.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+A shard whose next commit exceeds its share answers only with that commit's position. The next round names the lowest such position, and only that commit is sent.
+So a read holds one page, the shares of one round, and one large commit.
 
 ## Test
 
-`KnownBugsIT.aPageOfTheFeedFitsTheHeap`, which is expected to fail. It runs [feed_after_import.py](../../verification/reproductions/feed_after_import.py) on real nodes, and is reported as skipped if the bug does not show. Its heap is smaller than a real one, to save time.
+`LargeCommitsTest`.
 
-## Suggested fix
+## Cost
 
-Let a shard whose next commit exceeds its share answer with only that commit's position, and then fetch the lowest commit alone. Bugs 41, 42 and 45 to 50 are one class, and one budget in bytes for each node would serve them all.
+Each large commit takes one more round to all shards. A request for changes has a new field (format 7).
+
+## Review

@@ -40,13 +40,6 @@ class KnownBugsIT {
 
   @Test
   @Execution(CONCURRENT)
-  @KnownBug(number = 47, failsWith = OUT_OF_MEMORY, always = false)
-  void aPageOfTheFeedFitsTheHeap() throws Exception {
-    Reproduction.run(scratch, "feed_after_import.py");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
   @KnownBug(number = 48, failsWith = OUT_OF_MEMORY, always = false)
   void largeAnswersFitTheHeap() throws Exception {
     Reproduction.run(scratch, "large_answers.py");

@@ -100,6 +100,9 @@ public final class Formats {
   /** After a read-only period, a sender is told to repeat its held append or reclaim. */
   public static final int ASK_AGAIN = 7;
 
+  /** A round of the change feed names the one large commit that shards may send. */
+  public static final int ONE_LARGE_COMMIT = 7;
+
   public static final int NEWEST = 7;
 
   private Formats() {}

@@ -1,5 +1,6 @@
 package dev.fermata.core.feed;
 
+import dev.fermata.core.control.Formats;
 import static dev.fermata.core.tuple.SerialOrder.isBefore;
 
 import com.google.protobuf.ByteString;
@@ -68,6 +69,10 @@ final class ChangeMerge {
   private Request roundRequest = Request.getDefaultInstance();
   private int askedTogether;
   private Position roundUntil = Position.getDefaultInstance();
+
+  /** Where the last round ended. The commit there is the only large one that a round may bring. */
+  private Position next = Position.getDefaultInstance();
+
   private Loop.Timer pause = () -> {};
   private Loop.Timer cutOffCheck;
   private long gatheringSince;
@@ -120,6 +125,9 @@ final class ChangeMerge {
             .setPosition(position)
             .setLimit(Math.ceilDiv(2 * request.limit(), shards))
             .setMaxBytes(Math.max(MAX_PAGE_BYTES / shards, MIN_SHARD_BYTES));
+    if (shards > 1 && Formats.isOn(Formats.ONE_LARGE_COMMIT, feed.router.view())) {
+      read.setLargeCommit(next);
+    }
     var asked =
         Request.newBuilder()
             .setSpace(SpaceRequest.newBuilder().setReadChanges(read))
@@ -202,6 +210,7 @@ final class ChangeMerge {
       pageBytes += commit.getSerializedSize();
     }
     covered = roundUntil.equals(position) ? position : SerialOrder.previous(roundUntil);
+    next = roundUntil;
     gatheringSince = gatheringSince == 0 ? loop.millis() : gatheringSince;
     boolean slow = loop.millis() - gatheringSince > loop.timings().request().maxPageMillis;
     boolean enough = isFull() || (slow && !commits.isEmpty());

@@ -120,11 +120,21 @@ public final class ChangeScan {
     changes += kept.getDeltasCount();
     bytes += kept.getSerializedSize();
     while (found.size() > 1 && (changes > read.getLimit() || bytes > read.getMaxBytes())) {
-      until = found.lastKey();
-      for (var dropped : found.pollLastEntry().getValue()) {
-        changes -= dropped.getDeltasCount();
-        bytes -= dropped.getSerializedSize();
-      }
+      dropLast();
+    }
+    // Were every shard to send a large commit of its own, the reader would have to hold them all.
+    if (bytes > read.getMaxBytes()
+        && read.hasLargeCommit()
+        && !found.containsKey(read.getLargeCommit())) {
+      dropLast();
+    }
+  }
+
+  private void dropLast() {
+    until = found.lastKey();
+    for (var dropped : found.pollLastEntry().getValue()) {
+      changes -= dropped.getDeltasCount();
+      bytes -= dropped.getSerializedSize();
     }
   }
 

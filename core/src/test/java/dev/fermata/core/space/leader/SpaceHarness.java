@@ -1,5 +1,8 @@
 package dev.fermata.core.space.leader;
 
+import java.util.function.BooleanSupplier;
+import dev.fermata.core.schema.ChangeRetention;
+import dev.fermata.core.feed.ChangeFeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.admission.Budgets;
@@ -174,6 +177,19 @@ public final class SpaceHarness {
 
   public CountingStore store(int shard) {
     return replicas.get(shard).store;
+  }
+
+  /** Has every shard keep its changes, and returns their feed. */
+  public ChangeFeed keepChanges() {
+    var retention = ChangeRetention.newBuilder().setMillis(Long.MAX_VALUE);
+    var command = SpaceCommand.newBuilder().setRetainChanges(retention).build();
+    replicas.forEach(replica -> replica.propose(command, _ -> {}));
+    loop.runFor(20);
+    return new ChangeFeed(router, loop, scheduler, this::nextPosition);
+  }
+
+  public void runUntil(BooleanSupplier done) {
+    assertThat(loop.runUntil(done, 60_000)).as("done in time").isTrue();
   }
 
   public void save() {
