@@ -134,7 +134,7 @@ public final class Positions implements Sequencer {
    * <p>Earlier versions used the voter's own number. None of the eight gets another's number, so
    * positions stay unique while both versions run.
    */
-  static int slotOf(int voter) {
+  private static int slotOf(int voter) {
     int half = CounterQuorum.MAX_VOTERS / 2;
     if (voter >= half) {
       return 2 * (voter - half) + 1;

@@ -1,9 +1,9 @@
 package dev.fermata.core.feed;
 
-import dev.fermata.core.control.Formats;
 import static dev.fermata.core.tuple.SerialOrder.isBefore;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;

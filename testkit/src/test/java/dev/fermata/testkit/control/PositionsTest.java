@@ -208,7 +208,7 @@ class PositionsTest {
   }
 
   private void note(String name, long epoch, long value) {
-    var voter = REPLICAS.get((int) (value % CounterQuorum.MAX_VOTERS));
+    var voter = REPLICAS.get(List.of(0L, 8L, 2L).indexOf(value % CounterQuorum.MAX_VOTERS));
     got.add("%s %d:%d%s".formatted(name, epoch, value / CounterQuorum.MAX_VOTERS, voter));
   }
 

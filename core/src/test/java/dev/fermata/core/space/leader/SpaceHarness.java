@@ -1,19 +1,18 @@
 package dev.fermata.core.space.leader;
 
-import java.util.function.BooleanSupplier;
-import dev.fermata.core.schema.ChangeRetention;
-import dev.fermata.core.feed.ChangeFeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.control.Formats;
+import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Decision;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
