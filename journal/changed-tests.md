@@ -117,9 +117,8 @@ version was never committed, the one that stands was judged against the design a
 | The audit's rules for rolling restarts and for `/health/ready` (no test had failed) | Both were narrowed, as their rows above say. | **Right, and stricter.** Each new bound is the old one or an earlier time, so nothing that failed before passes now. Neither can fail a correct system: a node starts before `up` returns, and a call still gets 2 s to arrive after its sender's exit. The first did not reach records from other machines, whose lists of faults could not name an exit. They now can. |
 | The audit's rules for schedules and expiry, before they were first committed | They compare with the wall clock, as triggers do. The first version used the record's monotonic clock, and called runs early after the machine's wall clock had jumped ahead by 11.5 s. The margin is the same 200 ms. | **Right.** [Triggers](../docs/triggers.md) promise the wall clock, and both sides of each comparison now use it. The rules for once and for never lost use no clock reading of the answer. The first version was never committed, so only the one that stands was judged. An early run shows only if a read falls before its time, and no forgery tries an early scheduled run. |
 | The audit's two rushed parts, after the judge of one was killed while it read a finished record | They get 240 s more for judging, as the later parts do. The cluster's deadline is unchanged. | **Right, and as strict.** The record is closed at the cluster's deadline, so the added time cannot help the system: on 9f71a4b2 both parts failed by that deadline. The two plain parts still have only 30 s, and the judge of 5-replicas was since killed in the same way. |
-| `RunawayIT`, the workflow `recursion` ([bug 35](bugs/35-stack-depends-on-jit.md)) | It overflows the stack inside the JDK, and was expected to halt, which was the bug. It must now be paused at its line. A new workflow, which recurses in its own code, must halt. | Not yet checked. |
-| `RunawayIT`, the workflow `steady` ([bug 65](bugs/65-short-steps-add-up.md)) | Its short steps were expected to add up to a pause, which was the bug. It now has 25 of them, which take over twice the limit, with and without real waits, and must commit while other work goes on. | Not yet checked. |
-| `RunawayIT`, the workflow `steady` ([bug 65](bugs/65-short-steps-add-up.md)) | Its short steps were expected to add up to a pause, which was the bug. It now has 200 of them, with and without real waits, and must commit while other work goes on. | Not yet checked. |
+| `RunawayIT`, the workflow `recursion` ([bug 35](bugs/35-stack-depends-on-jit.md)) | It overflows the stack inside the JDK, and was expected to halt, which was the bug. It must now be paused at its line. A new workflow, which recurses in its own code, must halt. | **Right, and as strict.** The old expectation was the bug. Checked by reading. |
+| `RunawayIT`, the workflow `steady` ([bug 65](bugs/65-short-steps-add-up.md)) | Its short steps were expected to add up to a pause, which was the bug. It now has 25 of them, which take over twice the limit, with and without real waits, and must commit while other work goes on. | **Right, and as strict.** The old expectation was the bug. Checked by reading. |
 | The simulation's `PurgeLimit`, `Links` and `ClientLoad` (seed 9338080 had failed) | A child's outcome is no longer kept for its parent's sake, nor while a start of it is on its way. [The system does that now](bugs/02-started-twice.md). | **Stricter.** An exception is gone. |
 | The simulation's load | One more kind of work, the generated programs of `Improvisations` ([bug 1](bugs/01-rewind-repeats-a-call.md)). Nothing is taken away, but every seed tells another story. | Not yet checked. |
 | `BodyAggregatorTest`, `HostileClientTest` and the fuzzer's `HttpTarget` ([bug 16](bugs/16-unfinished-requests.md); no check was changed) | They pass the new arguments of `BodyAggregator` and `Gateway`, and the first two have new cases. | Not yet checked. |

@@ -35,4 +35,5 @@ None for programs that throw no `Error`. An `InternalError` fails its workflow o
 
 ## Review
 
-Not yet reviewed.
+A second reviewer threw twelve hostile throwables on real nodes: in the root, in a branch held over a checkpoint, and from a tuple, a log line and an input. No node exited.
+A refused input echoed a message of 20 million characters, which is now cut.

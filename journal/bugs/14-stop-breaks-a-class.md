@@ -33,4 +33,4 @@ A workflow that halts on a `LinkageError` does so in a sandbox, about a second l
 
 ## Review
 
-Not yet reviewed.
+A second reviewer tried only a `toString` that spins inside the JDK, in the root and in an input's constructor. Both were paused at their line. Nobody has tried to aim a forced stop at an initializer.

@@ -23,4 +23,5 @@ An endless recursion inside the JDK now pauses its workflow, and so needs an ope
 
 ## Review
 
-Not yet reviewed.
+A second reviewer found the same bug in static initializers: a warm node loaded a program that a cold one could not. Nodes now load programs on a stack eight times
+a sandbox's (`RunawayIT.aStaticInitializerMayRecurseAsDeeplyAsInASandbox`).

@@ -24,4 +24,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer held hostile exceptions over a checkpoint, and found nothing.

@@ -27,4 +27,5 @@ aborts on one match of over 14 MiB. A workflow's count of events includes each p
 
 ## Review
 
-Not yet reviewed.
+A second reviewer inspected, exported and migrated a workflow with a match in parts, and then killed each node in turn. It committed. No real node was killed between two pieces.
+A report of 126 MB in one match committed on nodes with heaps of 2 GB.

@@ -24,4 +24,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer tried only a `toString` that spins inside the JDK, in the root and in an input's constructor. Both were paused at their line.

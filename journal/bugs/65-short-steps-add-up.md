@@ -24,4 +24,5 @@ Two new fields between a node and its own sandbox, which are never stored.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer's 22 s of steps without a checkpoint survived a rolling kill. `fermata show` said of it that its journal was purged, when the replay had only been too heavy. That is fixed.
+Its migration was refused, since a migration's whole replay must fit one sandbox's limit. That is [a stated limit](../../docs/repairing-workflows.md), and stays.

@@ -81,6 +81,9 @@ public final class WorkflowText {
                   last.path("problem").asText()));
     }
     var summary = workflow.path("portrait");
+    if (workflow.hasNonNull("replayStopped")) {
+      return facts + "\nIt was not replayed. " + workflow.path("replayStopped").asText() + "\n";
+    }
     if (!summary.isObject()) {
       return facts + "\nIts journal has been purged.\n";
     }

@@ -110,6 +110,14 @@ class RunawayIT {
     }
     assertThat(http.get("/v1/inspections/backtrack").is(200).path("replayStopped").asText())
         .containsPattern("RunawayPrograms.java:\\d+");
+    assertThat(fermata("show", "backtrack", "--cluster", cluster.urls().getFirst()).succeeds())
+        .contains("It was not replayed")
+        .doesNotContain("purged");
+  }
+
+  @Test
+  void aStaticInitializerMayRecurseAsDeeplyAsInASandbox() throws IOException {
+    deploy(DeepConstant.class).succeeds();
   }
 
   @Test

@@ -217,7 +217,7 @@ public final class Program {
       return Optional.empty();
     } catch (IllegalArgumentException | Halt | LinkageError e) {
       Thrown.admit(e);
-      return Optional.of(Thrown.messageOf(e));
+      return Optional.of(Stop.clip(Thrown.messageOf(e), Stop.MAX_DETAIL_CHARS));
     }
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Stop extends Halt {
   private static final long serialVersionUID = 1;
   private static final int MAX_REASON_CHARS = 200;
-  private static final int MAX_DETAIL_CHARS = 4_000;
+  static final int MAX_DETAIL_CHARS = 4_000;
 
   /** An exception was not handled. */
   static final String FAILED = "failed";
@@ -90,7 +90,7 @@ final class Stop extends Halt {
             .build());
   }
 
-  private static String clip(String text, int most) {
+  static String clip(String text, int most) {
     if (text.length() <= most) {
       return text;
     }

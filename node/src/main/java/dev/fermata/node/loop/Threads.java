@@ -16,6 +16,12 @@ import java.util.stream.Stream;
 public final class Threads implements AutoCloseable {
   private static final int HELPERS = 2;
 
+  /**
+   * Helpers load programs. This is far more than the stack of the sandbox that tried a program, so
+   * its static initializers fit here whatever has been compiled. Only pages that are used count.
+   */
+  private static final long HELPER_STACK_BYTES = 256 << 20;
+
   private final EventLoopGroup laneThreads;
   private final EventLoopGroup acceptor = Netty.eventLoops("acceptor", 1);
   private final ExecutorService helpers;
@@ -33,7 +39,8 @@ public final class Threads implements AutoCloseable {
   /** Starts threads that drive the given batch window, which other threads may share. */
   public Threads(int lanes, BatchWindow batchWindow, Consumer<Throwable> onFailure) {
     laneThreads = Netty.eventLoops("lane", lanes);
-    var named = Thread.ofPlatform().daemon().name("helper-", 0).factory();
+    var named =
+        Thread.ofPlatform().daemon().stackSize(HELPER_STACK_BYTES).name("helper-", 0).factory();
     helpers = Executors.newFixedThreadPool(HELPERS, named);
     loops =
         Stream.generate(() -> new LaneLoop(laneThreads.next(), batchWindow, helpers, onFailure))
