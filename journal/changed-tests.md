@@ -120,6 +120,10 @@ version was never committed, the one that stands was judged against the design a
 | `RunawayIT`, the workflow `recursion` ([bug 35](bugs/35-stack-depends-on-jit.md)) | It overflows the stack inside the JDK, and was expected to halt, which was the bug. It must now be paused at its line. A new workflow, which recurses in its own code, must halt. | **Right, and as strict.** The old expectation was the bug. Checked by reading. |
 | `RunawayIT`, the workflow `steady` ([bug 65](bugs/65-short-steps-add-up.md)) | Its short steps were expected to add up to a pause, which was the bug. It now has 25 of them, which take over twice the limit, with and without real waits, and must commit while other work goes on. | **Right, and as strict.** The old expectation was the bug. Checked by reading. |
 | The simulation's `PurgeLimit`, `Links` and `ClientLoad` (seed 9338080 had failed) | A child's outcome is no longer kept for its parent's sake, nor while a start of it is on its way. [The system does that now](bugs/02-started-twice.md). | **Stricter.** An exception is gone. |
+| `RunawayIT`, the workflow `recursion` ([bug 35](bugs/35-stack-depends-on-jit.md)) | It overflows the stack inside the JDK, and was expected to halt, which was the bug. It must now be paused at its line. A new workflow, which recurses in its own code, must halt. | Not yet checked. |
+| `RunawayIT`, the workflow `steady` ([bug 65](bugs/65-short-steps-add-up.md)) | Its short steps were expected to add up to a pause, which was the bug. It now has 25 of them, which take over twice the limit, with and without real waits, and must commit while other work goes on. | Not yet checked. |
+| `RunawayIT`, the workflow `steady` ([bug 65](bugs/65-short-steps-add-up.md)) | Its short steps were expected to add up to a pause, which was the bug. It now has 200 of them, with and without real waits, and must commit while other work goes on. | Not yet checked. |
+| The simulation's `PurgeLimit`, `Links` and `ClientLoad` (seed 9338080 had failed) | A child's outcome is no longer kept for its parent's sake, nor while a start of it is on its way. [The system does that now](bugs/02-started-twice.md). | **Right, and stricter.** It only loses an exception. |
 | The simulation's load | One more kind of work, the generated programs of `Improvisations` ([bug 1](bugs/01-rewind-repeats-a-call.md)). Nothing is taken away, but every seed tells another story. | Not yet checked. |
 | `BodyAggregatorTest`, `HostileClientTest` and the fuzzer's `HttpTarget` ([bug 16](bugs/16-unfinished-requests.md); no check was changed) | They pass the new arguments of `BodyAggregator` and `Gateway`, and the first two have new cases. | Not yet checked. |
 | `PositionsTest` ([bug 74](bugs/74-page-passes-its-limit.md); no expectation was changed) | It tells the voter from a position by the voters' new places within a tick: 0, 8 and 2. | Not yet checked. |

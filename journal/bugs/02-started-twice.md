@@ -35,4 +35,5 @@ A run that has not reached its home when its trigger is deleted does not start. 
 
 ## Review
 
-Not yet attacked by a second reviewer.
+A second reviewer killed the homes of parents and of 80 children at random, at a retention of 2 s, and deleted and redefined a consumer under a running parent. It held,
+and the change to `PurgeLimit` was judged stricter. Starts that span an upgrade were not tried.

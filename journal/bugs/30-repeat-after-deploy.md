@@ -22,4 +22,4 @@ Format 7. A bad start costs a read at its home, and gets 503 in place of 400 whi
 
 ## Review
 
-Not yet attacked by a second reviewer.
+A second reviewer read the change and saw nothing, but ran no case against it.

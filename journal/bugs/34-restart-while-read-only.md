@@ -24,4 +24,4 @@ Format 7. One more round trip for each held request.
 
 ## Review
 
-Not yet attacked by a second reviewer.
+A second reviewer read the change and saw nothing, but ran no case against it.

@@ -23,4 +23,4 @@ Format 7. A change reads the state too. A schedule that owes times from before 1
 
 ## Review
 
-Not yet attacked by a second reviewer.
+A second reviewer made random changes, pauses and failovers, against a model of the owed times. It held.

@@ -23,4 +23,4 @@ With the longest keys of control characters, 86 runs go on at once, whatever `--
 
 ## Review
 
-Not yet attacked by a second reviewer.
+A second reviewer tried 256 failing tuples with long keys of escaped characters, with retries and dead letters. It held.
