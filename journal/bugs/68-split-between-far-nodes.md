@@ -13,13 +13,16 @@ The pause in which a shard ends its open commits and sends its last writes had 6
 Each try gets twice as long as the last. No try begins while a commit that outlasted the last one is still open, so a home that is down does not
 make a healthy shard pause for ever longer.
 
+The copy before the pause had a fixed size too: 256 KiB for each round trip. A shard that was written faster never got as far as a pause. Steps
+now double, up to 8 MiB, while the writes are more than a quarter of what is copied. A shard that is written faster than even that is split only once its load falls.
+
 ## Test
 
-`SplitTest.aBusyShardBetweenFarNodesIsSplit`, with round trips of 80 and 200 ms. Both failed before.
+`SplitTest.aBusyShardBetweenFarNodesIsSplit`, with round trips of 80 and 200 ms, and `aShardThatIsWrittenFasterThanItIsCopiedIsSplit`. All failed before.
 
 ## Cost
 
-From the second try on, requests for that shard may wait for longer than 600 ms. A new leader begins at 600 ms again.
+From the second try on, requests for that shard may wait for longer than 600 ms. A new leader begins at 600 ms again. A busy shard's copy may take larger steps.
 
 ## Review
 

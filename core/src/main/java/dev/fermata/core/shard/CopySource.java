@@ -24,6 +24,12 @@ final class CopySource {
   /** A step costs a round trip and a log entry, so smaller ones would not be worth it. */
   private static final int MIN_STEP_BYTES = 16 << 10;
 
+  /** Steps grow up to this size, which a packet can hold, while the copy is falling behind. */
+  private static final int MAX_STEP_BYTES = 8 << 20;
+
+  /** The store is written in bursts, so the copy's pace is judged over this many steps. */
+  private static final int STEPS_IN_A_ROUND = 8;
+
   private static final int BYTES_OF_AN_ENTRY = 64;
 
   /**
@@ -36,9 +42,12 @@ final class CopySource {
   private final long copy;
   private final Runnable oneStepBehind;
   private final Runnable caughtUp;
-  private final int stepBytes;
+  private final int usualStepBytes;
   private final NavigableSet<byte[]> dirty = new TreeSet<>(Arrays::compareUnsigned);
   private byte[] cursor = CopyTarget.FIRST_KEY;
+  private int stepBytes;
+  private long writtenInRound;
+  private long sentInRound;
   private long steps;
   private long bytes;
   private boolean busy;
@@ -57,7 +66,8 @@ final class CopySource {
     this.child = child;
     this.copy = copy;
     this.caughtUp = caughtUp;
-    this.stepBytes = Math.max(MIN_STEP_BYTES, shard.scheduler.budgets().sliceBytes());
+    this.usualStepBytes = Math.max(MIN_STEP_BYTES, shard.scheduler.budgets().sliceBytes());
+    this.stepBytes = usualStepBytes;
   }
 
   void start() {
@@ -102,6 +112,7 @@ final class CopySource {
   }
 
   private void written(byte[] key) {
+    writtenInRound++;
     if (Arrays.compareUnsigned(key, CopyTarget.FIRST_KEY) >= 0
         && Arrays.compareUnsigned(key, cursor) < 0
         && dirty.add(key)
@@ -137,7 +148,24 @@ final class CopySource {
       caughtUp.run();
       return;
     }
+    if (steps % STEPS_IN_A_ROUND == 0) {
+      adjustStepSize();
+    }
     new Step().fill();
+  }
+
+  /**
+   * Keeps the copy well ahead of the writes. One step is in flight at a time, so between far nodes
+   * steps of the usual size may never catch up.
+   */
+  private void adjustStepSize() {
+    if (4 * writtenInRound > sentInRound && stepBytes <= MAX_STEP_BYTES / 2 && !lastStepTookAll) {
+      stepBytes *= 2;
+    } else if (16 * writtenInRound < sentInRound && stepBytes > usualStepBytes) {
+      stepBytes /= 2;
+    }
+    writtenInRound = 0;
+    sentInRound = 0;
   }
 
   /**
@@ -203,6 +231,7 @@ final class CopySource {
         entry.setValue(ByteString.copyFrom(value));
       }
       bytes += size;
+      sentInRound++;
       return true;
     }
   }

@@ -25,6 +25,8 @@ class SplitTest {
   private static final long MAX_WAIT_MILLIS = 1_000;
 
   private Fleet fleet;
+  private String tuple = "{}";
+  private int firstLarge;
   private int transactions;
   private int commits;
   private long longestWaitMillis;
@@ -73,6 +75,18 @@ class SplitTest {
     assertThat(Groups.shardCount(fleet.view())).isEqualTo(2);
     finish(2);
     assertThat(longestWaitMillis).isLessThanOrEqualTo(MAX_WAIT_MILLIS);
+  }
+
+  @Test
+  void aShardThatIsWrittenFasterThanItIsCopiedIsSplit() {
+    begin(Fleet.founded(1, 3, 1, 3), 50);
+    firstLarge = transactions;
+    tuple = "{'text':'%s'}".formatted("x".repeat(20_000));
+    NODES.forEach(node -> fleet.extraDelayMillis.put(node, 60L));
+    reshard(2);
+    fleet.scheduler.runFor(40_000);
+    assertThat(Groups.shardCount(fleet.view())).isEqualTo(2);
+    finish(2);
   }
 
   /** Its open commits and its last writes take longer than the first pause allows. */
@@ -225,7 +239,8 @@ class SplitTest {
   private void transact(int number, long beganAt) {
     var puts =
         "{'put':[{'channel':'c','key':'a%d','tuple':{}},{'channel':'c','key':'b%<d','tuple':{}}]}";
-    var body = ByteString.copyFromUtf8(puts.formatted(number).replace('\'', '"'));
+    var text = puts.formatted(number).replace("{}", number < firstLarge ? "{}" : tuple);
+    var body = ByteString.copyFromUtf8(text.replace('\'', '"'));
     var service = fleet.node("client").lane(0).clientService();
     service.transact("t" + number, body, outcome -> onOutcome(number, beganAt, outcome));
   }
