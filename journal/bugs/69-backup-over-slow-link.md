@@ -12,20 +12,21 @@ any response 30 s, and a restore sent a piece of every shard at once, with 15 s 
 ## Fix
 
 The command asks for each unfinished image every 5 s. The client gives up a response only once its body has stopped growing. A restore has
-four pieces in flight, and waits for each by its size.
+four pieces in flight, and each piece of a backup or a restore gets five minutes.
 
-What is left: a restore needs a link of 40 kB/s. On a slower one it fails and says so.
+What is left: a restore needs a link of about 50 kB/s for the largest pieces. On a slower one it may fail, and says so.
 
 ## Test
 
 `BackupTest.anImageIsKeptAliveWhileNoPieceOfItIsFetched`, and the client's `TransportTest.aResponseThatKeepsArrivingMayTakeLongerThanItsTimeout`.
-Both failed before. No test covers a restore over a slow link.
+Both failed before. `RestoreTest.aSmallPieceMayWaitLongBehindOthers` covers the finding below.
 
 ## Cost
 
 One small request for each shard every 5 s, which the audit log records. An older node keeps the image too, though it answers 409. The
-client copies each response once more. A restore waits about two minutes, and not 15 s, before it passes over a node that is frozen.
+client copies each response once more. A piece waits five minutes, and not 15 s, before it passes over a node that is frozen.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer found that a restore at 60 kB/s still failed. The first fix sized each timeout by its own piece, and a small piece waited behind large ones.
+All pieces now have the same five minutes.

@@ -1,5 +1,6 @@
 package dev.fermata.client;
 
+import java.time.Duration;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.TO_WORK;
 import static dev.fermata.client.Requests.encode;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class Admin {
   /** A program that the cluster has stored, the workflow types that it now runs, and any doubts. */
   public record Deployed(String hash, List<String> types, List<String> warnings) {}
-
-  /** The slowest upload of a restore's piece that is waited for. */
-  private static final int SLOWEST_BYTES_PER_SECOND = 10_000;
 
   private final Requests requests;
 
@@ -111,7 +109,11 @@ public final class Admin {
 
   /** One step of a backup or a restore: a request of {@code backup.proto}, and its response. */
   public byte[] backupStep(byte[] step) {
-    var timeout = TO_ANSWER.plusSeconds(step.length / SLOWEST_BYTES_PER_SECOND);
+    return backupStep(step, TO_ANSWER);
+  }
+
+  /** The same, with the time after which a node that has not begun to answer is given up. */
+  public byte[] backupStep(byte[] step, Duration timeout) {
     return requests.send("POST", "/v1/admin/backups", "application/x-protobuf", step, timeout);
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.cli.backup;
 
+import java.time.Duration;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.client.Client;
 import dev.fermata.core.schema.BackupRequest;
@@ -14,13 +15,22 @@ record Steps(Client client) {
   /** The most pieces in flight, so that each has a good share of a slow link. */
   static final int PIECES_AT_ONCE = 4;
 
+  /**
+   * Any piece may wait behind all the others on one connection. This is enough for the largest at 50
+   * kB/s.
+   */
+  private static final Duration FOR_A_PIECE = Duration.ofMinutes(5);
+
   static BackupRequest.Builder on(int shard) {
     return BackupRequest.newBuilder().setShard(shard);
   }
 
   BackupResponse take(BackupRequest.Builder step) {
+    var bytes = step.build().toByteArray();
+    boolean movesPiece = step.hasLoad() || (step.hasFetch() && step.getFetch().getNumber() >= 0);
     try {
-      return BackupResponse.parseFrom(client.admin().backupStep(step.build().toByteArray()));
+      return BackupResponse.parseFrom(
+          movesPiece ? client.admin().backupStep(bytes, FOR_A_PIECE) : client.admin().backupStep(bytes));
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("That is not a Fermata node's answer: " + e.getMessage(), e);
     }

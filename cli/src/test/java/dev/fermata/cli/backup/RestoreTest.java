@@ -1,5 +1,14 @@
 package dev.fermata.cli.backup;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import dev.fermata.core.schema.Piece;
+import dev.fermata.client.Client;
+import java.util.List;
+import java.time.Duration;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import com.sun.net.httpserver.HttpServer;
+import dev.fermata.verification.driver.Await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.core.schema.Manifest;
@@ -10,6 +19,27 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 class RestoreTest {
+  /** On a slow link it waits behind large ones, for longer than the 15 s of a usual request. */
+  @Test
+  void aSmallPieceMayWaitLongBehindOthers() throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/v1/admin/backups",
+        exchange -> {
+          Await.sleep(Duration.ofSeconds(17));
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    node.start();
+    var urls = List.of("http://localhost:" + node.getAddress().getPort());
+    try (var client = Client.of(urls, Duration.ZERO)) {
+      var step = Steps.on(0).setLoad(Piece.newBuilder().setLast(true));
+      assertThatCode(() -> new Steps(client).take(step)).doesNotThrowAnyException();
+    } finally {
+      node.stop(0);
+    }
+  }
+
   @Test
   void aMisspeltServiceIsRefusedBeforeAnyNodeIsAsked(@TempDir Path dir) throws IOException {
     var file = dir.resolve("monday.backup");
