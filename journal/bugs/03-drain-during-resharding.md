@@ -36,4 +36,4 @@ each poll is in the audit log. `/v1/cluster` has one more number for each node.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer tried 40 seeds of drains before and during a resharding, with one and three replicas and another node down, and then wiped the drained node. It held.

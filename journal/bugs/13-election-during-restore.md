@@ -24,6 +24,7 @@ nodes of the cluster that is being restored.
 
 `RestoreFaultsTest.aNodeMayRestartBetweenAnyTwoEntries` and `aClusterDoesNotOpenBeforeItsShardsAreLoaded`, which both failed before.
 The simulation now cuts each backup into small pieces (`SmallPieces`): in every table, within values, and between the commands of the tail.
+With the bug planted again (`built-on-half-a-backup`), seed 62 failed.
 
 ## Cost
 
@@ -31,4 +32,4 @@ One more request to each shard at the end of a restore. No format has changed.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer tried 25 seeds with one entry in a piece, under wipes, killed leaders, power cuts and repeats from the first piece. It held.

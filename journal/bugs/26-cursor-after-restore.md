@@ -23,4 +23,4 @@ A read that began below the backup's position must start again too.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer tried a restored cluster's cursor at another copy, and its own cursors across elections, power cuts and splits. It held.

@@ -23,4 +23,4 @@ A command that was interrupted just after its last step now exits with 1 when it
 
 ## Review
 
-Not yet reviewed.
+A second reviewer repeated the restore at a node that had been cut off when the first one ended. It held.

@@ -23,4 +23,4 @@ Two more log entries for each shard. No format has changed.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer paused a restore for 200 s, and killed all nodes within its last step. It held.

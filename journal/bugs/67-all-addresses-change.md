@@ -26,4 +26,4 @@ Format 7: one field in gossip. Before that format is on, nodes that are not seed
 
 ## Review
 
-Not yet reviewed.
+A second reviewer rotated all and half of the addresses among real nodes with one seed, and moved all with one replica. It held. Six real nodes with one seed also found each other.

@@ -26,4 +26,5 @@ From the second try on, requests for that shard may wait for longer than 600 ms.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer tried round trips of 300 and 500 ms, and 1% loss. It held. The larger steps came later, and nobody has reviewed them. They also noted that
+the limit does not fall until the split is done: after many failed tries, a home that dies within a pause can hold the shard for that long, at most ten minutes.

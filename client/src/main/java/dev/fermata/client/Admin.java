@@ -1,12 +1,12 @@
 package dev.fermata.client;
 
-import java.time.Duration;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.TO_WORK;
 import static dev.fermata.client.Requests.encode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,11 +1,11 @@
 package dev.fermata.cli.backup;
 
-import java.time.Duration;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.client.Client;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -16,8 +16,8 @@ record Steps(Client client) {
   static final int PIECES_AT_ONCE = 4;
 
   /**
-   * Any piece may wait behind all the others on one connection. This is enough for the largest at 50
-   * kB/s.
+   * Any piece may wait behind all the others on one connection. This is enough for the largest at
+   * 50 kB/s.
    */
   private static final Duration FOR_A_PIECE = Duration.ofMinutes(5);
 
@@ -30,7 +30,9 @@ record Steps(Client client) {
     boolean movesPiece = step.hasLoad() || (step.hasFetch() && step.getFetch().getNumber() >= 0);
     try {
       return BackupResponse.parseFrom(
-          movesPiece ? client.admin().backupStep(bytes, FOR_A_PIECE) : client.admin().backupStep(bytes));
+          movesPiece
+              ? client.admin().backupStep(bytes, FOR_A_PIECE)
+              : client.admin().backupStep(bytes));
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("That is not a Fermata node's answer: " + e.getMessage(), e);
     }

@@ -1,19 +1,19 @@
 package dev.fermata.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
-import dev.fermata.core.schema.Piece;
-import dev.fermata.client.Client;
-import java.util.List;
-import java.time.Duration;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import com.sun.net.httpserver.HttpServer;
-import dev.fermata.verification.driver.Await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.fermata.client.Client;
 import dev.fermata.core.schema.Manifest;
+import dev.fermata.core.schema.Piece;
+import dev.fermata.verification.driver.Await;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
