@@ -27,4 +27,4 @@ The first start on such a folder reads its log twice. No format changes.
 
 ## Review
 
-Not yet attacked.
+A second reviewer upgraded real nodes of the old build under `fa_IR`, at once and after a restart on the old build. It held. So did a folder with the files of three starts, read under `LANG=C`.

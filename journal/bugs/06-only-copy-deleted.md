@@ -41,4 +41,4 @@ Disk: a node never deletes what it has set aside, where it used to keep one fold
 
 ## Review
 
-Not yet attacked.
+A second reviewer checked that an ordinary drain sets nothing aside, and found [another way to lose the only copy](init-over-data.md), which is fixed.

@@ -23,4 +23,4 @@ A user who takes the folder's name still denies the node its marks. Each restart
 
 ## Review
 
-Not yet attacked.
+A second reviewer read the fix and found nothing, but ran no attack.

@@ -23,4 +23,4 @@ A start reads each manifest, of at most a few megabytes, once more. A crash with
 
 ## Review
 
-Not yet attacked.
+A second reviewer read the fix and found nothing, but ran no attack.

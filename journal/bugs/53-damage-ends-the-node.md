@@ -26,4 +26,4 @@ The system's errors in a node's log are in English.
 
 ## Review
 
-Not yet attacked.
+A second reviewer read the fix and found nothing, but ran no attack.

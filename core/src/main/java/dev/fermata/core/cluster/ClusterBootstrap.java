@@ -109,7 +109,16 @@ final class ClusterBootstrap {
             .toList();
     var nodes = initialNodes.stream().map(ClusterBootstrap::initialNode).toList();
     long stores = nodes.stream().filter(NodeInfo::getStorage).count();
-    if (nodes.stream().map(NodeInfo::getId).distinct().count() < nodes.size()) {
+    var withData =
+        initialNodes.stream().filter(Gossip::getLostView).map(Gossip::getAskedAs).toList();
+    if (!withData.isEmpty()) {
+      refuse(
+          Why.CONFLICT,
+          ("%s have replicas on disk, but their record of the cluster (node/node) is missing or"
+                  + " damaged. Nothing was changed. Give them a seed in that cluster. If none is left,"
+                  + " move their data folders away, and restore a backup.")
+              .formatted(withData));
+    } else if (nodes.stream().map(NodeInfo::getId).distinct().count() < nodes.size()) {
       refuse(Why.INVALID, "two of the listed addresses answer with the same node id");
     } else if (stores < replicas) {
       refuse(

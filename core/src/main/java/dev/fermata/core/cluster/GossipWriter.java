@@ -45,6 +45,7 @@ final class GossipWriter {
     return Gossip.newBuilder()
         .setSender(nodeState.settings().self())
         .setStart(nodeState.self().getStart())
+        .setLostView(nodeState.hasLostItsView())
         .setCluster(view.getCluster())
         .setVersion(view.getVersion());
   }

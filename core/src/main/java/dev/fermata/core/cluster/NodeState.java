@@ -149,6 +149,11 @@ public final class NodeState {
     return saved.getLeftList();
   }
 
+  /** Whether this node has replicas on its disk, but no record of the cluster that they are of. */
+  boolean hasLostItsView() {
+    return !Views.isBootstrapped(view()) && records.foundReplicas();
+  }
+
   /** Whether any view that this data folder has held lists this node. */
   boolean wasMember() {
     return saved.getWasMember() || Views.node(view(), self.getNode()).isPresent();

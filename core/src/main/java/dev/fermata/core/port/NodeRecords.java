@@ -10,4 +10,9 @@ public interface NodeRecords {
 
   /** Replaces a record, entirely or not at all, and returns once that is durable. */
   void write(String name, byte[] value);
+
+  /** Whether the data folder held any replica's log or state when this process started. */
+  default boolean foundReplicas() {
+    return false;
+  }
 }

@@ -205,6 +205,10 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     return !groupsWithLosses.isEmpty() && groupsWithLosses.remove(group);
   }
 
+  boolean isEmpty() {
+    return index.ceiling(new byte[0]) == null;
+  }
+
   long syncs() {
     return syncs.sum();
   }

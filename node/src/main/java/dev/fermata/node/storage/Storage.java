@@ -44,6 +44,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
   private final BackgroundDeleter deleter;
   private final LogFiles log;
   private final StateDatabases state;
+  private final boolean foundReplicas;
   private final Scrubber scrubber;
   private final DiskThread<Change> logSyncs;
   private final DiskThread<Change> stateWrites;
@@ -59,6 +60,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
     deleter = new BackgroundDeleter(folder.resolve("trash"));
     log = new LogFiles(folder.resolve("log"), LogFiles.SEGMENT_BYTES, damageReports);
     state = new StateDatabases(folder.resolve("state"), tuning.state, damageReports, deleter);
+    foundReplicas = !log.isEmpty() || !state.all().isEmpty();
     scrubber = new Scrubber(log, state, records);
     // The folders may be new, so their directory entries must be made durable.
     RecordFiles.sync(folder, READ);
@@ -213,6 +215,11 @@ public final class Storage implements NodeRecords, AutoCloseable {
     } catch (IOException e) {
       throw DiskFailure.halt(folder, e);
     }
+  }
+
+  @Override
+  public boolean foundReplicas() {
+    return foundReplicas;
   }
 
   /** Stop the loops first: a read after this throws. */
