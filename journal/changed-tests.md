@@ -127,3 +127,7 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's load | One more kind of work, the generated programs of `Improvisations` ([bug 1](bugs/01-rewind-repeats-a-call.md)). Nothing is taken away, but every seed tells another story. | Not yet checked. |
 | `BodyAggregatorTest`, `HostileClientTest` and the fuzzer's `HttpTarget` ([bug 16](bugs/16-unfinished-requests.md); no check was changed) | They pass the new arguments of `BodyAggregator` and `Gateway`, and the first two have new cases. | Not yet checked. |
 | `PositionsTest` ([bug 74](bugs/74-page-passes-its-limit.md); no expectation was changed) | It tells the voter from a position by the voters' new places within a tick: 0, 8 and 2. | Not yet checked. |
+| The simulation's `PurgeLimit`, `Links` and `ClientLoad` (seed 9338080 had failed) | A child's outcome is no longer kept for its parent's sake, nor while a start of it is on its way. [The system does that now](bugs/02-started-twice.md). | **Stricter.** An exception is gone. |
+| `CodecTest`, `RefusalTest` and two lines of `everyday.txt` ([bug 63](bugs/63-replay-from-zero.md)) | They expected that a `StringJoiner` or `StringBuffer` cannot be saved, which was the bug. The first two now use a `StringTokenizer`, and the lines must give Java's result. | Not yet checked. |
+| `LargeWorkflows.reread` ([bug 63](bugs/63-replay-from-zero.md)) | Its loop held a stream in a variable, which a deploy now refuses. The stream is in a list, so it still gets no checkpoint. The assertions are unchanged. | Not yet checked. |
+| `aProgramEndsAlikeWhetherOrNotItIsResumed` ([bug 20](bugs/20-resumed-programs-differ.md)) | Two of its five cases are now refused a checkpoint, which the test kit reports as an error. The test demands that report for them. | Not yet checked. |

@@ -1,6 +1,6 @@
 # 21. Workflows share mutable state through the API's own records
 
-## How it shows
+## How it showed
 
 A program with the constant `new Is.Equal(new int[1])` is accepted. Its second workflow sees what the first wrote into that array.
 
@@ -8,14 +8,23 @@ A program with the constant `new Is.Equal(new int[1])` is accepted. Its second w
 
 `Constants` does not look inside the API's records when it checks that a static field cannot change.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+A second walk over each constant also looks inside the API's records and exceptions. What it finds is an *objection*: a deploy and the test kit refuse the program,
+but it still loads, so that the workflows of an earlier deploy go on. That walk numbers nothing, so old checkpoints still fit.
 
 ## Test
 
-`KnownBugsTest.workflowsShareNoStateThroughTheRecordsOfTheApi`, which is expected to fail.
+`ResumingTest.workflowsShareNoStateThroughTheRecordsOfTheApi`.
 
-## Suggested fix
+## Cost
 
-Check the components of those records, as for the program's own.
+Constants are walked twice when a program is loaded.
+
+## What is left
+
+A program that an earlier version deployed still shares that state, until it is replaced.
+
+## Review
+
+Not yet attacked by a second reviewer.

@@ -1,6 +1,6 @@
 # 22. Text that looks like an identity hash is silently changed
 
-## How it shows
+## How it showed
 
 `String.format("[%s@%d]", "B", 120)` gives `[B]`, and `List.of("B@abc.de").toString()` gives `[B.de]`.
 
@@ -8,14 +8,27 @@
 
 `Text` hides identity hashes by running a regular expression over every result of `toString` and `format`.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+An object on its way into text passes through `Printed`, which prints collections, maps, entries, optionals and records part by part, and shows a class's name where the JDK would show an
+identity. The loader does that for `toString`, concatenation, a record's `toString`, the formats, `Arrays`, `Objects`, assertions and the loggers.
+
+Workflows from before the third encoding keep the old search (`Legacy`), since their call keys depend on it.
 
 ## Test
 
-`KnownBugsTest.textThatLooksLikeAnIdentityHashIsKept`, which is expected to fail.
+`ResumingTest.textThatLooksLikeAnIdentityHashIsKept`, `ExactnessTest.textIsTheSameInEveryJvmAndKeepsItsData` and `anOldWorkflowMakesTheTextThatItMadeBefore`.
 
-## Suggested fix
+## Cost
 
-Replace the identity where an object is turned into text, and never search the text.
+One small object for each container that is printed. Not measured.
+
+## What is left
+
+- Two narrow searches remain, where the JDK writes an identity that nothing can reach first: `loader 'program' @1f` in an exception's message, and `$DefaultValueParser@1f` in a `DateTimeFormatter`'s text.
+- Old workflows still lose such text. Static initializers are shared by old and new workflows, and follow the new rule, so an old workflow whose *constant* was damaged now sees it whole, and its replay can differ.
+  So can one that uses the JVM's message for a `toString` on null, which now names `Printed`.
+
+## Review
+
+Not yet attacked by a second reviewer.

@@ -8,6 +8,7 @@ import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.loader.Host;
 import dev.fermata.continuations.loader.HostCall;
 import dev.fermata.continuations.loader.Loader;
+import dev.fermata.continuations.loader.Problem;
 import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Location;
@@ -36,6 +37,7 @@ public final class Suspendable {
   private final List<HostCall> hostCalls;
   private final Map<Method, Entry> entries = new ConcurrentHashMap<>();
   private final Codec codec;
+  private final List<Problem> objections;
 
   private Suspendable(byte[] hash, Loader loader) {
     this.hash = HexFormat.of().formatHex(hash);
@@ -44,6 +46,7 @@ public final class Suspendable {
     hostCalls = loader.hostCalls();
     codec = new Codec(hash, loader.classLoader(), classes, this::entry);
     loader.declareConstants(codec);
+    objections = loader.objections();
   }
 
   /**
@@ -53,6 +56,14 @@ public final class Suspendable {
    */
   public static Suspendable load(ClassFiles files, Host host) {
     return new Suspendable(files.hash(), new Loader(files, host));
+  }
+
+  /**
+   * Why the program must not be deployed, though it has loaded. Earlier versions accepted these
+   * problems, and the workflows that they started must go on.
+   */
+  public List<Problem> objections() {
+    return objections;
   }
 
   /** The SHA-256 of the program's classes, in hex. */

@@ -65,10 +65,10 @@ class CodecTest {
   @Test
   void aForkOfAnUnsavableValueNamesItsLine() {
     assertThat(
-            Source.start("", "return host.fork(List.of(new StringJoiner(\"\")));")
+            Source.start("", "return host.fork(List.of(new StringTokenizer(\"\")));")
                 .finish()
                 .toString())
-        .contains("Sample.java:4: cannot save or copy a java.util.StringJoiner");
+        .contains("Sample.java:4: cannot save or copy a java.util.StringTokenizer");
   }
 
   @Test

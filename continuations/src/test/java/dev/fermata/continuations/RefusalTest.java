@@ -118,7 +118,7 @@ class RefusalTest {
       delimiter = '|',
       textBlock =
           """
-          var s = new StringJoiner(","); host.take(); return s;       | a java.util.StringJoiner.
+          var s = new StringTokenizer(","); host.take(); return s;    | a java.util.StringTokenizer.
           var b = new Box(Stream.of(1)); host.take(); return b;       | held by Sample$Box
           var k = new ArrayList<>(); var s = Set.of(k); k.add(1); host.take(); return s; | A key has changed
           var l = new ArrayList<>(List.of(1)); var v = l.subList(0, 1); l.add(2); host.take(); return v; | take the view again

@@ -59,7 +59,12 @@ public final class TestCluster {
   private ByteString load(List<Class<?>> classes) {
     var jar = Program.pack(classes);
     try {
-      cluster.node().programs().keep(mode.apply(Program.load(jar)));
+      var program = Program.load(jar);
+      if (!program.objections().isEmpty()) {
+        throw new AssertionError(
+            "The program is refused.\n" + String.join("\n", program.objections()));
+      }
+      cluster.node().programs().keep(mode.apply(program));
       return jar;
     } catch (Program.Refused refused) {
       throw new AssertionError("The program is refused.\n" + refused.getMessage(), refused);

@@ -5,6 +5,7 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Workflows with large answers and large journals. */
@@ -30,12 +31,12 @@ final class LargeWorkflows {
   /** Holds a stream, which no checkpoint can save, so a load needs its whole journal. */
   @Workflow
   static long reread(Flow flow, Count reads) {
-    var unsavable = IntStream.range(0, 0);
+    var unsavable = List.of(IntStream.range(0, 0));
     long length = 0;
     for (int i = 0; i < reads.count(); i++) {
       length += flow.read(DOCS.at("large")).text().length();
     }
     flow.take(DOCS.at("signal"));
-    return length + unsavable.count();
+    return length + unsavable.getFirst().count();
   }
 }

@@ -55,6 +55,13 @@ public final class Codec {
     return constants.add(constant, rules);
   }
 
+  /**
+   * Returns the type of a mutable object that a constant holds inside one of the host's records.
+   */
+  public Optional<Class<?>> inspectConstant(Object constant, ConstantRules rules) {
+    return constants.inspect(constant, rules);
+  }
+
   public byte[] save(@Nullable Object root, HostObjects host) {
     var writer = new StepWriter(header());
     meteredOr(
@@ -124,7 +131,12 @@ public final class Codec {
 
   private Shape shapeOf(Object value, HostObjects host) {
     List<?> parts = shapes.isHosts(value.getClass()) ? host.takeApart(value) : null;
-    return parts == null ? shapes.of(value.getClass()) : hosted(parts, host);
+    if (parts != null) {
+      return hosted(parts, host);
+    }
+    return host.keepsOldShapes()
+        ? ExactShapes.checked(value, shapes.of(value.getClass()))
+        : shapes.exactly(value);
   }
 
   private static Shape hosted(List<?> parts, HostObjects host) {

@@ -237,7 +237,7 @@ final class CollectionShapes {
   }
 
   /** Refuses a collection that cannot find one of its keys, since a restored copy would find it. */
-  private static void requireFound(boolean found) {
+  static void requireFound(boolean found) {
     if (!found) {
       throw new Shape.Unfit("A key has changed since it was added: remove it before changing it");
     }

@@ -65,6 +65,15 @@ final class Constants {
    * Adds a constant and all that it holds. Returns the type of the first mutable object, if any.
    */
   Optional<Class<?>> add(Object constant, ConstantRules rules) {
+    return walk(constant, rules, false);
+  }
+
+  /** Like {@link #add}, but also looks inside the host's records, and numbers nothing. */
+  Optional<Class<?>> inspect(Object constant, ConstantRules rules) {
+    return walk(constant, rules, true);
+  }
+
+  private Optional<Class<?>> walk(Object constant, ConstantRules rules, boolean inspecting) {
     var seen = new IdentityHashMap<Object, Visit>();
     var pending = new ArrayDeque<Visit>();
     pending.add(new Visit(constant, rules.readOnlyLevels(), rules.ofLibrary()));
@@ -75,12 +84,14 @@ final class Constants {
         continue;
       }
       seen.put(value, visit);
+      boolean hosts = shapes.isHosts(value.getClass());
+      boolean opened = inspecting && (value instanceof Record || value instanceof Throwable);
       if (!Leaves.isScalar(value)
-          && !shapes.isHosts(value.getClass())
-          && !descend(visit, rules, pending)) {
+          && (!hosts || opened)
+          && !descend(hosts ? new Visit(value, 0, visit.inLibrary) : visit, rules, pending)) {
         return Optional.of(value.getClass());
       }
-      if (!numbers.containsKey(value)) {
+      if (!inspecting && !numbers.containsKey(value)) {
         number(value);
       }
     }

@@ -36,7 +36,7 @@ final class Copy {
     Object replacement = shapes.isHosts(value.getClass()) ? host.copy(value) : value;
     return replacement != value || isFrozen(value, 0)
         ? Shape.built(Object.class, Kind.VALUE, _ -> Parts.NONE, _ -> replacement)
-        : shapes.of(value.getClass());
+        : host.keepsOldShapes() ? shapes.of(value.getClass()) : shapes.exactly(value);
   }
 
   private boolean isFrozen(@Nullable Object value, int depth) {

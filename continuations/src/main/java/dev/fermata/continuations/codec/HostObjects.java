@@ -32,4 +32,9 @@ public interface HostObjects {
   default Object copy(Object object) {
     return object;
   }
+
+  /** Whether older nodes may have to read the checkpoint, or have made the same copy before. */
+  default boolean keepsOldShapes() {
+    return false;
+  }
 }

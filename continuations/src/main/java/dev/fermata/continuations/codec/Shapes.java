@@ -8,6 +8,7 @@ import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.library.Cursor;
 import dev.fermata.continuations.library.Derived;
 import dev.fermata.continuations.library.Entries;
+import dev.fermata.continuations.library.EnumCursor;
 import dev.fermata.continuations.library.ListCursor;
 import dev.fermata.continuations.library.QueueCursor;
 import dev.fermata.continuations.runtime.Continuation;
@@ -31,7 +32,13 @@ final class Shapes {
   private static final String NO_PACKAGE = ".";
 
   private static final List<Class<?>> STAND_INS =
-      List.of(Cursor.class, ListCursor.class, QueueCursor.class, Entries.class, Entries.Live.class);
+      List.of(
+          Cursor.class,
+          ListCursor.class,
+          QueueCursor.class,
+          EnumCursor.class,
+          Entries.class,
+          Entries.Live.class);
 
   private final ClassLoader program;
   private final Map<Class<?>, Shape> byType = new ConcurrentHashMap<>();
@@ -100,7 +107,17 @@ final class Shapes {
     return known;
   }
 
+  /** The shape that restores this value exactly, or else refuses it. */
+  Shape exactly(Object value) {
+    Shape exact = ExactShapes.of(value);
+    return exact != null ? exact : ExactShapes.checked(value, of(value.getClass()));
+  }
+
   Shape named(String name) {
+    Shape exact = ExactShapes.named(name);
+    if (exact != null) {
+      return exact;
+    }
     return byName.computeIfAbsent(
         name, _ -> of(load(name.startsWith(NO_PACKAGE) ? name.substring(1) : name)));
   }

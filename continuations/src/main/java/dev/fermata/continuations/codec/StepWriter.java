@@ -128,7 +128,8 @@ final class StepWriter implements Steps {
       if (size >= MAX_BYTES) {
         throw new UnsavableException(
             "No checkpoint was taken, since the branches hold over %d bytes. Keep less across waits."
-                .formatted(MAX_BYTES));
+                .formatted(MAX_BYTES),
+            true);
       }
       bytes = Arrays.copyOf(bytes, size * 2);
     }

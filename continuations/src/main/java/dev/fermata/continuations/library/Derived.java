@@ -71,6 +71,11 @@ public final class Derived implements InvocationHandler {
         : null;
   }
 
+  /** The JDK's object to which a derived value passes its calls. */
+  static Object behind(Object value) {
+    return ((Derived) Proxy.getInvocationHandler(value)).made;
+  }
+
   /** The recipe's name, followed by the operands that would make this value again. */
   public static @Nullable Object[] partsOf(Object value) {
     var derived = (Derived) Proxy.getInvocationHandler(value);

@@ -1,5 +1,7 @@
 package dev.fermata.continuations.library;
 
+import java.lang.reflect.Modifier;
+import java.math.MathContext;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +63,19 @@ public final class Hashes {
       case Optional<?> optional -> hashCode(optional.orElse(null));
       case Object _ when Derived.isDerived(value.getClass()) -> 0;
       case Object _ when Ordered.isProgramMade(value) -> ofIdentity(value);
+      case MathContext context -> context.getPrecision() + 59 * hashCode(context.getRoundingMode());
+      case Record record when Modifier.isPublic(record.getClass().getModifiers()) ->
+          ofComponents(record);
       default -> value.hashCode();
     };
+  }
+
+  private static int ofComponents(Record record) {
+    int hash = 0;
+    for (var component : record.getClass().getRecordComponents()) {
+      hash = 31 * hash + hashCode(Derived.call(component.getAccessor(), record, null));
+    }
+    return hash;
   }
 
   @StandsIn(Arrays.class)

@@ -7,6 +7,8 @@ import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Links call sites of any arity to the stand-ins that take their operands as one array. */
 public final class Linker {
@@ -26,5 +28,38 @@ public final class Linker {
     MethodType make = methodType(Object.class, Object[].class);
     return gather(
         caller, name, type, MethodHandles.lookup().bind(Recipe.named(recipe), "make", make));
+  }
+
+  /** Bootstraps a concatenation, or a record's {@code toString}, with {@link Printed} operands. */
+  public static CallSite print(
+      MethodHandles.Lookup caller,
+      String name,
+      MethodType type,
+      MethodHandle bootstrap,
+      Object... constants)
+      throws Throwable {
+    MethodHandle printed =
+        MethodHandles.lookup()
+            .findStatic(Printed.class, "of", methodType(Object.class, Object.class));
+    boolean ofRecord = name.equals("toString");
+    var arguments = new ArrayList<Object>(List.of(caller, name, ofRecord ? type : erased(type)));
+    for (Object constant : constants) {
+      arguments.add(
+          constant instanceof MethodHandle getter && !getter.type().returnType().isPrimitive()
+              ? MethodHandles.filterReturnValue(
+                  getter.asType(getter.type().changeReturnType(Object.class)), printed)
+              : constant);
+    }
+    MethodHandle target = ((CallSite) bootstrap.invokeWithArguments(arguments)).getTarget();
+    for (int i = 0; !ofRecord && i < type.parameterCount(); i++) {
+      if (!type.parameterType(i).isPrimitive()) {
+        target = MethodHandles.filterArguments(target, i, printed);
+      }
+    }
+    return new ConstantCallSite(target.asType(type));
+  }
+
+  private static MethodType erased(MethodType type) {
+    return type.erase().changeReturnType(type.returnType());
   }
 }

@@ -39,7 +39,8 @@ public final class Ordered {
       case List<E> list ->
           list instanceof RandomAccess ? new ListCursor<>(list, 0) : new Cursor<>(list);
       case Queue<E> queue -> new QueueCursor<>(queue);
-      default -> new Cursor<>(collection);
+      default ->
+          EnumCursor.suits(collection) ? new EnumCursor<>(collection) : new Cursor<>(collection);
     };
   }
 
@@ -111,7 +112,11 @@ public final class Ordered {
         (first, second) -> {
           throw new IllegalStateException(
               Text.scrub(
-                  "Duplicate key (attempted merging values " + first + " and " + second + ")"));
+                  "Duplicate key (attempted merging values "
+                      + Printed.of(first)
+                      + " and "
+                      + Printed.of(second)
+                      + ")"));
         });
   }
 
@@ -175,7 +180,11 @@ public final class Ordered {
 
   /** Whether the object is of a program's class. Such an object can be saved without a stand-in. */
   static boolean isProgramMade(Object object) {
-    ClassLoader loader = object.getClass().getClassLoader();
+    return isProgramClass(object.getClass());
+  }
+
+  static boolean isProgramClass(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
     return loader != null && Location.LOADER_NAME.equals(loader.getName());
   }
 }

@@ -1,12 +1,22 @@
 package dev.fermata.continuations.library;
 
+import java.nio.charset.Charset;
 import java.text.DecimalFormatSymbols;
 import java.text.MessageFormat;
+import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.FormatStyle;
+import java.util.Comparator;
+import java.util.Currency;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.Spliterator;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -21,7 +31,39 @@ import org.jspecify.annotations.Nullable;
 public final class Portable {
   private static final Pattern DATE_IN_MESSAGE = Pattern.compile("(?i)\\{\\d+,\\s*(date|time)\\b");
 
+  /** For {@code ZoneId.SHORT_IDS}, whose order is drawn for each JVM. So are those below. */
+  public static final Map<String, String> SHORT_IDS =
+      new FrozenMap<>(new TreeMap<>(ZoneId.SHORT_IDS));
+
   private Portable() {}
+
+  @StandsIn(Pattern.class)
+  public static Map<String, Integer> namedGroups(Pattern pattern) {
+    return byNumber(pattern.namedGroups());
+  }
+
+  @StandsIn(MatchResult.class)
+  public static Map<String, Integer> namedGroups(MatchResult match) {
+    return byNumber(match.namedGroups());
+  }
+
+  private static Map<String, Integer> byNumber(Map<String, Integer> groups) {
+    var sorted = new LinkedHashMap<String, Integer>();
+    groups.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .forEach(group -> sorted.put(group.getKey(), group.getValue()));
+    return new FrozenMap<>(sorted);
+  }
+
+  @StandsIn(Charset.class)
+  public static Set<String> aliases(Charset charset) {
+    return new FrozenSet<>(new TreeSet<>(charset.aliases()));
+  }
+
+  @StandsIn(Currency.class)
+  public static Stream<Currency> availableCurrencies() {
+    return Currency.availableCurrencies().sorted(Comparator.comparing(Currency::getCurrencyCode));
+  }
 
   /** The loader adds these to a {@code new DecimalFormat(pattern)}. */
   public static DecimalFormatSymbols rootSymbols() {
@@ -30,7 +72,8 @@ public final class Portable {
 
   @StandsIn(MessageFormat.class)
   public static String format(String pattern, Object[] arguments) {
-    return new MessageFormat(withoutDates(pattern), Locale.ROOT).format(arguments);
+    return new MessageFormat(withoutDates(pattern), Locale.ROOT)
+        .format(Printed.forMessage(arguments));
   }
 
   @StandsIn(MessageFormat.class)

@@ -53,7 +53,8 @@ public final class ProgramLogger extends LegacyAbstractLogger implements System.
       @Nullable String pattern,
       Object @Nullable [] arguments,
       @Nullable Throwable thrown) {
-    write(level.name(), MessageFormatter.basicArrayFormat(pattern, arguments), thrown);
+    var printed = arguments == null ? null : Printed.deeply(arguments);
+    write(level.name(), MessageFormatter.basicArrayFormat(pattern, printed), thrown);
   }
 
   @Override
@@ -72,13 +73,16 @@ public final class ProgramLogger extends LegacyAbstractLogger implements System.
       Object @Nullable ... arguments) {
     if (isLoggable(level)) {
       boolean plain = arguments == null || arguments.length == 0;
-      var message = plain ? pattern : new MessageFormat(pattern, Locale.ROOT).format(arguments);
+      var message =
+          plain
+              ? pattern
+              : new MessageFormat(pattern, Locale.ROOT).format(Printed.forMessage(arguments));
       log(level, bundle, message, (Throwable) null);
     }
   }
 
   private static void write(String level, @Nullable String message, @Nullable Throwable thrown) {
-    var cause = thrown == null ? "" : " (" + Location.of(thrown) + ": " + thrown + ")";
+    var cause = thrown == null ? "" : " (" + Location.of(thrown) + ": " + Printed.of(thrown) + ")";
     Frames.current().log(level, Text.scrub(message + cause));
   }
 

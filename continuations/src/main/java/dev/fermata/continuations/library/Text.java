@@ -1,7 +1,9 @@
 package dev.fermata.continuations.library;
 
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,21 +19,62 @@ public final class Text {
               + "|loader 'program' )"
               + "(?:/0x\\p{XDigit}+)?@\\p{XDigit}{1,8}\\b");
 
+  private static final Pattern LOADER = Pattern.compile("(loader 'program' )@\\p{XDigit}{1,8}\\b");
+
   private Text() {}
 
-  /** Removes identity hashes from the result of a {@code toString}, including nested ones. */
+  /**
+   * Removes whatever looks like an identity hash, even from data. Only {@link Legacy} workflows get
+   * this; for all others, {@link Printed} keeps those hashes from getting into text.
+   */
   public static String scrub(String text) {
-    return text == null || text.indexOf('@') < 0 ? text : IDENTITY.matcher(text).replaceAll("$1");
+    return text == null || text.indexOf('@') < 0 || !Legacy.isOn()
+        ? text
+        : IDENTITY.matcher(text).replaceAll("$1");
   }
 
-  /** The {@code toString} of a program's class that has none. */
+  /** For an exception's message, into which the JVM itself writes our class loader's identity. */
+  public static String withoutLoader(String message) {
+    return message == null || message.indexOf('@') < 0
+        ? message
+        : LOADER.matcher(message).replaceAll("$1");
+  }
+
+  /** The {@code toString} of an object that has none. */
   public static String nameOf(Object value) {
-    return value.getClass().getName();
+    String name = value.getClass().getName();
+    // The name of one of the JDK's lambdas ends in an address.
+    return value.getClass().isHidden() ? name.substring(0, name.indexOf('/')) : name;
+  }
+
+  /** The loader passes the argument of a {@code new AssertionError} through this. */
+  public static @Nullable Object assertionDetail(@Nullable Object detail) {
+    return detail instanceof Throwable ? detail : Printed.of(detail);
+  }
+
+  @StandsIn(Objects.class)
+  public static String toString(@Nullable Object value) {
+    return String.valueOf(Printed.of(value));
+  }
+
+  @StandsIn(Objects.class)
+  public static @Nullable String toString(@Nullable Object value, @Nullable String ifNull) {
+    return value == null ? ifNull : toString(value);
+  }
+
+  @StandsIn(Arrays.class)
+  public static String toString(@Nullable Object[] values) {
+    return Arrays.toString(Printed.each(values));
+  }
+
+  @StandsIn(Arrays.class)
+  public static String deepToString(@Nullable Object[] values) {
+    return Arrays.deepToString(Printed.deeply(values));
   }
 
   @StandsIn(String.class)
   public static String valueOf(@Nullable Object value) {
-    return value instanceof String text ? text : scrub(String.valueOf(value));
+    return value instanceof String text ? text : scrub(toString(value));
   }
 
   @StandsIn(StringBuilder.class)
@@ -56,12 +99,12 @@ public final class Text {
 
   @StandsIn(String.class)
   public static String format(String format, Object[] arguments) {
-    return Formats.format(Locale.ROOT, format, arguments);
+    return Formats.format(Locale.ROOT, format, Printed.each(arguments));
   }
 
   @StandsIn(String.class)
   public static String format(@Nullable Locale locale, String format, Object[] arguments) {
-    return Formats.format(locale, format, arguments);
+    return Formats.format(locale, format, Printed.each(arguments));
   }
 
   @StandsIn(String.class)

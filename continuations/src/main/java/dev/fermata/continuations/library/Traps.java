@@ -58,7 +58,7 @@ public final class Traps {
     }
   }
 
-  private static @Nullable Object viewedBy(Object object) {
+  static @Nullable Object viewedBy(Object object) {
     return object instanceof View view ? view.viewed() : Derived.sourceOf(object);
   }
 

@@ -62,7 +62,7 @@ final class FrameRewriter {
   private final List<Location> waitLocations;
   private final Slot frames;
   private final Slot resumable;
-  private final FrameLayout layout;
+  final FrameLayout layout;
 
   /**
    * @param frames the local in which the {@link Meter} will put the thread's frames

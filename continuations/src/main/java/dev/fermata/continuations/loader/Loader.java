@@ -15,11 +15,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.Type;
@@ -39,6 +41,7 @@ public final class Loader {
   private final Host host;
   private final KnownClasses known;
   private final Map<Object, Problem> problems = new LinkedHashMap<>();
+  private final Set<Problem> objections = new LinkedHashSet<>();
   private final SortedSet<String> literals = new TreeSet<>();
   private final List<Location> waitLocations = new ArrayList<>();
   private final List<Class<?>> classes = new ArrayList<>();
@@ -154,6 +157,11 @@ public final class Loader {
     return List.copyOf(waitLocations);
   }
 
+  /** The problems that earlier versions accepted, and that therefore do not fail the load. */
+  public List<Problem> objections() {
+    return objections.stream().limit(MAX_PROBLEMS).toList();
+  }
+
   /** Every call of the host, whether it waits or not. */
   public List<HostCall> hostCalls() {
     return hostCalls.stream().map(call -> call.loadedBy(classLoader)).toList();
@@ -195,15 +203,17 @@ public final class Loader {
                     && type.getClassLoader() == classLoader
                     && known.isLibrary(Type.getInternalName(type)),
             guarded::add);
-    Frames.metered(() -> codec.addConstant(value, rules))
-        .map(
-            mutable ->
-                new Problem(
-                    RuleChecker.locationOf(owner, field.getName()),
-                    "the constant %s holds a %s, which can change"
-                        .formatted(field.getName(), mutable.getTypeName()),
-                    "Use List.of, Map.of, records and final fields, only read it, or make it in a method."))
-        .ifPresent(this::report);
+    Function<Class<?>, Problem> problem =
+        mutable ->
+            new Problem(
+                RuleChecker.locationOf(owner, field.getName()),
+                "the constant %s holds a %s, which can change"
+                    .formatted(field.getName(), mutable.getTypeName()),
+                "Use List.of, Map.of, records and final fields, only read it, or make it in a method.");
+    Frames.metered(() -> codec.addConstant(value, rules)).map(problem).ifPresent(this::report);
+    Frames.metered(() -> codec.inspectConstant(value, rules))
+        .map(problem)
+        .ifPresent(objections::add);
   }
 
   /**
@@ -247,8 +257,16 @@ public final class Loader {
       var meter = new Meter(known, method);
       var sites = waits.sitesIn(method);
       if (!sites.isEmpty()) {
-        new FrameRewriter(type, method, meter.frames, waits, waitLocations)
-            .rewrite(sites, host.debugging());
+        var rewriter = new FrameRewriter(type, method, meter.frames, waits, waitLocations);
+        if (!known.isLibrary(type.name)) {
+          UnsavableLocals.check(
+              type,
+              method,
+              rewriter.layout,
+              sites.stream().filter(waits::doesWait).toList(),
+              objections::add);
+        }
+        rewriter.rewrite(sites, host.debugging());
       }
       if (!meter.isTrivial()) {
         meter.apply();

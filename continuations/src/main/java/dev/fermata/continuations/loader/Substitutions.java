@@ -2,6 +2,7 @@ package dev.fermata.continuations.loader;
 
 import static dev.fermata.continuations.loader.Code.call;
 import static dev.fermata.continuations.loader.Code.list;
+import static org.objectweb.asm.Opcodes.AALOAD;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
@@ -10,6 +11,8 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP_X2;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.IADD;
@@ -17,6 +20,7 @@ import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.IMUL;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.SWAP;
@@ -25,10 +29,12 @@ import dev.fermata.continuations.library.Allocations;
 import dev.fermata.continuations.library.FrozenMap;
 import dev.fermata.continuations.library.FrozenSet;
 import dev.fermata.continuations.library.Hashes;
+import dev.fermata.continuations.library.Joiners;
 import dev.fermata.continuations.library.Linker;
 import dev.fermata.continuations.library.Ordered;
 import dev.fermata.continuations.library.Portable;
 import dev.fermata.continuations.library.PortableConcurrentMap;
+import dev.fermata.continuations.library.Printed;
 import dev.fermata.continuations.library.ProgramLogger;
 import dev.fermata.continuations.library.Recipe;
 import dev.fermata.continuations.library.StandsIn;
@@ -37,6 +43,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.text.Format;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -44,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
@@ -70,6 +78,7 @@ final class Substitutions {
               Hashes.class,
               Text.class,
               Allocations.class,
+              Joiners.class,
               Portable.class,
               ProgramLogger.class,
               ProgramLogger.OfSystem.class)
@@ -104,6 +113,24 @@ final class Substitutions {
   private static final String MESSAGE_FORMAT =
       "java/text/MessageFormat<init>(Ljava/lang/String;Ljava/util/Locale;)V";
 
+  private static final String FAILED_ASSERTION =
+      "java/lang/AssertionError<init>(Ljava/lang/Object;)V";
+
+  private static final String SHORT_IDS = "java/time/Zone(Id|Offset)SHORT_IDS";
+  private static final String TO_STRING = "toString()Ljava/lang/String;";
+  private static final String JOINER = "java/util/StringJoiner";
+
+  private static final Handle PRINT =
+      handle(
+          call(
+              Linker.class,
+              "print",
+              MethodHandles.Lookup.class,
+              String.class,
+              MethodType.class,
+              MethodHandle.class,
+              Object[].class));
+
   private final KnownClasses known;
 
   Substitutions(KnownClasses known) {
@@ -116,6 +143,7 @@ final class Substitutions {
       for (var instruction : method.instructions.toArray()) {
         substitute(method.instructions, instruction);
       }
+      noteJoiners(method.instructions);
     }
     if (owner.superName.equals("java/lang/Record")) {
       // The codec sets them, and reflection cannot if they are final.
@@ -148,6 +176,10 @@ final class Substitutions {
                   new InsnNode(SWAP),
                   call(Portable.class, "withoutDates", String.class),
                   new InsnNode(SWAP)));
+      case MethodInsnNode call when (call.owner + call.name + call.desc).equals(FAILED_ASSERTION) ->
+          code.insertBefore(call, call(Text.class, "assertionDetail", Object.class));
+      case FieldInsnNode field when (field.owner + field.name).matches(SHORT_IDS) ->
+          field.owner = Type.getInternalName(Portable.class);
       case MethodInsnNode call when call.name.equals("<init>") ->
           call.owner = LINKED.getOrDefault(call.owner, call.owner);
       case MethodInsnNode call when call.owner.equals("java/lang/Math") ->
@@ -156,15 +188,74 @@ final class Substitutions {
         if (mayPrintIdentity(call)) {
           code.insert(call, call(Text.class, "scrub", String.class));
         }
+        keepIdentityOut(code, call);
         replacement(call).ifPresent(replacement -> code.set(call, replacement));
       }
       case InvokeDynamicInsnNode call when call.name.equals("hashCode") -> {
         code.insert(call, recordHash(call));
         code.set(call, new InsnNode(POP));
       }
-      case InvokeDynamicInsnNode call when call.name.equals("toString") || joinsObjects(call) ->
-          code.insert(call, call(Text.class, "scrub", String.class));
+      case InvokeDynamicInsnNode call when call.name.equals("toString") || joinsObjects(call) -> {
+        code.insert(call, call(Text.class, "scrub", String.class));
+        call.bsmArgs = Stream.concat(Stream.of(call.bsm), Arrays.stream(call.bsmArgs)).toArray();
+        call.bsm = PRINT;
+      }
       default -> {}
+    }
+  }
+
+  /** Covers the ways into text that no stand-in can, since they may reach the program's code. */
+  private void keepIdentityOut(InsnList code, MethodInsnNode call) {
+    String method = call.name + call.desc;
+    boolean special = call.getOpcode() == INVOKESPECIAL;
+    if (call.getOpcode() == INVOKESTATIC) {
+      return;
+    }
+    if (method.equals(TO_STRING) && !special && !call.owner.equals("java/lang/StringBuilder")) {
+      if (known.resolve(call.owner, call.name, call.desc).isEmpty()) {
+        code.insertBefore(call, call(Printed.class, "of", Object.class));
+        call.setOpcode(INVOKEVIRTUAL);
+        call.owner = Code.OBJECT.getInternalName();
+        call.itf = false;
+      }
+    } else if (method.matches("get(Localized)?Message\\(\\)Ljava/lang/String;")
+        || method.equals(TO_STRING)) {
+      if (inherits(known.jdkTargets(call), Throwable.class)) {
+        code.insert(call, call(Text.class, "withoutLoader", String.class));
+      }
+    } else if (method.equals("format(Ljava/lang/Object;)Ljava/lang/String;")
+        && inherits(known.jdkTargets(call), Format.class)) {
+      code.insertBefore(call, call(Printed.class, "forMessage", Object.class));
+    }
+  }
+
+  /** Tells {@link Joiners} the arguments of each {@code new StringJoiner}. */
+  private static void noteJoiners(InsnList code) {
+    var instructions = code.toArray();
+    for (var instruction : instructions) {
+      if (instruction instanceof TypeInsnNode type
+          && type.getOpcode() == NEW
+          && type.desc.equals(JOINER)
+          && type.getNext().getOpcode() != DUP) {
+        return; // The new joiner may not be on the stack once its constructor has run.
+      }
+    }
+    for (var instruction : instructions) {
+      if (instruction instanceof MethodInsnNode call
+          && call.owner.equals(JOINER)
+          && call.name.equals("<init>")) {
+        var parameters = new Class<?>[Type.getArgumentCount(call.desc)];
+        Arrays.fill(parameters, CharSequence.class);
+        InsnList before = list(call(Joiners.class, "arguments", parameters), new InsnNode(DUP_X2));
+        for (int i = 0; i < parameters.length; i++) {
+          before.add(
+              list(
+                  new InsnNode(DUP), new LdcInsnNode(i), new InsnNode(AALOAD), new InsnNode(SWAP)));
+        }
+        before.add(new InsnNode(POP));
+        code.insertBefore(call, before);
+        code.insert(call, call(Joiners.class, "made", String[].class, StringJoiner.class));
+      }
     }
   }
 
@@ -177,6 +268,15 @@ final class Substitutions {
           ? Optional.of(call(Hashes.class, "of", Object.class))
           : targets.stream().findFirst().map(Substitutions::inheritedHash);
     }
+    if (call.getOpcode() == INVOKESPECIAL
+        && (call.name + call.desc).equals(TO_STRING)
+        && !inherits(targets, Throwable.class)
+        && !inherits(targets, Enum.class)) {
+      return targets.stream()
+          .filter(base -> !base.isInterface())
+          .findFirst()
+          .map(Substitutions::inheritedText);
+    }
     if (call.getOpcode() == INVOKESPECIAL) {
       return Optional.empty(); // A stand-in would dispatch to the override again.
     }
@@ -187,6 +287,13 @@ final class Substitutions {
           call.desc.equals(of.desc) ? of : link(call, "gather", MethodHandle.class, handle(of)));
     }
     return standIn(call, targets).or(() -> recipe(call, targets));
+  }
+
+  private static AbstractInsnNode inheritedText(Class<?> base) {
+    return Stream.of(Collection.class, Map.class, Map.Entry.class)
+            .anyMatch(container -> container.isAssignableFrom(base))
+        ? call(Printed.class, "contents", Object.class)
+        : call(Text.class, "nameOf", Object.class);
   }
 
   private static AbstractInsnNode inheritedHash(Class<?> base) {

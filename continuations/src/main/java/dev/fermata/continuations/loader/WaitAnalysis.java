@@ -124,7 +124,7 @@ final class WaitAnalysis {
         || targets.getOrDefault(call, List.of()).stream().anyMatch(mayWait::contains);
   }
 
-  private boolean doesWait(MethodInsnNode call) {
+  boolean doesWait(MethodInsnNode call) {
     List<MethodNode> possible = targets.getOrDefault(call, List.of());
     return isWait(call)
         || (known.own.containsKey(call.owner)

@@ -66,6 +66,8 @@ final class Deployment {
       return;
     }
     switch (loadResult) {
+      case LoadResult.Accepted(var program) when !program.objections().isEmpty() ->
+          refuse(program.objections());
       case LoadResult.Accepted(var program) -> store(jobs.nodeState.programs().keep(program));
       case LoadResult.Refused(var errors) -> refuse(errors);
     }

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.SavedChannels;
+import dev.fermata.core.workflow.binding.Encoding;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -87,6 +88,11 @@ final class Checkpoints implements HostObjects {
           List.of(MESSAGES.indexOf(message.getDefaultInstanceForType()), message.toByteArray());
       default -> null;
     };
+  }
+
+  @Override
+  public boolean keepsOldShapes() {
+    return !interpreter.encoding().isAtLeast(Encoding.V2);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.codec.DamagedCheckpointException;
 import dev.fermata.continuations.codec.UnsavableException;
+import dev.fermata.continuations.library.Legacy;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Location;
@@ -17,6 +18,7 @@ import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.PageCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,12 @@ public final class Execution {
 
   /** Bounds a slice in which most moves add no event. */
   private static final int SLICE_MOVES = 10 * CHECKPOINT_EVENTS;
+
+  /** A workflow that holds something unsavable for this many events is paused. */
+  private static final int MAX_UNSAVED_EVENTS = 9 * CHECKPOINT_EVENTS;
+
+  /** How often the last attempts come. A prime, so that they meet different waits of a loop. */
+  private static final int LAST_ATTEMPTS_EVENTS = 37;
 
   private static final int MAX_CHECKPOINT_BYTES = 10 << 20;
 
@@ -66,6 +74,10 @@ public final class Execution {
   private boolean started;
   private @Nullable Pause end;
   private boolean failed;
+
+  /** Why the checkpoint failed that was the last chance to stay within the longest replay. */
+  private @Nullable String hopeless;
+
   private Consumer<ByteString> keyListener = _ -> {};
 
   private Execution(
@@ -127,7 +139,9 @@ public final class Execution {
     }
     Frames.logTo((level, text) -> log.add(journal.position(), wallMillis, level, text));
     try {
-      return slice(wallMillis, shouldYield);
+      return isLegacy()
+          ? Legacy.run(() -> slice(wallMillis, shouldYield))
+          : slice(wallMillis, shouldYield);
     } catch (Throwable thrown) {
       var stop = Stop.between(thrown);
       if (stop == null) {
@@ -292,6 +306,20 @@ public final class Execution {
     return needs;
   }
 
+  private boolean isLegacy() {
+    return !interpreter.encoding().isAtLeast(Encoding.V2);
+  }
+
+  /** Pauses a workflow whose replay would grow without bound. It keeps all that it has done. */
+  private Pause pauseAsUnsavable(String why) {
+    failed = true;
+    var detail =
+        ("No checkpoint could be taken in %d events. %s\nNothing was committed or lost. Migrate the"
+                + " workflow to a program that does not hold this across its waits, or abort it.")
+            .formatted(journal.sinceCheckpoint(), why);
+    return new Stop(Stop.UNSAVABLE, detail).pause(true);
+  }
+
   private Pause stop(Stop stop) {
     failed = stop.isFailure();
     var aborted = stop.pause(failed && program.pausesOnFailure(interpreter.start().getType()));
@@ -321,6 +349,10 @@ public final class Execution {
       var root = interpreter.returnedRoot();
       if (root != null) {
         end = returned(root, wallMillis);
+        return end;
+      }
+      if (hopeless != null) {
+        end = pauseAsUnsavable(hopeless);
         return end;
       }
       var find = pageCache().wanted();
@@ -408,12 +440,26 @@ public final class Execution {
       checkpoint = Checkpoint.newBuilder().setAt(journal.length()).setState(state).build();
     } catch (UnsavableException | Halt e) {
       progress.setWarning(String.valueOf(e.getMessage()));
+      if (e instanceof UnsavableException unsavable && !unsavable.isTooLarge()) {
+        boundReplay(progress.getWarning());
+      }
       return;
     }
     progress.setCheckpoint(checkpoint);
     journal.checkpointed();
     if (program.resumesAtEveryWait()) {
       progress.setWarning(reloadCheckpoint());
+    }
+  }
+
+  private void boundReplay(String whyUnsavable) {
+    if (isLegacy() || program.isReadOnly(interpreter.start().getType())) {
+      return;
+    }
+    if (journal.sinceCheckpoint() >= MAX_UNSAVED_EVENTS) {
+      hopeless = whyUnsavable;
+    } else if (journal.sinceCheckpoint() >= MAX_UNSAVED_EVENTS - CHECKPOINT_EVENTS) {
+      checkpointDue = Math.min(checkpointDue, effort() + LAST_ATTEMPTS_EVENTS);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.fermata.api.Fork;
 import dev.fermata.api.Waits;
 import dev.fermata.api.Workflow;
 import dev.fermata.continuations.Suspendable;
+import dev.fermata.continuations.library.Legacy;
 import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.loader.Host;
 import dev.fermata.continuations.loader.HostCall;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A JAR's types of workflow, checked and ready to run. Immutable, and shared by all threads. */
@@ -141,6 +143,11 @@ public final class Program {
    */
   public Program resumingAtEveryWait() {
     return new Program(hash, jar, code, workflows, code != null);
+  }
+
+  /** Why it must not be deployed now. If it was deployed by an earlier version, it still runs. */
+  public List<String> objections() {
+    return code == null ? List.of() : code.objections().stream().map(Problem::toString).toList();
   }
 
   /** The SHA-256 of its JAR. */
@@ -261,7 +268,9 @@ public final class Program {
           "The program has no workflow \"%s\". It has %s.".formatted(type, types()));
     }
     try {
-      return decoder.decode(json, entry.method().getParameterTypes()[1], encoding);
+      var record = entry.method().getParameterTypes()[1];
+      Supplier<Object> decode = () -> decoder.decode(json, record, encoding);
+      return encoding.isAtLeast(Encoding.V2) ? decode.get() : Legacy.run(decode);
     } catch (TypeMismatch mismatch) {
       throw new IllegalArgumentException(mismatch.describe("input"), mismatch);
     }

@@ -20,6 +20,9 @@ final class Stop extends Halt {
   /** The program ran out of its budget, or broke a rule that can only be checked at run time. */
   static final String HALTED = "halted";
 
+  /** It has held something that no checkpoint can save for too long. Always a pause. */
+  static final String UNSAVABLE = "unsavable";
+
   static final String DEADLOCK = "deadlock";
   static final String DIVERGED = "diverged";
 

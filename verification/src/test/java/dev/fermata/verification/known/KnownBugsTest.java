@@ -1,7 +1,6 @@
 package dev.fermata.verification.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
@@ -30,48 +29,34 @@ import dev.fermata.testkit.TestCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The README's known issues that show on one node, in virtual time. */
 class KnownBugsTest {
   @Test
-  @KnownBug(number = 20, failsWith = "programs that end differently")
-  void aProgramEndsAlikeWhetherOrNotItIsResumed() {
-    var calm = TestCluster.of(Resumed.class);
-    var resumed = TestCluster.resumingAtEveryWait(Resumed.class);
-    var different =
-        Stream.of(
-                "tieInATreeSet",
-                "sortedSingleton",
-                "constantOfTheJdk",
-                "enumSetChangedInItsLoop",
-                "fieldOfAnException")
-            .filter(type -> !result(calm, type).equals(result(resumed, type)))
-            .toList();
-    assertThat(different).as("programs that end differently").isEmpty();
+  @KnownBug(number = 20, failsWith = "suppressed exceptions")
+  void aRestoredExceptionKeepsItsSuppressionDisabled() {
+    var run = TestCluster.resumingAtEveryWait(Holders.class).start("suppress", new Holders.None());
+    assertThat(run.result(Integer.class)).as("suppressed exceptions").isZero();
   }
 
   @Test
-  @KnownBug(number = 21, failsWith = "a constant that hides an array is refused")
-  void workflowsShareNoStateThroughTheRecordsOfTheApi() {
-    var refusal = catchThrowable(() -> TestCluster.of(Leaky.class));
-    if (refusal == null) {
-      var cluster = TestCluster.of(Leaky.class);
-      var first = cluster.start("count", new Leaky.None()).resultJson();
-      assertThat(cluster.start("count", new Leaky.None()).resultJson())
-          .as("a constant that hides an array is refused, or is not shared")
-          .isEqualTo(first);
-    } else {
-      assertThat(refusal).hasMessageContaining("The program is refused");
-    }
-  }
+  @KnownBug(number = 63, failsWith = "events that one resumption replayed")
+  void aLongHistoryIsNotReplayedFromItsStartHoweverMuchTheWorkflowHolds() {
+    var cluster = new SoloCluster(1, 1, Shard.Settings.DEFAULT, _ -> (_, _) -> {});
+    var jar = Program.pack(List.of(Holders.class));
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
+    var client = cluster.lane().clientService();
+    cluster.<Status>done(
+        then -> client.start("w", "hoard", ByteString.copyFromUtf8("{}"), "", then));
+    cluster.scheduler().runFor(10_000);
+    cluster.failOver();
+    cluster.scheduler().runFor(120_000);
 
-  @Test
-  @KnownBug(number = 22, failsWith = "but was: \"\\[B]\"")
-  void textThatLooksLikeAnIdentityHashIsKept() {
-    var run = TestCluster.of(Chores.class).start("label", new Chores.Size(120));
-    assertThat(run.result(String.class)).isEqualTo("[B@120]");
+    Status status = cluster.done(then -> client.status("w", 0, then));
+    assertThat(status.getMostReplayed())
+        .as("events that one resumption replayed")
+        .isLessThanOrEqualTo(10_000);
   }
 
   @Test
@@ -91,25 +76,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug(number = 63, failsWith = "events that one resumption replayed")
-  void aLongHistoryIsNotReplayedFromItsStartWhateverTheWorkflowHolds() {
-    var cluster = withChores(Shard.Settings.DEFAULT);
-    var client = cluster.lane().clientService();
-    cluster.<Status>done(then -> client.transact("there", note("there"), then));
-    var input = ByteString.copyFromUtf8("{\"size\":40000}");
-    cluster.<Status>done(then -> client.start("long", "gather", input, "", then));
-    cluster.scheduler().runFor(120_000);
-    cluster.failOver();
-    cluster.<Status>done(then -> client.transact("go", note("go"), then));
-
-    Status status = cluster.done(then -> client.status("long", 60_000, then));
-    assertThat(status.getEnding().getCommitted()).isTrue();
-    assertThat(status.getMostReplayed())
-        .as("events that one resumption replayed")
-        .isLessThanOrEqualTo(10_000);
-  }
-
-  @Test
   void aReadAtAnOldPositionStaysWithinItsSlice() {
     var store = new CountingStore();
     var space = new Space(store);
@@ -126,20 +92,11 @@ class KnownBugsTest {
     assertThat(store.scanned).as("records that one slice of 10 read").isLessThanOrEqualTo(20);
   }
 
-  private static String result(TestCluster cluster, String type) {
-    return cluster.start(type, new Resumed.None()).resultJson();
-  }
-
   private static SoloCluster withChores(Shard.Settings settings) {
     var cluster = new SoloCluster(1, 1, settings, _ -> (_, _) -> {});
     var jar = Program.pack(List.of(Chores.class));
     cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
     return cluster;
-  }
-
-  private static ByteString note(String key) {
-    return ByteString.copyFromUtf8(
-        "{\"put\":[{\"channel\":\"notes\",\"key\":\"%s\",\"tuple\":{}}]}".formatted(key));
   }
 
   private static void commit(Space space, int number, long time) {

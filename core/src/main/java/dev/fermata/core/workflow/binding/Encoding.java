@@ -14,7 +14,10 @@ public enum Encoding {
   V0,
   /** Every supported value is decoded as a value equal to itself. */
   V1,
-  /** Writes the same JSON. Its matches see a tuple as the program would read it. */
+  /**
+   * Writes the same JSON. Its matches see a tuple as the program would read it, its text is never
+   * searched for identity hashes, and its checkpoints have more shapes.
+   */
   V2;
 
   public static final Encoding LATEST = V2;

@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.verification.resuming;
 
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;

@@ -1,0 +1,120 @@
+package dev.fermata.continuations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fermata.continuations.codec.UnsavableException;
+import dev.fermata.continuations.library.Legacy;
+import dev.fermata.continuations.runtime.Step;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Text shows data as it is and no identity, and a checkpoint is exact or is not taken. */
+class ExactnessTest {
+  private static final String MEMBERS =
+      """
+      enum E { A, B, C, D } record R(String s, Object o, int n) {} \
+      static class Own { public String toString() { return super.toString() + "!"; } } \
+      static class Bag extends AbstractList<Object> { public int size() { return 1; } \
+        public Object get(int i) { return new int[0]; } \
+        public String toString() { return "bag" + super.toString(); } }\
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          List.of("B@abc.de").toString()                           | [B@abc.de]
+          "" + new R("[B@12", new int[0], 1)                       | R[s=[B@12, o=[I, n=1]
+          "%s %S".formatted("[I@1", new Object())                  | [I@1 JAVA.LANG.OBJECT
+          "" + Map.of("[B@1", Optional.of(new long[0][]))          | {[B@1=Optional[[[J]}
+          "" + Map.of(new Object(), 1).keySet()                    | [java.lang.Object]
+          Arrays.toString(new Object[] {"[B@1", new byte[0]})      | [[B@1, [B]
+          Arrays.deepToString(new Object[][] {{new Object(), new int[1]}}) | [[java.lang.Object, [0]]]
+          Objects.toString(new char[0], "")                        | [C
+          java.text.MessageFormat.format("{0} {1}", "[B@1", new int[0]) | [B@1 [I
+          new java.text.MessageFormat("{0}", Locale.ROOT).format(new Object[] {new int[0]}) | [I
+          new AssertionError(new int[0]).getLocalizedMessage()     | [I
+          new RuntimeException("[B@1").getMessage()                | [B@1
+          new Own().toString()                                     | Sample$Own!
+          new Bag().toString()                                     | bag[[I]
+          "" + java.util.regex.Pattern.compile("(?<z>.)(?<y>.)(?<x>.)(?<w>.)(?<v>.)").namedGroups() | {z=1, y=2, x=3, w=4, v=5}
+          "" + java.time.ZoneId.SHORT_IDS.keySet().stream().limit(4).toList() | [ACT, AET, AGT, ART]
+          "" + java.nio.charset.StandardCharsets.UTF_8.aliases()   | [UTF8, unicode-1-1-utf-8]
+          """)
+  void textIsTheSameInEveryJvmAndKeepsItsData(String expression, String text) {
+    assertThat(Source.start(MEMBERS, "return " + expression + ";").finish())
+        .isEqualTo(new Step.Returned(text));
+  }
+
+  @Test
+  void anOldWorkflowMakesTheTextThatItMadeBefore() {
+    var program =
+        Source.load(MEMBERS, "return \"\" + new R(\"[B@12\", List.of(new int[0], \"[I@1\"), 1);");
+
+    assertThat(Legacy.run(() -> Run.straight(program, "run")))
+        .isEqualTo(new Step.Returned("R[s=[B, o=[[I, [I], n=1]"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          var v = java.time.LocalDate.MAX; host.take(); return v == java.time.LocalDate.MAX;  | true
+          var v = MathContext.DECIMAL64; host.take(); return v == MathContext.DECIMAL64;      | true
+          var v = BigDecimal.TWO; host.take(); return v == BigDecimal.TWO;                    | true
+          var v = Collections.nCopies(2, 1); host.take(); return v.remove("absent");          | false
+          var v = Collections.singleton(1); host.take(); return v.remove(2);                  | false
+          var v = Collections.singletonMap(1, 2); host.take(); return v.remove(3) + "" + v;   | null{1=2}
+          var v = new StringJoiner("-", "<", ">").add("a").add("b"); host.take(); return v.add("c"); | <a-b-c>
+          var v = new StringJoiner("-").add(""); host.take(); return v.add("a");              | -a
+          var v = new StringJoiner("-").setEmptyValue("none"); host.take(); host.take(); return v + "" + v.length(); | none4
+          var v = new StringJoiner(host.echo("-")); host.fork(v).add("x"); return v.add("a").add("b"); | a-b
+          var v = new StringBuffer("a"); host.take(); return v.append(1);                     | a1
+          var v = IntStream.of(1, 5).summaryStatistics(); host.take(); v.accept(9); return v.getSum(); | 15
+          var s = EnumSet.of(E.A, E.B, E.C); var t = ""; for (E e : s) { t += e; s.remove(e); s.add(E.D); host.take(); } return t + s; | ABC[D]
+          var m = new EnumMap<>(Map.of(E.A, 1, E.B, 2)); var t = ""; for (int n : m.values()) { t += n; m.remove(E.A); m.put(E.D, 4); host.take(); } return t; | 124
+          var m = new EnumMap<>(Map.of(E.A, 1, E.B, 2)); var i = m.entrySet().iterator(); i.next(); host.take(); i.remove(); return i.next() + "" + m; | B=2{B=2}
+          """)
+  void aRestoredValueBehavesAsInJava(String body, String result) {
+    var program = Source.load(MEMBERS, body);
+    var run = Run.start(program, "run");
+    while (run.isSuspended()) {
+      run = Run.restore(program, run.save());
+      run.resume();
+    }
+
+    assertThat(((Step.Returned) run.finish()).value()).hasToString(result);
+    assertThat(((Step.Returned) Run.straight(program, "run")).value()).hasToString(result);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "var k = new ArrayList<>(List.of(1)); var v = new HashSet<>(List.of(List.of(), k)); k.clear();",
+        "var k = new int[] {2}; var v = new TreeMap<int[], E>(Comparator.comparing(a -> a[0]));"
+            + " v.put(new int[] {1}, E.A); v.put(k, E.B); k[0] = 1;",
+        "var v = new java.text.ParseException(\"\", 7) {};",
+        "var v = java.net.URI.create(\"a/\").relativize(java.net.URI.create(\"a/b:c\"));"
+      })
+  void whatWouldComeBackChangedIsNotSaved(String making) {
+    var run = Source.start(MEMBERS, making + " host.take(); return v;");
+
+    assertThatThrownBy(run::save).isInstanceOf(UnsavableException.class);
+  }
+
+  @Test
+  void aLoopThatWaitsWithSomethingUnsavableIsObjectedTo() {
+    String matcher = "var m = java.util.regex.Pattern.compile(\"a\").matcher(\"aa\");";
+
+    assertThat(Source.load("", matcher + "while (m.find()) host.take();").objections())
+        .singleElement()
+        .asString()
+        .contains("Sample.java:4", "java.util.regex.Matcher");
+    assertThat(Source.load("", matcher + "host.take(); return m.find();").objections()).isEmpty();
+  }
+}
