@@ -50,3 +50,4 @@ A call that has moved to another branch waits while its old branch waits for a s
 A second reviewer broke the first version in five ways, which are fixed and in `RewindsTest`: a new branch took an answer whose own branch was still waiting for
 another call; a migration hid the cut-off forks; items in maps, in groups or with equal hashes were confused; and a draw in a helper method was known by its top line alone.
 The sixth, a fork that is given an index, is left. A purchase that the previous version had parked was rewound after a rolling upgrade, and paid once.
+The independent check found that workflows which stayed in a worker's memory across the switch of the format took no notes. They are now reloaded (`RewindAfterUpgradeTest`).

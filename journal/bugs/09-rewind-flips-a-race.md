@@ -23,8 +23,11 @@ A race could flip in a second way. A take that had lost would win after a rewind
 ## Cost
 
 Format 7: a flag in each append, and a note for each match that waited while an answer came or that was cancelled.
+Until that format is on, no answer is shown to a worker ahead of the log, which delays an ack by one replicated write.
 
 ## Review
 
 A second reviewer found a flip that the fixes of 24 and 25 had made: a timer that had won started again after a new call, and the call that had lost was sent again and won.
 Calls and takes that lost to a timer now wait for its successor (`aTimerThatHasWonWinsAgainThoughItStartsAgain`).
+The independent check saw races flip that had run during an upgrade, under the old format. Hence the rule above, which has no test of its own.
+A race whose order the previous version has already stored wrongly can still flip.

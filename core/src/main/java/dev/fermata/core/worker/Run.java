@@ -86,6 +86,7 @@ final class Run {
   private PendingAppend pendingAppend = new PendingAppend();
   private @Nullable ExecutionHandle execution;
   private Runnable cancelSnapshotRead = () -> {};
+  private boolean takesNotes;
   private String trace = "";
   private long revision;
 
@@ -150,6 +151,9 @@ final class Run {
       phase = Phase.RUNNING;
       revision++;
       conflictRetry.met(wake.getConflict());
+    }
+    if (phase != Phase.COMMITTING && lacksNotes()) {
+      drop();
     }
     if (execution == null && revision == 0 && inbox.first().hasStart()) {
       begin(inbox.first());
@@ -433,6 +437,10 @@ final class Run {
    * since the workflow never really observed that state.
    */
   private void rewind(ExecutionHandle from, List<Claim> stale) {
+    if (lacksNotes()) {
+      drop(); // The reloaded execution finds the same false claims.
+      return;
+    }
     long event = from.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
       pendingAppend.rewound();
@@ -585,14 +593,22 @@ final class Run {
             program ->
                 skippingDamage(
                     () -> {
+                      takesNotes = hasStableRewinds();
                       execution =
                           supervision.open(
-                              program,
-                              history.toBuilder().setTakesNotes(hasStableRewinds()).build());
+                              program, history.toBuilder().setTakesNotes(takesNotes).build());
                       if (load != null) {
                         pendingAppend.resumed(execution.replayed());
                       }
                     })));
+  }
+
+  /**
+   * Whether the execution is from before the format that allows notes. It must be replayed before
+   * any rewind, which would otherwise not know the calls that it cuts off.
+   */
+  private boolean lacksNotes() {
+    return !takesNotes && hasStableRewinds();
   }
 
   private boolean hasStableRewinds() {

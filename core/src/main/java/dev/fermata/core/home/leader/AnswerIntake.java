@@ -1,7 +1,9 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;
@@ -21,6 +23,7 @@ final class AnswerIntake {
   private final WorkflowTable workflows;
   private final HomeLog homeLog;
   private final WorkflowScheduler scheduler;
+  private final Router router;
 
   /**
    * The workflows for which an append (a worker's report of progress) that cancels calls has been
@@ -28,7 +31,9 @@ final class AnswerIntake {
    */
   private final Set<String> cancelling = new HashSet<>();
 
-  AnswerIntake(WorkflowTable workflows, HomeLog homeLog, WorkflowScheduler scheduler) {
+  AnswerIntake(
+      WorkflowTable workflows, HomeLog homeLog, WorkflowScheduler scheduler, Router router) {
+    this.router = router;
     this.workflows = workflows;
     this.homeLog = homeLog;
     this.scheduler = scheduler;
@@ -91,7 +96,9 @@ final class AnswerIntake {
 
   private List<Answer> likelyToBeRecorded(WorkflowState workflow, Input input) {
     var likely = new ArrayList<Answer>();
-    if (workflow.isOpen() && !cancelling.contains(workflow.id())) {
+    // An early answer can overtake others, and before this format the table kept its own order.
+    boolean mayOvertake = Formats.isOn(Formats.STABLE_REWINDS, router.view());
+    if (mayOvertake && workflow.isOpen() && !cancelling.contains(workflow.id())) {
       for (var answer : input.getAnswersList()) {
         if (answer.getKind() != Answer.Kind.ACCEPTED
             && !answer.hasAttempt()

@@ -86,7 +86,7 @@ public final class HomeLeader implements Home.Listener {
     longPolls = new LongPolls(home.workflows, homeLog, loop);
     homeMetrics = new HomeMetrics(loop, monitor);
 
-    answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler);
+    answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler, router);
     var callQueue = home.workflows.callQueue();
     dispatcher = new CallDispatcher(shard, callQueue, workerPool, homeLog, router, loop, monitor);
     startGuard = new StartGuard(home.workflows, new Starters(router, triggerRuns), homeLog, loop);
