@@ -31,7 +31,7 @@ back, owes those times again, and only their outcomes then stop them.
 
 Format 7. Each such start waits for one read at its starter, which starts that arrive together share. A parent fetches one more position, and a home logs one unpin for up to 256 workflows.
 An outcome that is pinned when it is due is kept for one more retention, even beyond `--outcome-retention-bytes`. While a parent's home is down, other pins may wait too.
-A run that has not reached its home when its trigger is deleted does not start. Before, that happened only in a failover.
+A home now refuses the run of a deleted trigger. So a delete first pauses the trigger, and waits until its recorded runs have started. It fails while one of their homes is down, and leaves the trigger paused.
 
 ## Review
 

@@ -92,10 +92,11 @@ final class Controller {
         new Round(definition, state, failedMoves, conflicts, session, watcher, this::onFinished);
     round.collectEndings();
     round.reportFailedMove();
+    spec = spec == null ? TriggerSpec.parse(definition.spec()) : spec;
+    spec.settleMissingRuns(round);
     if (definition.paused()) {
       round.finish(timings.maxTriggerSleepMillis);
     } else {
-      spec = spec == null ? TriggerSpec.parse(definition.spec()) : spec;
       spec.plan(round);
     }
   }

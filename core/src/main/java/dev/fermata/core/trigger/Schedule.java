@@ -66,10 +66,14 @@ record Schedule(
   }
 
   @Override
-  public void plan(Round round) {
-    var state = round.state;
+  public void settleMissingRuns(Round round) {
     // A run that was recorded and never started is started now. Starting twice does no harm.
     round.missingRuns().forEach(run -> start(round, run.id(), run.scheduledMillis()));
+  }
+
+  @Override
+  public void plan(Round round) {
+    var state = round.state;
     long due = firstOwed(round.definition, state, round.nowMillis);
     if (due == Timetable.NEVER) {
       state.handledMillis = handled(round.definition, state, round.nowMillis);

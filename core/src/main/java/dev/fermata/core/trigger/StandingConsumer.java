@@ -48,9 +48,13 @@ record StandingConsumer(
   }
 
   @Override
-  public void plan(Round round) {
+  public void settleMissingRuns(Round round) {
     // Only the controller that recorded such a run had its tuple. The tuple will be found again.
     round.missingRuns().forEach(round::abandon);
+  }
+
+  @Override
+  public void plan(Round round) {
     var due =
         round.state.runs.stream()
             .filter(run -> !run.isOpen())

@@ -20,4 +20,7 @@ sealed interface TriggerSpec permits Schedule, StandingConsumer, Expiry {
 
   /** Adds what is due to a round, and then finishes the round. */
   void plan(Round round);
+
+  /** Deals with the runs that were recorded and never started, even while the trigger is paused. */
+  default void settleMissingRuns(Round round) {}
 }

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** What an operator can do with triggers. Each change is one transaction, and is safe to repeat. */
+/** What an operator can do with triggers. Each change is safe to repeat. */
 public final class Triggers {
   static final int MAX_TRIGGERS = 500;
 
@@ -160,29 +160,84 @@ public final class Triggers {
         });
   }
 
-  /** The workflows that it has started go on. Answers with whether there was such a trigger. */
+  /**
+   * The workflows that it has decided to start go on. A home lets in only a run that its trigger
+   * still lists, so the trigger is paused until all have started. Answers with whether there was
+   * such a trigger.
+   */
   public void delete(String name, Consumer<Outcome<Json>> then) {
-    Consumer<Boolean> answer =
-        found -> then.accept(new Outcome.Done<>(new JsonObject().with("deleted", found).json()));
+    long deadline = loop.millis() + loop.timings().request().timeoutMillis;
     edit(
         name,
         then,
         (session, old, _) -> {
           if (old == null) {
-            answer.accept(false);
-            return;
+            then.accept(deleted(false));
+          } else if (old.paused()) {
+            deleteOnceStarted(session, old, deadline, then);
+          } else {
+            var paused =
+                new Definition(
+                    name, session.randomId(), old.spec(), true, loop.wallMillis(), old.eras());
+            var body = new TransactionBody().take(Definition.ALL, old.match());
+            commit(
+                session,
+                body.put(Definition.ALL, paused.tuple(), 1),
+                () -> deleteOnceStarted(session, paused, deadline, then),
+                then);
           }
-          var body = new TransactionBody().take(Definition.ALL, old.match());
-          session.transact(
-              body.take(TriggerState.channelOf(name), new JsonObject()),
-              committed -> {
-                if (committed) {
-                  answer.accept(true);
-                } else {
-                  then.accept(overtaken());
-                }
-              });
         });
+  }
+
+  private void deleteOnceStarted(
+      Session session, Definition paused, long deadline, Consumer<Outcome<Json>> then) {
+    var channel = TriggerState.channelOf(paused.name());
+    var body = new TransactionBody().take(Definition.ALL, paused.match());
+    body.take(channel, new JsonObject());
+    Runnable delete = () -> commit(session, body, () -> then.accept(deleted(true)), then);
+    Runnable later =
+        () -> {
+          if (loop.millis() < deadline) {
+            loop.after(
+                loop.timings().rpc().retryPauseMillis,
+                () -> deleteOnceStarted(session, paused, deadline, then));
+          } else {
+            session
+                .failed()
+                .accept("It is paused, but a run of it has not started yet. Ask again.");
+          }
+        };
+    var open = new ArrayList<Run>();
+    session.scan(
+        List.of(Query.newBuilder().setPattern(Patterns.any(channel)).build()),
+        1,
+        row -> {
+          TriggerState.parse(row.getTuple()).runs.stream().filter(Run::isOpen).forEach(open::add);
+          return false;
+        },
+        () -> whetherStarted(open, delete, later));
+  }
+
+  private void whetherStarted(List<Run> runs, Runnable ifAll, Runnable otherwise) {
+    var answers = new ArrayList<Boolean>();
+    for (var run : runs) {
+      client.status(
+          run.id(),
+          0,
+          outcome -> {
+            answers.add(outcome instanceof Outcome.Done);
+            if (answers.size() == runs.size()) {
+              (answers.contains(false) ? otherwise : ifAll).run();
+            }
+          });
+    }
+    if (runs.isEmpty()) {
+      ifAll.run();
+    }
+  }
+
+  private static Outcome<Json> deleted(boolean found) {
+    return new Outcome.Done<>(new JsonObject().with("deleted", found).json());
   }
 
   /** All triggers by name, with their progress, from one snapshot. */
@@ -291,10 +346,20 @@ public final class Triggers {
 
   private static void commit(
       Session session, TransactionBody body, Definition next, Consumer<Outcome<Json>> then) {
+    commit(session, body, () -> then.accept(new Outcome.Done<>(describe(next).json())), then);
+  }
+
+  private static void commit(
+      Session session, TransactionBody body, Runnable next, Consumer<Outcome<Json>> then) {
     session.transact(
         body,
-        committed ->
-            then.accept(committed ? new Outcome.Done<>(describe(next).json()) : overtaken()));
+        committed -> {
+          if (committed) {
+            next.run();
+          } else {
+            then.accept(overtaken());
+          }
+        });
   }
 
   private static Outcome<Json> overtaken() {

@@ -117,6 +117,37 @@ class StartOnceTest {
     assertAllArePurged();
   }
 
+  @Test
+  void aRunThatWasRecordedStartsThoughItsScheduleIsDeletedBeforeTheStartArrives() {
+    var own = nodeOf(lane().router().shardOf(""));
+    long now = fleet.node("n1").loops().getFirst().wallMillis();
+    var due = Instant.ofEpochSecond(now / 1_000 + 4);
+    var name =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "nightly" + i)
+            .filter(it -> !nodeOf(lane().router().shardOf(it + "@" + due)).equals(own))
+            .findFirst()
+            .orElseThrow();
+    var time = due.atZone(ZoneOffset.UTC);
+    var spec =
+        "{'kind':'schedule','type':'pay','cron':'%d %d %d * * *','input':{'key':'k','seconds':0}}"
+            .formatted(time.getSecond(), time.getMinute(), time.getHour());
+    this.<Json>done(then -> lane().triggers().define(name, Json.parse(json(spec)), then));
+    fleet.dropped = (_, packet) -> packet.getRequest().getHome().getStart().hasStarter();
+    fleet.scheduler.runFor(6_000);
+
+    Outcome<Json> deleted = fleet.await(then -> lane().triggers().delete(name, then));
+    fleet.dropped = (_, _) -> false;
+    for (int tries = 0; tries < 20 && !(deleted instanceof Outcome.Done); tries++) {
+      fleet.scheduler.runFor(1_000);
+      deleted = fleet.await(then -> lane().triggers().delete(name, then));
+    }
+    fleet.scheduler.runFor(20_000);
+
+    assertThat(deleted).isInstanceOf(Outcome.Done.class);
+    assertThat(paid()).singleElement().matches(row -> row.getCount() == 1);
+  }
+
   private void assertAllArePurged() {
     for (var row : paid()) {
       var id = ((Json.Text) Json.parse(row.getTuple()).at(List.of("workflow"))).value();
