@@ -28,3 +28,9 @@ Patterns and indexes have a new field, used only by workflows of the third encod
 builds one index on a large channel, and counts towards the limit on counts with a condition. The purchase is not affected.
 
 ## Review
+
+A second reviewer ran 42 further spellings, each beside 11 hostile tuples. No shard threw, and nothing matched wrongly. Five spellings cannot be read at all, and 32 were found. These faults were found:
+
+- Numbers as the keys of a map (`"1.0"`, `"1e1"`, `"1.50"`), and a date or month whose year is written `+02027`, were read but not matched.
+- 3,000 matches of `exactly` that find nothing, on a channel of 30 tuples, aborted as `too-costly`. They committed before the fix.
+- So did 40 of them, on a large channel that already had its 24 indexes.

@@ -21,3 +21,8 @@ A tuple that has a number is compared by value. The journal's digest of the matc
 Such a match asks the shard in place of guessing, and builds one index on a large channel. So do expiry and dead letters, which use it. No format changes.
 
 ## Review
+
+A second reviewer ran transactions with 1,000 `exactly` takes or `absent` conditions, which held. These were found, and both came with the fix:
+
+- A consumer failed on `{"p": 10.50}`, while a healthy run had the older `{"p": 10.500}`. The move to the dead letters took the older one, and both ended there as 10.50.
+- On a large channel that already had its 24 indexes, 40 `absent` conditions with a number aborted as `too-costly`.

@@ -21,3 +21,5 @@ On a channel that has had a tuple of 1 KiB or more, the leader prices a count by
 On such a channel the candidates of a count are fetched once more, at most one slice of them. No format changes.
 
 ## Review
+
+Read only, by a second reviewer, who found no fault.

@@ -22,3 +22,6 @@ So a read holds one page, the shares of one round, and one large commit.
 Each large commit takes one more round to all shards. A request for changes has a new field (format 7).
 
 ## Review
+
+A second reviewer ran twelve random histories on 2, 8 and 32 shards, with large commits, commits across shards and commits of 3,000 tuples.
+With limits of 1, 7 and 10,000, the pages had every commit once, whole and in order. It held. The heap was not measured again.

@@ -21,3 +21,5 @@ The next purge is proposed as soon as the last is applied. Each is as small as b
 While a backlog is purged, each write of the shard's log may carry one purge. No format changes.
 
 ## Review
+
+Read only, by a second reviewer, who looked for a purge that repeats without progress, and found none.

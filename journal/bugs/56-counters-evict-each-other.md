@@ -22,3 +22,5 @@ A prepare that would have to queue is refused the first two times, so that its a
 A request that needs one new counter waits for all those of the requests before it. A refused prepare costs one more attempt. No format changes.
 
 ## Review
+
+A second reviewer ran 60 random requests, of up to 110 counts on three channels, with a failover and with a channel that was emptied meanwhile. All were answered. It held.

@@ -28,3 +28,6 @@ What is left: a turn lasts at most two minutes. A workflow that runs for longer 
 Writers to a channel wait while a slow workflow has its turn there, and until the turn lapses or the workflow is resumed if its worker dies. A reservation has a new field (format 7).
 
 ## Review
+
+A second reviewer ran up to four slow workflows at once, which counted and wrote four busy channels in different orders. Others slept, blocked, threw or were cancelled.
+All that could end did, and none left a turn behind. A small put waited for up to 20 s of virtual time meanwhile. That was in one JVM, with no worker that died.

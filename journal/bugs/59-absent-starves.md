@@ -21,3 +21,6 @@ It claims only that there is at least one, or none. A workflow's count does clai
 None. The journal's form is unchanged.
 
 ## Review
+
+A second reviewer read the change, and found no fault in it. The claim on a busy channel was read only. A transaction with 3,000 `absent` conditions
+ended as `internal-error` when it was run, as it did before this fix.

@@ -21,3 +21,5 @@ A route with a relay is kept for 15 minutes, which is longer than any poll.
 After a link has healed unused, the first packets on it still go through the relay, until a probe is echoed. No format changes.
 
 ## Review
+
+Read only, by a second reviewer, who found no fault.

@@ -21,3 +21,5 @@ It stops at the end of the slice, and the next slice goes on from there. That ho
 A long search takes more slices. No format changes.
 
 ## Review
+
+Read only, by a second reviewer, who looked for segments that are skipped or read twice at the end of a slice, and found none.

@@ -22,3 +22,6 @@ Commits that an earlier version made keep their positions.
 None. Positions keep their form.
 
 ## Review
+
+A second reviewer read the change, and ran `PositionsTest`. A group has at most five replicas, so no new place is one that an earlier version gives to another voter.
+No cluster of both versions was run.

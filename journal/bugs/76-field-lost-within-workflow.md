@@ -28,3 +28,11 @@ Each taken tuple that has fields is parsed once more. Checkpoints hold the notes
 A workflow that was started before the upgrade keeps the old rule until it ends.
 
 ## Review
+
+A second reviewer ran 19 further programs, and a consumer. The field was kept, or the workflow stopped, with forks, cancelled branches, private channels,
+`takeAll`, and nested and sealed records. These were found:
+
+- A `take` with the wide record, whose condition names the field that a staged tuple still lacks, waited for ever in place of stopping. So it did before the fix.
+- A workflow took a bare `{"id"}` from one channel, and put there the same record from a tuple that had `email`. The take and the put cancelled out, and the field was lost. So it was before the fix.
+- Once a field is held, each match with a second record parses all the channel's staged tuples. 3,000 puts and reads took 25 s in place of 6.
+- Two odd programs that used to commit now stop. One puts a look-alike of a tuple that a cancelled branch held. The other puts a tuple back and also copies its nested record.
