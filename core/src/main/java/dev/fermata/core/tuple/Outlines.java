@@ -100,8 +100,21 @@ public final class Outlines {
     var keys = outline.getTypes(type.getParts(0).getType());
     int values = type.getParts(1).getType();
     var normal = new TreeMap<String, Json>();
-    object.fields().forEach((key, it) -> normal.put(text(key, keys), normal(it, outline, values)));
+    object.fields().forEach((key, it) -> normal.put(key(key, keys), normal(it, outline, values)));
     return new Json.Fields(normal);
+  }
+
+  private static String key(String key, Outline.Type type) {
+    if (!List.of(Kind.WHOLE_NUMBER, Kind.DOUBLE, Kind.FLOAT).contains(type.getKind())) {
+      return text(key, type);
+    }
+    try {
+      return Json.parse(ByteString.copyFromUtf8(key)) instanceof Json.Decimal exact
+          ? number(exact, type.getKind()).canonical().toStringUtf8()
+          : key;
+    } catch (Json.Malformed _) {
+      return key;
+    }
   }
 
   private static Json list(List<Json> items, Outline outline, int itemType) {

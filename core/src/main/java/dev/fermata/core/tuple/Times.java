@@ -62,6 +62,8 @@ public final class Times {
         case OFFSET_DATE_TIME -> OffsetDateTime.parse(text).toString();
         case ZONED_DATE_TIME -> zoned(text);
         case ZONE -> zone(text);
+        case DATE -> LocalDate.parse(text).toString();
+        case YEAR_MONTH -> text(YearMonth.parse(text));
         default -> text;
       };
     } catch (DateTimeException | ArithmeticException _) {

@@ -155,6 +155,7 @@ final class BranchScheduler {
     } else if (reader != null && reader.waitingFor instanceof Wait.Matching matching) {
       var finding = channels.match(matching.wants(), fitFor(matching));
       if (blocks(matching, finding)) {
+        interpreter.carriedFields().blocked(matching);
         reader.blockedOn = channels.blockedOn(finding, matching.wants());
       } else {
         readSpace(reader, matching, finding);

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Delta;
@@ -39,6 +40,8 @@ final class CarriedFields {
     HELD,
     /** Such copies were put back, and are no longer held. */
     PUT_BACK,
+    /** This put has cancelled the take of a tuple without such fields, while some were held. */
+    CANCELLED,
     /** Another record has looked at a channel on which this record had staged tuples. */
     SEEN;
 
@@ -48,6 +51,10 @@ final class CarriedFields {
           .setName(name() + " " + record.getName())
           .setKey(HexFormat.of().formatHex(digest) + channel.getName())
           .build();
+    }
+
+    static boolean isAbout(Delta note, Class<?> record) {
+      return note.getChannel().getName().endsWith(" " + record.getName());
     }
 
     boolean isKindOf(Delta note) {
@@ -91,9 +98,22 @@ final class CarriedFields {
     }
   }
 
+  /** Throws {@link Stop} if a match may be waiting for a field that a staged tuple still lacks. */
+  void blocked(Wait.Matching matching) {
+    for (int i = 0; makesNotes() && i < matching.asked().size(); i++) {
+      if (matching.wants().get(i).shared()) {
+        checkComplete(matching.wants().get(i).channel(), recordOf(matching, i));
+      }
+    }
+  }
+
   /** Returns the tuple to stage: the one that was taken from this channel, if this puts it back. */
   ByteString toPut(int branch, ChannelId channel, Class<?> record, ByteString tuple, long copies) {
-    if (!channels.hasNotes() || channels.staged(channel, tuple) < 0) {
+    if (!hasHeldAny()) {
+      return tuple;
+    }
+    if (channels.staged(channel, tuple) < 0) {
+      channels.note(branch, Note.CANCELLED.about(record, channel, tuple), tuple, 1);
       return tuple;
     }
     var place = Note.HELD.about(record, channel, tuple);
@@ -120,9 +140,10 @@ final class CarriedFields {
     var net = new LinkedHashMap<Delta, Long>();
     for (var delta : deltas) {
       var blank = delta.toBuilder().clearChange();
-      restore(delta, unknown)
+      restore(delta, unknown, it -> !channels.firstNotes(seen(it, delta.getChannel()), 1).isEmpty())
           .forEach((tuple, change) -> net.merge(blank.setTuple(tuple).build(), change, Long::sum));
     }
+    channels.notes().stream().filter(Note.CANCELLED::isKindOf).forEach(it -> checkMeant(it, unknown));
     var restored = new ArrayList<Delta>();
     net.forEach(
         (delta, change) -> {
@@ -144,12 +165,20 @@ final class CarriedFields {
   }
 
   private void looked(int branch, ChannelId channel, Class<?> record) {
-    var others = types.putOn(channel.getName()).stream().filter(it -> it != record).toList();
-    if (others.isEmpty() || !channels.hasStagedPuts(channel)) {
-      return;
-    }
-    others.forEach(it -> channels.note(branch, seen(it, channel), NO_FIELDS, 1));
-    if (channels.firstNotes(ANY_HELD, 1).isEmpty()) {
+    otherWriters(channel, record).forEach(it -> channels.note(branch, seen(it, channel), NO_FIELDS, 1));
+    checkComplete(channel, record);
+  }
+
+  private List<Class<?>> otherWriters(ChannelId channel, Class<?> record) {
+    return channels.hasStagedPuts(channel)
+        ? types.putOn(channel.getName()).stream().filter(it -> it != record).toList()
+        : List.of();
+  }
+
+  /** Throws {@link Stop} if another record has staged a tuple here that still lacks a field. */
+  private void checkComplete(ChannelId channel, Class<?> record) {
+    var others = otherWriters(channel, record);
+    if (others.isEmpty() || !hasHeldAny()) {
       return;
     }
     var doubtful = channels.stagedPuts(channel);
@@ -157,9 +186,27 @@ final class CarriedFields {
     if (!doubtful.isEmpty()) {
       var unknown = unknownFields(channels.deltas());
       for (var put : doubtful) {
-        var _ = restore(put, unknown);
+        var _ = restore(put, unknown, _ -> true);
       }
     }
+  }
+
+  /** Throws {@link Stop} if a put that cancelled a take may have meant a tuple with more fields. */
+  private void checkMeant(Delta note, UnknownFields unknown) {
+    var channel = note.getChannel().getKey().substring(DIGEST_CHARS);
+    for (var record : types.putOn(channel)) {
+      if (Note.isAbout(note, record) && unknown.isLeftOut(record, note.getTuple())) {
+        throw stop(
+            """
+            The workflow takes two tuples that look alike as a %s, of which one has more fields, \
+            and puts only one of them on '%s'."""
+                .formatted(record.getSimpleName(), channel));
+      }
+    }
+  }
+
+  private boolean hasHeldAny() {
+    return channels.hasNotes() && !channels.firstNotes(ANY_HELD, 1).isEmpty();
   }
 
   private UnknownFields unknownFields(List<Delta> deltas) {
@@ -190,14 +237,17 @@ final class CarriedFields {
               .formatted(channel));
     }
     for (var record : types.takenFrom(channel)) {
-      if (note.getChannel().getName().endsWith(" " + record.getName())) {
+      if (Note.isAbout(note, record)) {
         long held = Note.HELD.isKindOf(note) ? note.getChange() : 0;
         unknown.taken(channel, record, note.getTuple(), held);
       }
     }
   }
 
-  private Map<ByteString, Long> restore(Delta delta, UnknownFields unknown) {
+  /**
+   * @param isSeen whether another record has looked at what this one has staged there
+   */
+  private Map<ByteString, Long> restore(Delta delta, UnknownFields unknown, Predicate<Class<?>> isSeen) {
     var channel = delta.getChannel();
     var unchanged = Map.of(delta.getTuple(), delta.getChange());
     if (delta.getChange() < 0) {
@@ -210,7 +260,7 @@ final class CarriedFields {
         }
         var restored = unknown.restore(record, delta.getTuple(), delta.getChange());
         if (changes(restored, delta.getTuple())) {
-          checkUnseen(record, channel);
+          checkUnseen(record, channel, isSeen);
           return restored;
         }
       }
@@ -222,8 +272,8 @@ final class CarriedFields {
     }
   }
 
-  private void checkUnseen(Class<?> record, ChannelId channel) {
-    if (!channels.firstNotes(seen(record, channel), 1).isEmpty()) {
+  private static void checkUnseen(Class<?> record, ChannelId channel, Predicate<Class<?>> isSeen) {
+    if (isSeen.test(record)) {
       throw stop(
           """
           The workflow puts a %s on '%s' that stands for a tuple with more fields, and then \

@@ -1,5 +1,7 @@
 package dev.fermata.testkit.values;
 
+import java.time.YearMonth;
+import java.time.LocalDate;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Omittable;
@@ -36,7 +38,9 @@ final class Lookups {
       @Omittable int seats,
       List<Stop> stops,
       Map<Duration, Double> rates,
-      Payment payment) {}
+      Payment payment,
+      Map<Integer, LocalDate> dates,
+      Map<Double, YearMonth> months) {}
 
   private Lookups() {}
 
@@ -60,6 +64,8 @@ final class Lookups {
         flow.count(slots.where(Slot::rates, slot.rates())),
         flow.count(slots.where(Slot::payment, slot.payment())),
         flow.count(slots.where("payment.lastFour", lastFour)),
+        flow.count(slots.where(Slot::dates, slot.dates())),
+        flow.count(slots.where(Slot::months, slot.months())),
         flow.count(slots.exactly(slot)));
   }
 

@@ -60,6 +60,15 @@ final class TwoRecords {
         flow.put(there, flow.take(here));
         flow.put(CUSTOMERS.at("archive"), flow.take(CUSTOMERS.at("there")));
       }
+      case "wait too early" -> {
+        flow.put(there, flow.take(here));
+        flow.take(CUSTOMERS.at("there").where(Customer::email, ANN.email()));
+      }
+      case "replace a look-alike" -> {
+        flow.take(SUMMARIES.at("bare"));
+        flow.put(SUMMARIES.at("bare"), flow.take(here));
+        return "";
+      }
       case "look before the take" -> {
         flow.put(there, new Summary("ann"));
         flow.read(CUSTOMERS.at("there"));

@@ -29,7 +29,7 @@ class TwoRecordsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"staged and changed", "twice", "look too early", "look before the take"})
+  @ValueSource(strings = {"staged and changed", "twice", "look too early", "wait too early", "replace a look-alike", "look before the take"})
   void whatMayLoseOrHideTheFieldIsStopped(String job) {
     assertThat(work(job).ending().getReason()).isEqualTo("unknown-field");
     assertThat(cluster.readAll(CUSTOMERS.at("here"))).containsExactly(new Copies<>(ANN, 1));
@@ -37,6 +37,7 @@ class TwoRecordsTest {
 
   private Run work(String job) {
     cluster.put(CUSTOMERS.at("here"), ANN);
+    cluster.put(TwoRecords.SUMMARIES.at("bare"), new TwoRecords.Summary("ann"));
     return cluster.start("work", new TwoRecords.Job(job));
   }
 }

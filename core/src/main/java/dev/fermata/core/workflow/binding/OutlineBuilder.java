@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow.binding;
 
+import java.time.YearMonth;
+import java.time.LocalDate;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Outline.Kind;
 import dev.fermata.core.tuple.Json;
@@ -38,6 +40,8 @@ final class OutlineBuilder {
           Map.entry(Float.class, Kind.FLOAT),
           Map.entry(Instant.class, Kind.INSTANT),
           Map.entry(Duration.class, Kind.DURATION),
+          Map.entry(LocalDate.class, Kind.DATE),
+          Map.entry(YearMonth.class, Kind.YEAR_MONTH),
           Map.entry(Period.class, Kind.PERIOD),
           Map.entry(LocalTime.class, Kind.TIME),
           Map.entry(LocalDateTime.class, Kind.DATE_TIME),
@@ -86,7 +90,7 @@ final class OutlineBuilder {
       case EnumOf constants -> aliased(constants).isEmpty();
       case OptionalOf(var item) -> hasOneForm(item);
       case ListOf(var item) -> hasOneForm(item);
-      case MapOf(var key, var value) -> hasOneForm(key) && hasOneForm(value);
+      case MapOf(var key, var value) -> hasOneForm(key) && !isWhole(key) && hasOneForm(value);
       case RecordOf _, SealedOf _, SetOf _ -> false;
       case JsonType.Unsupported _ -> true;
     };
@@ -115,7 +119,7 @@ final class OutlineBuilder {
       case ListOf(var item) -> outline.setKind(Kind.LIST).addParts(part(item));
       case SetOf(var item) -> outline.setKind(Kind.SET).addParts(part(item));
       case MapOf(var key, var value) ->
-          outline.setKind(Kind.MAP).addParts(part(key)).addParts(part(value));
+          outline.setKind(Kind.MAP).addParts(isWhole(key) ? wholeKey() : part(key)).addParts(part(value));
       case RecordOf record -> {
         outline.setKind(Kind.RECORD);
         for (var each : record.shape().components) {
@@ -134,6 +138,18 @@ final class OutlineBuilder {
 
   private Outline.Part.Builder part(JsonType type) {
     return Outline.Part.newBuilder().setType(indexOf(type));
+  }
+
+  private Outline.Part.Builder wholeKey() {
+    types.add(Outline.Type.newBuilder().setKind(Kind.WHOLE_NUMBER));
+    return Outline.Part.newBuilder().setType(types.size() - 1);
+  }
+
+  private static boolean isWhole(JsonType type) {
+    return type instanceof Scalar scalar
+        && scalar.kind == Scalar.Kind.NUMBER
+        && scalar.type != BigDecimal.class
+        && kindOf(scalar) == Kind.AS_WRITTEN;
   }
 
   private Outline build() {

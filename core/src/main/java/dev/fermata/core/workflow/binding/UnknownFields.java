@@ -94,8 +94,7 @@ public final class UnknownFields {
 
   /** The tuples, with their counts, that are to be put in place of these copies. */
   public Map<ByteString, Long> restore(Class<?> record, ByteString tuple, long copies) {
-    unremembered.forEach(each -> remember(each.json, each.type, each.copies));
-    unremembered.clear();
+    rememberAll();
     // Tuples that look the same to the program are all restored if it puts back all of them.
     var stored = originals.get(new Seen(record, tuple));
     if (stored != null && stored.values().stream().mapToLong(n -> n).sum() == copies) {
@@ -104,6 +103,18 @@ public final class UnknownFields {
       return all;
     }
     return Map.of(restore(Json.parse(tuple), JsonType.of(record), copies).withScale(), copies);
+  }
+
+  /** Whether a tuple that reads as this one, but has more fields, was taken and is not put back. */
+  public boolean isLeftOut(Class<?> record, ByteString tuple) {
+    rememberAll();
+    return originals.getOrDefault(new Seen(record, tuple), Map.of()).entrySet().stream()
+        .anyMatch(stored -> stored.getValue() > 0 && areIn(stored.getKey(), record, encoding));
+  }
+
+  private void rememberAll() {
+    unremembered.forEach(each -> remember(each.json, each.type, each.copies));
+    unremembered.clear();
   }
 
   private Json find(String channel, Json json, JsonType type) {
