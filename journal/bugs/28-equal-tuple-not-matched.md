@@ -34,3 +34,5 @@ A second reviewer ran 42 further spellings, each beside 11 hostile tuples. No sh
 - Numbers as the keys of a map (`"1.0"`, `"1e1"`, `"1.50"`), and a date or month whose year is written `+02027`, were read but not matched.
 - 3,000 matches of `exactly` that find nothing, on a channel of 30 tuples, aborted as `too-costly`. They committed before the fix.
 - So did 40 of them, on a large channel that already had its 24 indexes.
+
+All of these were then repaired, with cases in `EqualValuesTest`. Numeric keys and dates have a normal form, a whole tuple is indexed on small channels too, and a channel keeps eight spare indexes for whole tuples. The repairs have not been reviewed.

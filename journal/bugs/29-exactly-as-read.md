@@ -18,7 +18,7 @@ A tuple that has a number is compared by value. The journal's digest of the matc
 
 ## Cost
 
-Such a match asks the shard in place of guessing, and builds one index on a large channel. So do expiry and dead letters, which use it. No format changes.
+Such a match asks the shard in place of guessing, and builds one index on a large channel. From format 7 on, its pattern has an empty outline.
 
 ## Review
 
@@ -26,3 +26,5 @@ A second reviewer ran transactions with 1,000 `exactly` takes or `absent` condit
 
 - A consumer failed on `{"p": 10.50}`, while a healthy run had the older `{"p": 10.500}`. The move to the dead letters took the older one, and both ended there as 10.50.
 - On a large channel that already had its 24 indexes, 40 `absent` conditions with a number aborted as `too-costly`.
+
+Both were then repaired, with cases in `EqualValuesTest`. A trigger's own transaction takes by bytes again, and the spare indexes of [28](28-equal-tuple-not-matched.md) serve transactions too. The repairs have not been reviewed.

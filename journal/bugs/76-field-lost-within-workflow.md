@@ -36,3 +36,5 @@ A second reviewer ran 19 further programs, and a consumer. The field was kept, o
 - A workflow took a bare `{"id"}` from one channel, and put there the same record from a tuple that had `email`. The take and the put cancelled out, and the field was lost. So it was before the fix.
 - Once a field is held, each match with a second record parses all the channel's staged tuples. 3,000 puts and reads took 25 s in place of 6.
 - Two odd programs that used to commit now stop. One puts a look-alike of a tuple that a cancelled branch held. The other puts a tuple back and also copies its nested record.
+
+The wait without end and the lost field were then repaired: both stop as `unknown-field`, and both are cases of `TwoRecordsTest`. The quadratic cost is left. The repairs have not been reviewed.

@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Delta;
@@ -15,6 +14,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Carries the fields that a record does not declare from a workflow's takes to its puts, so that
@@ -143,7 +143,9 @@ final class CarriedFields {
       restore(delta, unknown, it -> !channels.firstNotes(seen(it, delta.getChannel()), 1).isEmpty())
           .forEach((tuple, change) -> net.merge(blank.setTuple(tuple).build(), change, Long::sum));
     }
-    channels.notes().stream().filter(Note.CANCELLED::isKindOf).forEach(it -> checkMeant(it, unknown));
+    channels.notes().stream()
+        .filter(Note.CANCELLED::isKindOf)
+        .forEach(it -> checkMeant(it, unknown));
     var restored = new ArrayList<Delta>();
     net.forEach(
         (delta, change) -> {
@@ -165,7 +167,8 @@ final class CarriedFields {
   }
 
   private void looked(int branch, ChannelId channel, Class<?> record) {
-    otherWriters(channel, record).forEach(it -> channels.note(branch, seen(it, channel), NO_FIELDS, 1));
+    otherWriters(channel, record)
+        .forEach(it -> channels.note(branch, seen(it, channel), NO_FIELDS, 1));
     checkComplete(channel, record);
   }
 
@@ -247,7 +250,8 @@ final class CarriedFields {
   /**
    * @param isSeen whether another record has looked at what this one has staged there
    */
-  private Map<ByteString, Long> restore(Delta delta, UnknownFields unknown, Predicate<Class<?>> isSeen) {
+  private Map<ByteString, Long> restore(
+      Delta delta, UnknownFields unknown, Predicate<Class<?>> isSeen) {
     var channel = delta.getChannel();
     var unchanged = Map.of(delta.getTuple(), delta.getChange());
     if (delta.getChange() < 0) {

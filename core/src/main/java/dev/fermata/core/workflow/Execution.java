@@ -429,6 +429,10 @@ public final class Execution {
     if (journal.sinceCheckpoint() == 0) {
       return; // A checkpoint is identified by its journal position, and this position has one.
     }
+    if (!program.hasCode()) {
+      return; // A transaction has no frames to save, and the size of its request bounds its
+      // journal.
+    }
     try {
       var state = Frames.metered(() -> Checkpoints.save(interpreter));
       if (state.size() > MAX_CHECKPOINT_BYTES) {

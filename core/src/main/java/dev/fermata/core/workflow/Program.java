@@ -246,6 +246,10 @@ public final class Program {
     return new Routine.TakeFirst(interpreter, routine);
   }
 
+  boolean hasCode() {
+    return code != null;
+  }
+
   Suspendable code() {
     return Objects.requireNonNull(code, "a transaction has no code");
   }

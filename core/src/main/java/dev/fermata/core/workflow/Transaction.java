@@ -10,6 +10,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
+import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.Want;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
   }
 
   Routine runOn(Interpreter interpreter) {
+    boolean byBytes = isOfATrigger();
     return new Routine() {
       private int counted;
       private boolean joined = takes.isEmpty();
@@ -89,7 +91,11 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
       }
 
       private Step await(List<Want> wants, Wait.Form form) {
-        interpreter.await(new Wait.Matching(wants, List.of(), form, false, null));
+        var compared =
+            byBytes
+                ? wants
+                : wants.stream().map(it -> byValue(it, interpreter.encoding())).toList();
+        interpreter.await(new Wait.Matching(compared, List.of(), form, false, null));
         return new Step.Suspended();
       }
 
@@ -113,14 +119,32 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
         exactly == null
             ? Patterns.ofMatch(channel(op), op.getOrDefault("match", ANY_TUPLE))
             : Patterns.exactly(channel(op), Limits.tuple(exactly));
-    var want = new Want(1, verb, pattern, true, count(op));
-    return exactly != null && Conditions.hasNumber(exactly) ? byValue(want, exactly) : want;
+    return new Want(1, verb, pattern, true, count(op));
   }
 
-  /** Tuples that differ only in a number's scale are stored apart, but a read shows them as one. */
-  private static Want byValue(Want want, Json tuple) {
+  /**
+   * Tuples that differ only in a number's scale are stored apart, but a read shows them as one. So
+   * a client's {@code exactly} compares by value.
+   */
+  private static Want byValue(Want want, Encoding encoding) {
+    var tuple =
+        Patterns.isExact(want.pattern()) ? Json.parse(want.pattern().getExact()) : ANY_TUPLE;
+    if (!Conditions.hasNumber(tuple)) {
+      return want;
+    }
     var equal = Condition.newBuilder().setEqual(tuple.canonical());
+    if (encoding.isAtLeast(Encoding.V2)) {
+      equal
+          .getOutlineBuilder()
+          .addTypesBuilder(); // It changes no value, but may have a spare index.
+    }
     return want.translated(want.pattern().toBuilder().clearExact().addConditions(equal).build());
+  }
+
+  /** A trigger names the stored bytes of the tuple that it moves, and must take no other. */
+  private boolean isOfATrigger() {
+    return takes.stream()
+        .anyMatch(it -> it.takes() && it.channel().getName().equals(Limits.TRIGGER_CHANNELS));
   }
 
   private static Delta put(Json json) {

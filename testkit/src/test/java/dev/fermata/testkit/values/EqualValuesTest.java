@@ -1,12 +1,17 @@
 package dev.fermata.testkit.values;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoder;
@@ -14,6 +19,8 @@ import dev.fermata.memory.SoloCluster;
 import dev.fermata.testkit.values.Values.Everything;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +102,46 @@ class EqualValuesTest {
       assertThat(transact("{'take'" + exactly, shown).getCommitted()).isTrue();
       assertThat(transact("{'absent'" + exactly, shown).getCommitted()).isTrue();
     }
+  }
+
+  @Test
+  void aTriggersMoveTakesTheVeryTupleThatItPuts() {
+    put("jobs", "{'p':10.500}");
+    put("jobs", "{'p':10.50}");
+    put(Limits.TRIGGER_CHANNELS, "{}");
+    var move = "{'take':[{'channel':'%s','key':''},{'channel':'jobs','key':'','exactly':";
+
+    assertThat(transact(move.formatted(Limits.TRIGGER_CHANNELS), "{\"p\":10.50}").getCommitted())
+        .isTrue();
+
+    var jobs = List.of(Patterns.everyKeyOf("jobs"));
+    Snapshots.Reading left =
+        cluster.done(then -> cluster.lane().clientService().read(jobs, 10, null, then));
+    assertThat(left.results().getFirst()).map(Row::getTuple).containsExactly(json("{'p':10.500}"));
+  }
+
+  @Test
+  void thousandsOfWholeTuplesAreFoundAbsentOnASmallChannel() {
+    assertThat(each("put", "tuple", 30, n -> "{'n':" + n + "}").getCommitted()).isTrue();
+
+    assertThat(each("absent", "exactly", 3_000, n -> "{'n':" + (100 + n) + "}").getReason())
+        .isEmpty();
+  }
+
+  @Test
+  void wholeTuplesAreFoundAbsentOnAChannelThatHasAllItsIndexes() {
+    assertThat(each("put", "tuple", 1_000, n -> "{'n':" + n + "}").getCommitted()).isTrue();
+    assertThat(each("absent", "match", 24, n -> "{'f" + n + "':1}").getCommitted()).isTrue();
+
+    assertThat(each("absent", "exactly", 40, n -> "{'n':-" + (1 + n) + "}").getReason()).isEmpty();
+  }
+
+  /** A transaction with so many operations on one channel. */
+  private Ending each(String verb, String field, int count, IntFunction<String> value) {
+    var operation = "{'channel':'numbers','key':'','" + field + "':";
+    var others = IntStream.range(1, count).mapToObj(n -> operation + value.apply(n) + "},");
+    var head = "{'" + verb + "':[" + others.collect(joining()) + operation;
+    return transact(head, json(value.apply(0)).toStringUtf8());
   }
 
   private void put(String channel, String tuple) {

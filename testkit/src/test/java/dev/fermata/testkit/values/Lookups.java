@@ -1,7 +1,5 @@
 package dev.fermata.testkit.values;
 
-import java.time.YearMonth;
-import java.time.LocalDate;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Omittable;
@@ -10,9 +8,11 @@ import dev.fermata.testkit.values.Values.Everything;
 import dev.fermata.testkit.values.Values.Payment;
 import dev.fermata.testkit.values.Values.Size;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.OffsetTime;
 import java.time.Period;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;

@@ -29,7 +29,15 @@ class TwoRecordsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"staged and changed", "twice", "look too early", "wait too early", "replace a look-alike", "look before the take"})
+  @ValueSource(
+      strings = {
+        "staged and changed",
+        "twice",
+        "look too early",
+        "wait too early",
+        "replace a look-alike",
+        "look before the take"
+      })
   void whatMayLoseOrHideTheFieldIsStopped(String job) {
     assertThat(work(job).ending().getReason()).isEqualTo("unknown-field");
     assertThat(cluster.readAll(CUSTOMERS.at("here"))).containsExactly(new Copies<>(ANN, 1));

@@ -83,7 +83,9 @@ final class IndexedContents implements Contents {
   }
 
   @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
-    return distinct > Indexes.SHORT_SCAN ? indexes.lacking(pattern, forRead) : null;
+    return distinct > Indexes.SHORT_SCAN || isOfWholeTuples(pattern)
+        ? indexes.lacking(pattern, forRead)
+        : null;
   }
 
   boolean hasCounter(Pattern pattern) {
@@ -93,7 +95,7 @@ final class IndexedContents implements Contents {
   /** See {@link Channels#scanCost}. */
   OptionalLong scanCost(Pattern pattern, int maxTuples, int maxBytes) {
     long candidates =
-        distinct <= Math.min(maxTuples, Indexes.SHORT_SCAN)
+        distinct <= Math.min(maxTuples, Indexes.SHORT_SCAN) && !isOfWholeTuples(pattern)
             ? distinct
             : indexes.candidates(pattern).sizeUpTo(maxTuples + 1);
     if (candidates > maxTuples) {
@@ -248,6 +250,12 @@ final class IndexedContents implements Contents {
   private @Nullable StoredTuple named(byte[] name) {
     var record = store.get(tuples.andRaw(name).bytes());
     return record == null ? null : Stored.parse(StoredTuple.parser(), record);
+  }
+
+  /** One workflow may look for thousands of these, so even a short scan is too long for them. */
+  private static boolean isOfWholeTuples(Pattern pattern) {
+    return pattern.getConditionsList().stream()
+        .anyMatch(it -> it.hasEqual() && it.getPathCount() == 0);
   }
 
   private static byte[] nameOf(ByteString tuple) {

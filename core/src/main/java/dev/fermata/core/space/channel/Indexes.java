@@ -32,6 +32,12 @@ final class Indexes {
 
   private static final int MAX = 24;
 
+  /**
+   * Further indexes, for comparing whole tuples by an outline. Such a match has no other field to
+   * narrow it by, so it would be too costly on a channel whose indexes are all taken.
+   */
+  private static final int SPARE = 8;
+
   /** Reads create no index once there are this many, which reserves the other 16 for workflows. */
   private static final int MAX_FOR_READS = 8;
 
@@ -46,6 +52,11 @@ final class Indexes {
     static Field of(Condition condition) {
       return new Field(
           condition.getPathList(), condition.getRange().getOrder(), condition.getOutline());
+    }
+
+    /** It gets an index only on a channel that has fewer than this. */
+    int maxIndexes() {
+      return path.isEmpty() && outline.getTypesCount() > 0 ? MAX + SPARE : MAX;
     }
 
     boolean isTooLong() {
@@ -117,7 +128,9 @@ final class Indexes {
         continue;
       }
       var index = byField.get(field);
-      if (index == null ? byField.size() < (forRead ? MAX_FOR_READS : MAX) : !index.isComplete()) {
+      if (index == null
+          ? byField.size() < (forRead ? MAX_FOR_READS : field.maxIndexes())
+          : !index.isComplete()) {
         var step =
             ExtendIndex.newBuilder()
                 .setChannel(channel)
@@ -135,7 +148,7 @@ final class Indexes {
     clearDropped();
     // Only the log of an earlier version has a field that is too long.
     var listed = field.isTooLong() ? field.standIn() : field;
-    if (!byField.containsKey(listed) && byField.size() < MAX) {
+    if (!byField.containsKey(listed) && byField.size() < listed.maxIndexes()) {
       // A replica that has followed both versions may have leftovers of a dropped index there.
       open(listed.emptyIndex()).deleteEntries();
     }

@@ -1,7 +1,5 @@
 package dev.fermata.core.workflow.binding;
 
-import java.time.YearMonth;
-import java.time.LocalDate;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Outline.Kind;
 import dev.fermata.core.tuple.Json;
@@ -15,11 +13,13 @@ import dev.fermata.core.workflow.binding.JsonType.SetOf;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.OffsetTime;
 import java.time.Period;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
@@ -119,7 +119,10 @@ final class OutlineBuilder {
       case ListOf(var item) -> outline.setKind(Kind.LIST).addParts(part(item));
       case SetOf(var item) -> outline.setKind(Kind.SET).addParts(part(item));
       case MapOf(var key, var value) ->
-          outline.setKind(Kind.MAP).addParts(isWhole(key) ? wholeKey() : part(key)).addParts(part(value));
+          outline
+              .setKind(Kind.MAP)
+              .addParts(isWhole(key) ? wholeKey() : part(key))
+              .addParts(part(value));
       case RecordOf record -> {
         outline.setKind(Kind.RECORD);
         for (var each : record.shape().components) {
