@@ -1,6 +1,6 @@
 # 41. Waiting workflows keep whole tuples on the heap
 
-## How it shows
+## How it showed
 
 Each workflow takes a document of 400 KB, and waits for an approval. With some 2,300 waiting on a heap of 1 GB, and no client, all three nodes ran out of memory in turn.
 
@@ -8,14 +8,20 @@ Each workflow takes a document of 400 KB, and waits for an approval. With some 2
 
 After 3 s `Watches` watches all of a workflow's claims. A claim holds its whole tuple, and `Watchers` limits only their number. Each new leader is sent them all.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+Watches are charged in bytes to the node's `MemoryBudget`, and may have a quarter of the heap. Claims over 1 KiB may have only half of that, so the small claim for which a workflow waits is still watched. What does not fit is polled: its home sends it again with each lease. The home counts its unsent watches in bytes too, and does not keep large claims for 3 s. A first version of the fix still ran out of memory, since idle runs were not charged for the tuples that they had found. Now they are ([bug 50](50-small-hoards-fill-the-heap.md)).
+
+Watching a large tuple by its digest would save that polling. It was not done.
 
 ## Test
 
-`KnownBugsIT.waitingWorkflowsFitTheHeap`, which is expected to fail. It runs [waiting_claims.py](../../verification/reproductions/waiting_claims.py) on real nodes, and is reported as skipped if the bug does not show. Its heap is smaller than a real one, to save time.
+`MemoryBudgetTest.largeClaimsAreWatchedOnlyWhileTheyFitAndTheirWorkflowsStillWake`.
 
-## Suggested fix
+## Cost
 
-Bound watches in bytes, falling back to polling, and watch a large tuple by its digest. Bugs 41, 42 and 45 to 50 are one class, and one budget in bytes for each node would serve them all.
+While the share is spent, a claim that did not fit is found false only after up to a minute, and its home sends all its watches for that shard again every 30 s. No format or protocol changed.
+
+## Review
+
+Not yet tried by a second reviewer.

@@ -1,6 +1,6 @@
 # 42. While one shard is down, healthy nodes accept work until they die
 
-## How it shows
+## How it showed
 
 Workflows that each put 30 KB on a shard that is down are all accepted. At about 30,700 on a heap of 1 GB their healthy home exited, and again after its restart.
 
@@ -8,14 +8,20 @@ Workflows that each put 30 KB on a shard that is down are all accepted. At about
 
 A committing workflow's parts stay in `Attempts` and `Coordinator`, and a restart loads them all. An attempt with no hold never times out, and admission does not see it.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+Open attempts are charged to the node's `MemoryBudget`. When their share is spent, a home refuses the append of an attempt for a shard at which it already has 256 KiB open. The workflow leaves its worker, and only its id stays in memory (`DeferredWorkflows`) until that shard has room. Healthy shards go on. When the ids fill their share too, starts get 429. What a restart loads is bounded, since the refused attempts were never logged.
+
+Left: workflows that wait to *read* from the shard stay on their worker, and are not charged. A backlog that an earlier version has logged is still loaded whole.
 
 ## Test
 
-`KnownBugsIT.healthyNodesOutliveAShardsOutage`, which is expected to fail. It runs [outage_backlog.py](../../verification/reproductions/outage_backlog.py) on real nodes, and is reported as skipped if the bug does not show. Its heap is smaller than a real one, to save time.
+`MemoryBudgetTest.commitsForAShardThatIsDownWaitInTheStoreAndThenStartsAreRefused`.
 
-## Suggested fix
+## Cost
 
-Count open attempts in bytes, and refuse starts above a bound. Park a workflow on disk while it needs a shard without a leader. Bugs 41, 42 and 45 to 50 are one class, and one budget in bytes for each node would serve them all.
+A deferred workflow is replayed from its last append. A home with a full backlog refuses all starts, also those that need only healthy shards. No format or protocol changed.
+
+## Review
+
+Not yet tried by a second reviewer.

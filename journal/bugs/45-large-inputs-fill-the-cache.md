@@ -1,6 +1,6 @@
 # 45. Reading statuses ends a node, if inputs are large
 
-## How it shows
+## How it showed
 
 2,500 workflows with an input of 500 KB sleep on a heap of 1 GB. One client asks for their statuses, and the leader exits after about 2,000. Timers that fall due together do the same.
 
@@ -8,14 +8,20 @@
 
 `WorkflowState` reads all large fields at every load, and `WorkflowTable` bounds its cache only by count and by saves.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+The cache of a home is bounded in bytes: the replicas of a node share a sixteenth of its heap. Changed workflows are written early to make room. And a home wakes workflows with over 32 KiB of history only while their share of the `MemoryBudget` lasts. The others wait in the store, in order.
+
+A status still reads the workflow's input from the store.
 
 ## Test
 
-`KnownBugsIT.aNodeOutlivesReadsOfLargeStatuses`, which is expected to fail. It runs [large_inputs_wake.py](../../verification/reproductions/large_inputs_wake.py) on real nodes, and is reported as skipped if the bug does not show. Its heap is smaller than a real one, to save time. It reads statuses, and does not try the timers.
+`MemoryBudgetTest.workflowsWithLargeInputsDoNotStayCached` and `largeWorkflowsThatAreDueTogetherRunAFewAtATime`.
 
-## Suggested fix
+## Cost
 
-Bound that cache in bytes, and read large fields only when they are needed. Bugs 41, 42 and 45 to 50 are one class, and one budget in bytes for each node would serve them all.
+Large workflows are read from the store more often. When many wake together, they are let in every 100 ms, at most 4 MiB and one workflow at a time. No format or protocol changed.
+
+## Review
+
+Not yet tried by a second reviewer.

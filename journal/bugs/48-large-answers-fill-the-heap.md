@@ -1,6 +1,6 @@
 # 48. Large answers pile up on the heap
 
-## How it shows
+## How it showed
 
 1,000 workflows each fetch 7 answers of 1 MB from a service that takes 10 s. The leader ran out of a heap of 3 GB.
 
@@ -8,14 +8,20 @@
 
 Calls in flight are limited only by number, all responses are read at once, and `ShardAdmission` never refuses an answer from a node's own `Caller`.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+A node reads the first 16 KiB of each answer. It reads the rest only while its `MemoryBudget` has room, for answers being read and for those not yet logged (`AnswerGate`). Meanwhile an HTTP/1.1 socket is not read, and an HTTP/2 stream's window stays closed. A workflow that gets a large answer is woken only once that is logged and there is memory, and is parked at once, so that it can be evicted.
+
+Left: the first 16 to 80 KiB of each answer are limited only by the number of calls in flight.
 
 ## Test
 
-`KnownBugsIT.largeAnswersFitTheHeap`, which is expected to fail. It runs [large_answers.py](../../verification/reproductions/large_answers.py) on real nodes, and is reported as skipped if the bug does not show. Its heap is smaller than a real one, to save time.
+`HttpCallTransportTest.largeAnswersWaitUntilEarlierOnesAreLoggedAndSmallOnesDoNot`, for both versions of HTTP.
 
-## Suggested fix
+## Cost
 
-Stop reading from services while a lane holds more than some megabytes of answers that are not yet logged. Bugs 41, 42 and 45 to 50 are one class, and one budget in bytes for each node would serve them all.
+The wait counts towards a call's timeout. A workflow with many large answers may be replayed for each. HTTP/2 services now get a first window of 32 KiB for each stream. Unlogged answers for a home that is down hold up the node's other large answers. No stored format changed.
+
+## Review
+
+Not yet tried by a second reviewer.

@@ -1,6 +1,6 @@
 # 49. Large successors pile up on the heap
 
-## How it shows
+## How it showed
 
 1,500 workflows wake, and each starts four successors of 1 MB. The leader ran out of a heap of 3 GB. The same bytes as puts did no harm.
 
@@ -8,14 +8,18 @@
 
 By reading: `Run` counts only a commit's parts as large, and not its ending. A child's start is not queued as large, and its wake waits with its input in an unbounded queue.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+An ending with large successors waits its turn among the large requests, without its execution. The successors then wait in the store until there is memory to run them, and their parents leave the cache (see [bug 45](45-large-inputs-fill-the-cache.md)). The starts in flight are bounded by the heap, and the scan for parents by bytes.
 
 ## Test
 
-`KnownBugsIT.largeSuccessorsFitTheHeap`, which is expected to fail. It runs [large_successors.py](../../verification/reproductions/large_successors.py) on real nodes, and is reported as skipped if the bug does not show. Its heap is smaller than a real one, to save time.
+`MemoryBudgetTest.endingsWithLargeSuccessorsTakeTurns`.
 
-## Suggested fix
+## Cost
 
-Count the whole append, and queue large children as large. Bugs 41, 42 and 45 to 50 are one class, and one budget in bytes for each node would serve them all.
+Such a workflow is replayed once more if others wait before it. No format or protocol changed.
+
+## Review
+
+Not yet tried by a second reviewer.

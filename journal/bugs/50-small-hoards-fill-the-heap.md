@@ -1,6 +1,6 @@
 # 50. Sleeping workflows that keep under 1 MiB each fill the heap
 
-## How it shows
+## How it showed
 
 Workflows that each keep 900 KB while they sleep start at 200 a second. After some 6,000 the leader ran out of a heap of 3 GB.
 
@@ -8,14 +8,20 @@ Workflows that each keep 900 KB while they sleep start at 200 a second. After so
 
 When the heap is low, `Worker` drops only idle runs of over 1 MiB. It keeps 10,000 others for each lane, for 30 s.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+An idle execution is charged to the node's `MemoryBudget`, with all that it was given and has allocated. When a quarter of the heap is charged, each worker drops its oldest. They are only a cache.
+
+Left: an execution that is not idle yet, since it waits for a read or has not been parked, is not charged.
 
 ## Test
 
-`KnownBugsIT.sleepingWorkflowsFitTheHeap`, which is expected to fail. It runs [small_hoards.py](../../verification/reproductions/small_hoards.py) on real nodes, and is reported as skipped if the bug does not show. Its heap is smaller than a real one, to save time.
+`MemoryBudgetTest.sleepersThatEachKeepALittleAreEvictedWhenTheyKeepMuchInSum`.
 
-## Suggested fix
+## Cost
 
-Drop all idle runs when the heap is low. Bugs 41, 42 and 45 to 50 are one class, and one budget in bytes for each node would serve them all.
+Garbage is charged too, so on a small heap workflows are replayed sooner than their live size would need. No format or protocol changed.
+
+## Review
+
+Not yet tried by a second reviewer.

@@ -13,51 +13,7 @@ import org.junit.jupiter.api.parallel.Execution;
  * methods run side by side, but the class runs alone, so that its load disturbs no other test.
  */
 class KnownBugsIT {
-  private static final String OUT_OF_MEMORY = "ran out of memory and exited";
-
   @TempDir private Path scratch;
-
-  @Test
-  @Execution(CONCURRENT)
-  @KnownBug(number = 41, failsWith = OUT_OF_MEMORY, always = false)
-  void waitingWorkflowsFitTheHeap() throws Exception {
-    Reproduction.run(scratch, "waiting_claims.py");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  @KnownBug(number = 42, failsWith = OUT_OF_MEMORY, always = false)
-  void healthyNodesOutliveAShardsOutage() throws Exception {
-    Reproduction.run(scratch, "outage_backlog.py");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  @KnownBug(number = 45, failsWith = OUT_OF_MEMORY, always = false)
-  void aNodeOutlivesReadsOfLargeStatuses() throws Exception {
-    Reproduction.run(scratch, "large_inputs_wake.py");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  @KnownBug(number = 48, failsWith = OUT_OF_MEMORY, always = false)
-  void largeAnswersFitTheHeap() throws Exception {
-    Reproduction.run(scratch, "large_answers.py");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  @KnownBug(number = 49, failsWith = OUT_OF_MEMORY, always = false)
-  void largeSuccessorsFitTheHeap() throws Exception {
-    Reproduction.run(scratch, "large_successors.py");
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  @KnownBug(number = 50, failsWith = OUT_OF_MEMORY, always = false)
-  void sleepingWorkflowsFitTheHeap() throws Exception {
-    Reproduction.run(scratch, "small_hoards.py");
-  }
 
   @Test
   @Execution(CONCURRENT)

@@ -44,20 +44,29 @@ public final class ClientSession extends Http2FrameAdapter {
   final FlowController flowController;
   private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
   private final Runnable onSettings;
+  private final int firstBytes;
   private int takenBytes;
   private long maxStreams = Long.MAX_VALUE;
   private int nextId = 1;
   private boolean receivedGoAway;
   private int cutOffAfter;
 
+  /** For a session that takes all bodies as fast as they come. */
+  public ClientSession(
+      WriteBuffer writeBuffer, SensitivityDetector unindexed, Runnable onSettings) {
+    this(writeBuffer, unindexed, STREAM_WINDOW_BYTES, onSettings);
+  }
+
   /**
    * Sends nothing until it is {@linkplain #start started}.
    *
    * @param unindexed the headers to keep out of HPACK's table: secrets, and values used only once
+   * @param firstBytes how much of a body the server may send before {@link #readOn}
    * @param onSettings runs whenever the server's settings arrive
    */
   public ClientSession(
-      WriteBuffer writeBuffer, SensitivityDetector unindexed, Runnable onSettings) {
+      WriteBuffer writeBuffer, SensitivityDetector unindexed, int firstBytes, Runnable onSettings) {
+    this.firstBytes = firstBytes;
     this.writeBuffer = writeBuffer;
     this.frames = new FrameWriter(writeBuffer, unindexed);
     this.flowController = new FlowController(writeBuffer, frames, this::sentAll);
@@ -71,7 +80,7 @@ public final class ClientSession extends Http2FrameAdapter {
         new Http2Settings()
             .pushEnabled(false)
             .maxHeaderListSize(MAX_HEADER_BYTES)
-            .initialWindowSize(STREAM_WINDOW_BYTES));
+            .initialWindowSize(firstBytes));
     frames.widenWindow(WINDOW_BYTES - DEFAULT_WINDOW_SIZE);
     return new FrameReader(this);
   }
@@ -104,6 +113,17 @@ public final class ClientSession extends Http2FrameAdapter {
     streams.put(nextId, stream);
     nextId += 2;
     sendRequest(stream, headers, body);
+  }
+
+  /** Lets the server send the rest of a body. It may be called once for a stream. */
+  public void readOn(Stream stream) {
+    widen(stream, STREAM_WINDOW_BYTES - firstBytes);
+  }
+
+  private void widen(Stream stream, int bytes) {
+    if (bytes > 0 && firstBytes < STREAM_WINDOW_BYTES && isOpen(stream) && !stream.receivedAll) {
+      frames.widenWindow(stream.id, bytes);
+    }
   }
 
   public int size() {
@@ -267,6 +287,8 @@ public final class ClientSession extends Http2FrameAdapter {
     stream.add(data);
     if (last) {
       receivedAll(stream);
+    } else {
+      widen(stream, padding); // Otherwise padding could use up the first bytes.
     }
     return 0;
   }

@@ -93,7 +93,11 @@ final class FrameWriter implements AutoCloseable {
   }
 
   void widenWindow(int bytes) {
-    begin(Http2FrameTypes.WINDOW_UPDATE, NO_FLAGS, CONNECTION, Integer.BYTES).writeInt(bytes);
+    widenWindow(CONNECTION, bytes);
+  }
+
+  void widenWindow(int stream, int bytes) {
+    begin(Http2FrameTypes.WINDOW_UPDATE, NO_FLAGS, stream, Integer.BYTES).writeInt(bytes);
   }
 
   void goAway(int lastStream, Http2Error why) {

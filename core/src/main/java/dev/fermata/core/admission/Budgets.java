@@ -12,6 +12,7 @@ package dev.fermata.core.admission;
  * @param sliceTuples how many tuples or deltas one task may examine
  * @param sliceBytes how many bytes of them, beyond the first
  * @param readBytes the memory that the open reads of a lane may hold
+ * @param heapBytes the heap of the whole node, which its {@link MemoryBudget} divides
  */
 public record Budgets(
     int minLimit,
@@ -20,7 +21,10 @@ public record Budgets(
     long queueBytes,
     int sliceTuples,
     int sliceBytes,
-    long readBytes) {
+    long readBytes,
+    long heapBytes) {
+  private static final long USUAL_HEAP_BYTES = 3L << 30;
+
   public static final Budgets DEFAULT =
       new Budgets(64, 128, 4_096, 64 << 20, 512, 256 << 10, 16 << 20);
 
@@ -28,5 +32,29 @@ public record Budgets(
     if (minLimit < 1 || idleLimit < minLimit || maxLimit < idleLimit || sliceTuples < 1) {
       throw new IllegalArgumentException("Limits must be in order, and slices not empty.");
     }
+  }
+
+  public Budgets(
+      int minLimit,
+      int idleLimit,
+      int maxLimit,
+      long queueBytes,
+      int sliceTuples,
+      int sliceBytes,
+      long readBytes) {
+    this(
+        minLimit,
+        idleLimit,
+        maxLimit,
+        queueBytes,
+        sliceTuples,
+        sliceBytes,
+        readBytes,
+        USUAL_HEAP_BYTES);
+  }
+
+  public Budgets withHeapBytes(long bytes) {
+    return new Budgets(
+        minLimit, idleLimit, maxLimit, queueBytes, sliceTuples, sliceBytes, readBytes, bytes);
   }
 }

@@ -17,7 +17,9 @@ public enum Cause {
   /** Too many reads wait for the control group. */
   NO_POSITION,
   /** The lane's open reads hold too many bytes. */
-  READ_MEMORY;
+  READ_MEMORY,
+  /** Too many accepted workflows wait in the store for memory. */
+  BACKLOG;
 
   /** Its name in logs and metrics. */
   public String label() {

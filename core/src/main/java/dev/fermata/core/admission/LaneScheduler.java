@@ -59,6 +59,7 @@ public final class LaneScheduler {
   private final Loop loop;
   private final AdmissionTimings timings;
   private final Budgets budgets;
+  private final MemoryBudget memory;
   private final ConcurrencyLimit limit;
   private final Refusals refusals;
   private final List<FairQueue> queues = Stream.of(Priority.values()).map(FairQueue::new).toList();
@@ -72,7 +73,13 @@ public final class LaneScheduler {
   private boolean serving;
   private boolean timerIsSet;
 
+  /** For a lane that has its node's memory to itself. */
   public LaneScheduler(int lane, Loop loop, Budgets budgets, Monitor monitor) {
+    this(lane, loop, budgets, new MemoryBudget(budgets.heapBytes()), monitor);
+  }
+
+  public LaneScheduler(int lane, Loop loop, Budgets budgets, MemoryBudget memory, Monitor monitor) {
+    this.memory = memory;
     this.loop = loop;
     this.timings = loop.timings().admission();
     this.budgets = budgets;
@@ -84,6 +91,10 @@ public final class LaneScheduler {
 
   public Budgets budgets() {
     return budgets;
+  }
+
+  public MemoryBudget memory() {
+    return memory;
   }
 
   /** Queues work that is never refused. Whoever submits it must bound how much there is. */

@@ -1,6 +1,7 @@
 package dev.fermata.core.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.NodeRecords;
@@ -43,6 +44,7 @@ public final class NodeState {
   private static final String RECORD = "node";
 
   private final Settings settings;
+  private final MemoryBudget memory;
   private final Timings timings;
   private final Owner self;
   private final NodeRecords records;
@@ -70,6 +72,7 @@ public final class NodeState {
   public NodeState(
       Settings settings, Timings timings, long start, NodeRecords records, Listener listener) {
     this.settings = settings;
+    this.memory = new MemoryBudget(settings.budgets().heapBytes());
     this.timings = timings;
     this.self = Owner.newBuilder().setNode(settings.self().getId()).setStart(start).build();
     this.records = records;
@@ -161,6 +164,10 @@ public final class NodeState {
 
   public Settings settings() {
     return settings;
+  }
+
+  public MemoryBudget memory() {
+    return memory;
   }
 
   public Owner self() {

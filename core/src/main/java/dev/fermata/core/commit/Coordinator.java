@@ -2,6 +2,7 @@ package dev.fermata.core.commit;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
@@ -38,11 +39,16 @@ public final class Coordinator {
   private static final class OpenCommit {
     final Attempt attempt;
     final long beganAtMillis;
+
+    /** The size of the ending that the workflow holds meanwhile, if this leader has seen it. */
+    final int endingBytes;
+
     @Nullable PreparePhase prepare;
     @Nullable Decision decision;
     int unsettledShards;
 
-    OpenCommit(Attempt attempt, long beganAtMillis) {
+    OpenCommit(Attempt attempt, int endingBytes, long beganAtMillis) {
+      this.endingBytes = endingBytes;
       this.attempt = attempt;
       this.beganAtMillis = beganAtMillis;
       this.unsettledShards = attempt.getPartsCount();
@@ -52,6 +58,14 @@ public final class Coordinator {
   /** Bounds the work of a tick, since attempts pile up behind a shard that has no majority. */
   private static final int MAX_PREPARES_IN_A_TICK = 4_096;
 
+  /** The approximate memory of an open attempt's part, besides its message. */
+  private static final int PART_BYTES = 2 << 10;
+
+  /** How much may be open at a shard when memory is spent, so that healthy shards go on. */
+  private static final int RESERVED_BYTES = 256 << 10;
+
+  private final MemoryBudget.Account memory;
+  private final Map<Integer, Long> bytesByShard = new HashMap<>();
   private final int home;
   private final long term;
   private final Attempts attempts;
@@ -77,6 +91,7 @@ public final class Coordinator {
   private long tickedAtMillis;
   private long forgotAtMillis;
 
+  /** For a coordinator whose memory is not limited. */
   public Coordinator(
       int home,
       long term,
@@ -85,6 +100,19 @@ public final class Coordinator {
       Loop loop,
       Sequencer positions,
       Consumer<HomeCommand> propose) {
+    this(home, term, attempts, router, loop, positions, new MemoryBudget(Long.MAX_VALUE), propose);
+  }
+
+  public Coordinator(
+      int home,
+      long term,
+      Attempts attempts,
+      Router router,
+      Loop loop,
+      Sequencer positions,
+      MemoryBudget budget,
+      Consumer<HomeCommand> propose) {
+    this.memory = budget.open(MemoryBudget.Use.ATTEMPTS);
     this.home = home;
     this.term = term;
     this.attempts = attempts;
@@ -96,7 +124,7 @@ public final class Coordinator {
 
   /** Resumes the attempts that earlier leaders left open. */
   public void inherit() {
-    attempts.all().forEach(this::track);
+    attempts.all().forEach(attempt -> track(attempt, 0));
     for (var open : openCommits.values()) {
       if (open.attempt.getDecided()) {
         decided(open.attempt);
@@ -113,8 +141,13 @@ public final class Coordinator {
   public Append begin(Append append) {
     var id = AttemptId.newBuilder().setHome(home).setTerm(term).setCounter(++counter);
     var named = append.toBuilder().setAttempt(id).build();
-    startPreparing(track(attemptOf(named)), false);
+    startPreparing(track(attemptOf(named), append.getEnding().getSerializedSize()), false);
     return named;
+  }
+
+  /** Whether there is memory for another attempt with a part at this shard. */
+  public boolean hasRoomAt(int shard) {
+    return !memory.isSpent() || bytesByShard.getOrDefault(shard, 0L) < RESERVED_BYTES;
   }
 
   /** How long the last attempt took from its beginning until its decision could be proposed. */
@@ -201,17 +234,28 @@ public final class Coordinator {
   }
 
   public void close() {
+    memory.close();
     openCommits.values().forEach(Coordinator::stopPreparing);
     senders.values().forEach(DecisionSender::stop);
   }
 
-  private OpenCommit track(Attempt attempt) {
-    var open = new OpenCommit(attempt, loop.millis());
+  private OpenCommit track(Attempt attempt, int endingBytes) {
+    var open = new OpenCommit(attempt, endingBytes, loop.millis());
+    charge(open, 1);
     var earlier = openCommits.put(attempt.getId(), open);
     invariant(earlier == null, "attempt %s was begun twice", attempt.getId());
     workflows.merge(attempt.getContender().getWorkflow(), 1, Integer::sum);
     attempt.getPartsList().forEach(part -> senderOf(part.getShard()).expect(attempt.getId()));
     return open;
+  }
+
+  private void charge(OpenCommit open, int sign) {
+    for (var part : open.attempt.getPartsList()) {
+      long ownBytes = (long) PART_BYTES + part.getSerializedSize();
+      long bytes = sign * (ownBytes + open.endingBytes / open.attempt.getPartsCount());
+      bytesByShard.merge(part.getShard(), bytes, Long::sum);
+      memory.add(bytes);
+    }
   }
 
   private void startPreparing(OpenCommit open, boolean inherited) {
@@ -244,6 +288,7 @@ public final class Coordinator {
     invariant(open.decision != null, "attempt %s was settled before its decision", id);
     if (--open.unsettledShards == 0) {
       openCommits.remove(id);
+      charge(open, -1);
       workflows.computeIfPresent(
           open.attempt.getContender().getWorkflow(), (_, n) -> n == 1 ? null : n - 1);
       forgettable.addAttempts(id);

@@ -101,7 +101,11 @@ public final class Lane implements Network.Receiver {
     this.counter = new CounterReplica(router);
     this.scheduler =
         new LaneScheduler(
-            index, loop, nodeState.settings().budgets(), nodeState.settings().shard().monitor());
+            index,
+            loop,
+            nodeState.settings().budgets(),
+            nodeState.memory(),
+            nodeState.settings().shard().monitor());
     var snapshots = new Snapshots(router, loop, scheduler, positions);
     this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
     this.localReplicas =

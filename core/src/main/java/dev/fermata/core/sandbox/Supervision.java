@@ -70,6 +70,11 @@ public final class Supervision {
     return usage.bytes() > SMALL_BYTES;
   }
 
+  /** An upper bound on what the workflow's code has made and still holds on this heap. */
+  public long allocatedBytes() {
+    return usage.bytes();
+  }
+
   /** The workflow has reached its end. */
   public void ended() {
     if (!sandboxed) {

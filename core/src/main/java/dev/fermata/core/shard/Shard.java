@@ -3,6 +3,7 @@ package dev.fermata.core.shard;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.backup.Images;
 import dev.fermata.core.backup.RestoreLeader;
 import dev.fermata.core.backup.RestoreProgress;
@@ -26,6 +27,7 @@ import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.CopyStep;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.SplitCommand;
+import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.WriteMode;
 import dev.fermata.core.space.Space;
 import java.time.Duration;
@@ -91,6 +93,11 @@ public final class Shard implements StateMachine<Command, Object> {
   /** Closes this replica's leader, or is null if it does not lead. */
   private @Nullable Runnable stepDown;
 
+  /** The view in which {@link #replicasHere} was counted. */
+  private View countedIn = View.getDefaultInstance();
+
+  private long replicasHere;
+
   public Shard(
       int number,
       Log<Command, Object> log,
@@ -123,6 +130,20 @@ public final class Shard implements StateMachine<Command, Object> {
     owned = new OwnedKeys(source, number);
     space = new Space(source);
     home = new Home(source, owned::ownsStored);
+    home.limitCache(this::cacheBytes);
+  }
+
+  /** This replica's even part of what the node may spend on cached workflows. */
+  private long cacheBytes() {
+    if (countedIn != router.view()) {
+      countedIn = router.view();
+      var self = router.self().getNode();
+      replicasHere =
+          countedIn.getGroupsList().stream()
+              .filter(it -> it.getReplicasList().contains(self))
+              .count();
+    }
+    return scheduler.memory().share(MemoryBudget.Use.CACHED_WORKFLOWS) / Math.max(1, replicasHere);
   }
 
   @Override

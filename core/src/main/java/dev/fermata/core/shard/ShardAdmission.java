@@ -12,6 +12,7 @@ import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.tuple.ChannelHashes;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
@@ -34,11 +35,17 @@ final class ShardAdmission implements Server {
   private final LaneScheduler scheduler;
   private final Log<?, ?> log;
   private final ToIntFunction<String> flowOfWorkflow;
+  private final BooleanSupplier isBacklogged;
   private final Server leader;
   private boolean closed;
 
   ShardAdmission(
-      LaneScheduler scheduler, Log<?, ?> log, ToIntFunction<String> flowOfWorkflow, Server leader) {
+      LaneScheduler scheduler,
+      Log<?, ?> log,
+      ToIntFunction<String> flowOfWorkflow,
+      BooleanSupplier isBacklogged,
+      Server leader) {
+    this.isBacklogged = isBacklogged;
     this.scheduler = scheduler;
     this.log = log;
     this.flowOfWorkflow = flowOfWorkflow;
@@ -126,6 +133,11 @@ final class ShardAdmission implements Server {
             permit.release();
           } else if (timeoutMillis > 0 && log.backlogBytes() > maxBytes) {
             scheduler.countRefusal(priority, Cause.LOG_FULL);
+            permit.releasing(reply).accept(OVERLOADED);
+          } else if (timeoutMillis > 0
+              && priority == Priority.START
+              && isBacklogged.getAsBoolean()) {
+            scheduler.countRefusal(priority, Cause.BACKLOG);
             permit.releasing(reply).accept(OVERLOADED);
           } else {
             leader.serve(request, permit.releasing(reply));

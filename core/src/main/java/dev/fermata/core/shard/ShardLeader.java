@@ -56,7 +56,9 @@ final class ShardLeader implements Server {
         new BackupLeader(
             shard.number, shard.images, new BackupHost(shard, term, space), shard.loop);
     cleaner = new SplitCleaner(shard, term);
-    admission = new ShardAdmission(shard.scheduler, shard.log, home::flowOf, this::dispatch);
+    admission =
+        new ShardAdmission(
+            shard.scheduler, shard.log, home::flowOf, home::isBacklogged, this::dispatch);
     gate = new WriteGate(shard, term, admission);
     front = home.guarding(gate);
     ticker = shard.loop.every(ShardTimings.TICK_MILLIS, this::tick);

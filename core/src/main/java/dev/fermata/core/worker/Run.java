@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Load;
@@ -42,6 +43,9 @@ import org.slf4j.event.Level;
 final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
   private static final Logger PROGRAM_LOG = LoggerFactory.getLogger("dev.fermata.Workflow");
+
+  /** What a run is given is held as it came, in its journal, in its claims and in its waits. */
+  private static final int COPIES = 4;
 
   /** What the home knows of the workflow, as of the last accepted append or load. */
   private enum Phase {
@@ -78,6 +82,12 @@ final class Run {
 
   /** The worker asks it to append its progress as soon as every branch waits. */
   boolean parkNow;
+
+  /** What the worker has charged for it while it is idle. */
+  long chargedBytes;
+
+  /** The bytes of the history, the answers and the tuples that the execution was given. */
+  private long givenBytes;
 
   private final Worker worker;
   private final ConflictRetry conflictRetry;
@@ -123,6 +133,11 @@ final class Run {
     spaceReads.stop();
     cancelSnapshotRead.run();
     drop();
+  }
+
+  /** About the most memory that the run may hold. */
+  long heldBytes() {
+    return COPIES * givenBytes + supervision.allocatedBytes();
   }
 
   void advance() {
@@ -178,6 +193,9 @@ final class Run {
       phase = Phase.RUNNING;
     }
     for (var answer : inbox.takeAnswers()) {
+      givenBytes += answer.getBody().size();
+      // Only a parked run can be evicted.
+      parkNow |= Flows.isLarge(answer.getBody().size());
       pendingAppend.saw(answer);
       execution.answer(answer);
     }
@@ -238,16 +256,21 @@ final class Run {
       Runnable tooOld = () -> giveUp(Endings.SNAPSHOT_TOO_OLD);
       cancelSnapshotRead =
           worker.snapshots.find(
-              find, then(found -> found.ifPresentOrElse(execution::found, tooOld)));
+              find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooOld)));
       return;
     }
     var speculative = spaceReads.guess(find);
     if (speculative == null) {
-      spaceReads.ask(find, then(execution::found));
+      spaceReads.ask(find, then(found -> give(execution, found)));
     } else {
-      execution.found(speculative);
+      give(execution, speculative);
       proceed(execution);
     }
+  }
+
+  private void give(ExecutionHandle execution, Found found) {
+    givenBytes += found.getSerializedSize();
+    execution.found(found);
   }
 
   private void await(ExecutionHandle execution, List<Claim> blockedOn) {
@@ -268,6 +291,11 @@ final class Run {
   private void chooseChildrensPrograms(ExecutionHandle execution, Pause.Returned returned) {
     if (returned.ending().getCommitActions().getWorkflowsCount() == 0) {
       commit(execution, returned);
+      return;
+    }
+    int bytes = returned.ending().getCommitActions().getSerializedSize();
+    if (permit.isTooSmallFor(bytes)) {
+      queueAsLarge(bytes);
       return;
     }
     var latest = new LatestDeploy(worker, returned.ending());
@@ -580,6 +608,8 @@ final class Run {
   /** Builds the execution. {@code load} is what fetched the history, if anything did. */
   private void open(History history, Load.@Nullable Builder load) {
     trace = history.getStart().getTrace();
+    givenBytes = history.getSerializedSize();
+    parkNow |= Flows.isLarge(history.getSerializedSize()) && load != null;
     phase = Phase.RUNNING;
     long at = history.getCheckpoint().getAt();
     skipCheckpoint =

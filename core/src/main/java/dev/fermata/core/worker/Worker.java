@@ -2,6 +2,7 @@ package dev.fermata.core.worker;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
@@ -53,6 +54,8 @@ public final class Worker {
   /** The idle runs, whose progress is all at their home. They are only a cache. */
   private final SequencedMap<Run, Long> idle = new LinkedHashMap<>();
 
+  private final MemoryBudget.Account idleMemory;
+
   private boolean yieldedRunIsDue;
   private boolean leaving;
 
@@ -68,7 +71,8 @@ public final class Worker {
     this.router = router;
     this.loop = loop;
     this.scheduler = scheduler;
-    this.caller = new Caller(router, loop, callTransport);
+    this.idleMemory = scheduler.memory().open(MemoryBudget.Use.IDLE_RUNS);
+    this.caller = new Caller(router, loop, callTransport, scheduler.memory());
     this.programLoader = programLoader;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
@@ -93,7 +97,7 @@ public final class Worker {
     } else {
       var run = runs.computeIfAbsent(id, _ -> new Run(id, this));
       run.inbox.add(wake);
-      idle.remove(run);
+      leaveIdle(run);
       run.permit.acquire(scheduler, wake, () -> resume(run));
     }
   }
@@ -127,7 +131,7 @@ public final class Worker {
   }
 
   void schedule(Run run) {
-    idle.remove(run);
+    leaveIdle(run);
     var before = run.scheduling;
     if (before == Run.Scheduling.QUEUED) {
       return;
@@ -150,13 +154,30 @@ public final class Worker {
   }
 
   void markIdle(Run run) {
+    leaveIdle(run);
     idle.put(run, loop.millis());
+    run.chargedBytes = run.heldBytes();
+    idleMemory.add(run.chargedBytes);
+    shrinkIdle();
+  }
+
+  private void leaveIdle(Run run) {
+    if (idle.remove(run) != null) {
+      idleMemory.add(-run.chargedBytes);
+    }
+  }
+
+  /** The newest stays, so that a workflow larger than the budget is not replayed at each step. */
+  private void shrinkIdle() {
+    while (idle.size() > 1 && idleMemory.isSpent()) {
+      forget(idle.firstEntry().getKey());
+    }
   }
 
   void forget(Run run) {
     runs.remove(run.id, run);
     unparked.remove(run);
-    idle.remove(run);
+    leaveIdle(run);
     run.stop();
   }
 
@@ -184,6 +205,7 @@ public final class Worker {
           .toList()
           .forEach(this::forget);
     }
+    shrinkIdle();
     while (idle.size() > MAX_IDLE || isOlder(idle, loop.timings().workflow().evictAfterMillis)) {
       forget(idle.firstEntry().getKey());
     }

@@ -23,6 +23,7 @@ final class Http1Connection extends ServiceConnection {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,6})");
 
+  private final Channel channel;
   private @Nullable PendingCall pendingCall;
   private int status;
   private long idleMillis = -1;
@@ -30,6 +31,7 @@ final class Http1Connection extends ServiceConnection {
 
   Http1Connection(Channel channel, LaneLoop loop, Owner owner) {
     super(channel, loop, owner);
+    this.channel = channel;
   }
 
   @Override
@@ -101,7 +103,11 @@ final class Http1Connection extends ServiceConnection {
     } else if (part instanceof LastHttpContent) {
       pendingCall = null;
       current.answered();
+      channel.config().setAutoRead(true);
       restartIdleTimeout(idleMillis);
+    } else if (current.needsRoom()) {
+      channel.config().setAutoRead(false);
+      current.awaitRoom(() -> channel.config().setAutoRead(true));
     }
   }
 

@@ -35,7 +35,11 @@ final class Http2Connection extends ServiceConnection {
     this.streamLimit = streamLimit;
     // No call is sent before the server's stream limit is known: a call beyond it would be lost.
     this.session =
-        new ClientSession(writeBuffer, RequestHeaders::isUnindexed, this::heardFromServer);
+        new ClientSession(
+            writeBuffer,
+            RequestHeaders::isUnindexed,
+            2 * AnswerGate.FREE_BYTES,
+            this::heardFromServer);
   }
 
   @Override
@@ -139,6 +143,8 @@ final class Http2Connection extends ServiceConnection {
     protected void add(ByteBuf chunk) {
       if (!pendingCall.take(chunk)) {
         cancel();
+      } else if (pendingCall.needsRoom()) {
+        pendingCall.awaitRoom(() -> session.readOn(this));
       }
     }
 

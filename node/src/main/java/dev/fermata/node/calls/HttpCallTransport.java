@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.node.loop.LaneLoop;
 import java.util.HashMap;
@@ -27,16 +28,24 @@ public final class HttpCallTransport implements CallTransport {
   private final LaneLoop loop;
   private final ServiceHeaders headers;
   private final int maxSockets;
+  private final AnswerGate gate;
   private final Map<Service, Route> routes = new HashMap<>();
   private final Map<Owner, ConnectionPool> pools = new HashMap<>();
   private final Map<OAuthClient, AccessTokens> tokens = new HashMap<>();
+
+  /** For a transport that reads all answers at once. */
+  public HttpCallTransport(LaneLoop loop, ServiceHeaders headers, int maxSockets) {
+    this(loop, headers, maxSockets, new MemoryBudget(Long.MAX_VALUE));
+  }
 
   /**
    * Opens nothing until the first call.
    *
    * @param maxSockets for all services together; calls beyond that wait for a connection
    */
-  public HttpCallTransport(LaneLoop loop, ServiceHeaders headers, int maxSockets) {
+  public HttpCallTransport(
+      LaneLoop loop, ServiceHeaders headers, int maxSockets, MemoryBudget memory) {
+    this.gate = new AnswerGate(loop, memory);
     this.connector = new Connector(loop);
     this.loop = loop;
     this.headers = headers;
@@ -66,7 +75,7 @@ public final class HttpCallTransport implements CallTransport {
     if (client == null) {
       route
           .pool()
-          .send(new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, then));
+          .send(new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
       return;
     }
     var source =
@@ -83,6 +92,7 @@ public final class HttpCallTransport implements CallTransport {
                   decidedAt,
                   open.requestHeaders(),
                   loop,
+                  gate,
                   result -> source.observe(token, result, then));
           pendingCall.accessToken = token;
           open.pool().send(pendingCall);
@@ -95,7 +105,7 @@ public final class HttpCallTransport implements CallTransport {
     var pool = pools.computeIfAbsent(new Owner(target.origin(), ""), this::open);
     pool.send(
         new PendingCall(
-            post, false, loop.millis(), new RequestHeaders(target, List.of()), loop, then));
+            post, false, loop.millis(), new RequestHeaders(target, List.of()), loop, gate, then));
   }
 
   private Route routeTo(Service service) {

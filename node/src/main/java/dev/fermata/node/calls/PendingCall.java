@@ -46,6 +46,7 @@ final class PendingCall {
   @Nullable String accessToken;
 
   private final LaneLoop loop;
+  private final AnswerGate gate;
   private final Consumer<Result> then;
   private final long giveUpAtMillis;
   private final long staleAtMillis;
@@ -55,6 +56,7 @@ final class PendingCall {
   private boolean sent;
   private int refusals;
   private boolean over;
+  private boolean atGate;
 
   /** Timeouts count from {@code decidedAtMillis}, when the core asked for the call to be sent. */
   PendingCall(
@@ -63,11 +65,13 @@ final class PendingCall {
       long decidedAtMillis,
       RequestHeaders requestHeaders,
       LaneLoop loop,
+      AnswerGate gate,
       Consumer<Result> then) {
     this.post = post;
     this.repeat = repeat;
     this.requestHeaders = requestHeaders;
     this.loop = loop;
+    this.gate = gate;
     this.then = then;
     this.giveUpAtMillis =
         post.timeoutMillis() == 0 ? Long.MAX_VALUE : decidedAtMillis + post.timeoutMillis();
@@ -91,6 +95,22 @@ final class PendingCall {
     }
     answer = answer.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
     return true;
+  }
+
+  /** Whether the answer has just grown so large that the rest must {@link #awaitRoom}. */
+  boolean needsRoom() {
+    return !atGate && !over && answer.size() > AnswerGate.FREE_BYTES;
+  }
+
+  void awaitRoom(Runnable readOn) {
+    atGate = true;
+    gate.enter(
+        this,
+        () -> {
+          if (!over) {
+            readOn.run();
+          }
+        });
   }
 
   /** Records the status, and the headers if the call failed or the program reads them. */
@@ -157,7 +177,13 @@ final class PendingCall {
   private void finish(Result result) {
     if (!over) {
       over = true;
-      loop.soon(() -> then.accept(result));
+      loop.soon(
+          () -> {
+            then.accept(result);
+            if (atGate) {
+              gate.leave(this);
+            }
+          });
     }
   }
 }

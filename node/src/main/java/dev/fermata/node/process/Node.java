@@ -163,7 +163,8 @@ final class Node {
           var replication = Settings.DEFAULT.withTrustDiskAfter(options.trustDiskAfterMillis());
           var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
           logs.countWith(replicaMetrics);
-          CallTransport http = new HttpCallTransport(loop, serviceHeaders, shareOfSockets());
+          CallTransport http =
+              new HttpCallTransport(loop, serviceHeaders, shareOfSockets(), nodeState.memory());
           var callTransport = tracing == null ? http : tracing.around(http);
           var lane =
               new Lane(

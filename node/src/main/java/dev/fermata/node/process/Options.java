@@ -1,5 +1,6 @@
 package dev.fermata.node.process;
 
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.leader.HomePolicy;
@@ -303,6 +304,7 @@ final class Options {
             .setMillis(changeRetention.toMillis())
             .setMaxBytes(maxChangeBytes);
     return Settings.of(self, addresses, lanes())
+        .withBudgets(Budgets.DEFAULT.withHeapBytes(Runtime.getRuntime().maxMemory()))
         .withRebuildAfterMillis(rebuildAfter.toMillis())
         .withShard(new Shard.Settings(homes).withChanges(changes.build()));
   }

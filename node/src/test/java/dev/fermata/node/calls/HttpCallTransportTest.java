@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
@@ -36,14 +37,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpCallTransportTest {
   private static final int MAX_SOCKETS = 40;
+  private static final int HEAP_BYTES = 128 << 20;
   private static final ByteString BODY = ByteString.copyFromUtf8("{\"n\":1}");
   private static final Responded ECHO = new Responded(200, BODY);
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Threads threads = new Threads(1, failures::add);
   private final LaneLoop loop = threads.loops().getFirst();
+  private final MemoryBudget memory = new MemoryBudget(HEAP_BYTES);
   private final HttpCallTransport outside =
-      new HttpCallTransport(loop, ServiceHeaders.NONE, MAX_SOCKETS);
+      new HttpCallTransport(loop, ServiceHeaders.NONE, MAX_SOCKETS, memory);
 
   private final Vertx service = Vertx.vertx();
   private final List<HttpServerRequest> seen = new CopyOnWriteArrayList<>();
@@ -68,6 +71,7 @@ class HttpCallTransportTest {
       case "last" -> response.putHeader("connection", "close").end(body);
       case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
       case "huge" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES + 1]));
+      case "large" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES]));
       case "drop" -> request.connection().shutdown(0, SECONDS);
       case "cut" ->
           response
@@ -112,6 +116,23 @@ class HttpCallTransportTest {
     assertThat(request.authority().port()).isEqualTo(port);
     assertThat(request.version() == HttpVersion.HTTP_2).isEqualTo(scheme.equals("h2c"));
     assertThat(seen.getLast().connection()).isSameAs(request.connection());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void largeAnswersWaitUntilEarlierOnesAreLoggedAndSmallOnesDoNot(String scheme) {
+    var unlogged = memory.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
+    unlogged.add(HEAP_BYTES);
+    var large = Stream.generate(() -> call("service", url(scheme), "large", 0)).limit(8).toList();
+    assertThat(call("service", url(scheme), "large", 500).join()).isInstanceOf(Broken.class);
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+    assertThat(large).noneMatch(CompletableFuture::isDone);
+
+    unlogged.close();
+    var whole = new Responded(200, ByteString.copyFrom(new byte[PendingCall.MAX_ANSWER_BYTES]));
+    assertThat(large.stream().map(CompletableFuture::join)).containsOnly(whole);
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+    assertThat(memory.used(MemoryBudget.Use.ANSWERS_BEING_READ)).isZero();
   }
 
   @ParameterizedTest

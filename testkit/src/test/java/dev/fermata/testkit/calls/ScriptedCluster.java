@@ -17,6 +17,7 @@ import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.Status;
@@ -67,6 +68,10 @@ final class ScriptedCluster {
   }
 
   ScriptedCluster(int shards, Budgets budgets) {
+    this(shards, budgets, Isolation.NONE);
+  }
+
+  ScriptedCluster(int shards, Budgets budgets, Isolation isolation) {
     var self = MemoryNode.info("n1");
     node =
         new MemoryNode(
@@ -77,7 +82,8 @@ final class ScriptedCluster {
                 .withBudgets(budgets),
             new MemoryRecords(),
             loop -> counted(new SoloLogs(self.getId(), new LogLoop(loop))),
-            _ -> this::receive);
+            _ -> this::receive,
+            _ -> isolation);
     this.<String>done(then -> lane().admin().bootstrap(List.of(self.getPeer()), shards, 1, then));
   }
 

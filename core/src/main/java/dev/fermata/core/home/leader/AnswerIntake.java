@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
@@ -80,7 +81,11 @@ final class AnswerIntake {
     var workflow = workflows.find(input.getWorkflow());
     var command = HomeCommand.newBuilder().setInput(input).build();
     var likely = workflow == null ? List.<Answer>of() : likelyToBeRecorded(workflow, input);
-    if (workflow == null || likely.isEmpty()) {
+    // A large answer or a large workflow may have to wait for memory.
+    if (workflow == null
+        || likely.isEmpty()
+        || Flows.isLarge(input.getSerializedSize())
+        || scheduler.mustWait(workflow)) {
       homeLog.proposeBatched(command, reply);
       return;
     }

@@ -37,7 +37,13 @@ final class ChildStarter implements LeaderTask {
   /** The approximate memory of a start in flight, besides its message. */
   private static final int START_BYTES = 2_048;
 
+  private static final int HEAP_DIVISOR = 64;
+
   private static final int SCAN_PAGE = 256;
+
+  /** How much one tick of a scan loads, beyond one workflow. */
+  private static final int SCAN_BYTES = 16 << 20;
+
   private static final Due FIRST = new Due(SuspendedIndex.NOW, "");
 
   /**
@@ -73,7 +79,7 @@ final class ChildStarter implements LeaderTask {
     this.workflows = workflows;
     this.router = router;
     this.homeLog = homeLog;
-    this.maxBytesOfAType = budgets.queueBytes() / 2;
+    this.maxBytesOfAType = Math.min(budgets.queueBytes() / 2, budgets.heapBytes() / HEAP_DIVISOR);
   }
 
   @Override
@@ -98,10 +104,16 @@ final class ChildStarter implements LeaderTask {
     if (cursor != null) {
       var page = workflows.due(cursor, SuspendedIndex.NOW + 1, SCAN_PAGE);
       cursor = page.size() == SCAN_PAGE ? page.getLast() : null;
+      long bytes = 0;
       for (var entry : page) {
         var workflow = workflows.find(entry.workflow());
         if (workflow != null) {
           onChange(workflow);
+          bytes += workflow.historyBytes();
+        }
+        if (bytes >= SCAN_BYTES) {
+          cursor = entry;
+          return;
         }
       }
     }

@@ -30,6 +30,7 @@ import dev.fermata.core.schema.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,11 @@ public final class Home {
       }
       case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version");
     };
+  }
+
+  /** See {@link WorkflowTable#limitCache}. */
+  public void limitCache(LongSupplier maxBytes) {
+    workflows.limitCache(maxBytes);
   }
 
   public Retention retention() {

@@ -13,6 +13,7 @@ import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Decisions;
@@ -78,8 +79,16 @@ public final class HomeLeader implements Home.Listener {
     this.loop = loop;
     var workerPool = new WorkerPool(shard, router, loop, policy.runElsewhere());
     coordinator =
-        new Coordinator(shard, term, home.attempts, router, loop, positions, homeLog::propose);
-    scheduler = new WorkflowScheduler(home.workflows, workerPool, router.pinger(), loop);
+        new Coordinator(
+            shard, term, home.attempts, router, loop, positions, lane.memory(), homeLog::propose);
+    scheduler =
+        new WorkflowScheduler(
+            home.workflows,
+            workerPool,
+            router.pinger(),
+            loop,
+            lane.memory(),
+            coordinator::hasRoomAt);
     slices = new Slices(loop, lane, shard);
     timers = new TimerQueue(home.workflows, homeLog, loop, slices, this::changed);
     watches = new Watches(shard, term, home.workflows, router, loop, slices, scheduler::readAgain);
@@ -192,6 +201,11 @@ public final class HomeLeader implements Home.Listener {
   /** The flow in which a workflow's answers are queued. */
   public int flowOf(String id) {
     return Flows.of(id, home.workflows.flowOf(id));
+  }
+
+  /** Whether so much accepted work waits for memory that new work must be refused. */
+  public boolean isBacklogged() {
+    return scheduler.isBacklogged();
   }
 
   public long paused() {
@@ -361,6 +375,13 @@ public final class HomeLeader implements Home.Listener {
   }
 
   private void append(Append asked, Consumer<HomeResponse> reply) {
+    for (var part : asked.getPartsList()) {
+      if (!coordinator.hasRoomAt(part.getShard())) {
+        scheduler.deferCommit(asked, part.getShard());
+        reply.accept(HomeResponse.newBuilder().setAppended(Appended.getDefaultInstance()).build());
+        return;
+      }
+    }
     var append = dispatcher.admit(asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked);
     var applied = answerIntake.noteAppend(append);
     Consumer<HomeResponse> then =

@@ -37,6 +37,9 @@ final class UrgentWatches {
    */
   private static final int TURN = 16;
 
+  /** A turn ends early, and its slice with it, once it has sent this much. */
+  private static final int MAX_TURN_BYTES = 256 << 10;
+
   private static final int MAX_REMEMBERED = 1 << 14;
 
   private final int shard;
@@ -121,9 +124,18 @@ final class UrgentWatches {
       var channel = queue.pollFirstEntry();
       var after = channel.getValue().isEmpty() ? sender.sentUpTo() : channel.getValue();
       var workflows = index.waitingOn(channel.getKey(), after, TURN);
-      for (var wait : workflows.stream().flatMap(id -> index.waitOf(id).stream()).toList()) {
-        sender.send(wait);
-        work += wait.getBlocked().getUntilCount() + wait.getBlocked().getClaimsCount();
+      long bytes = 0;
+      for (var id : workflows) {
+        for (var wait : index.waitOf(id).stream().toList()) {
+          sender.send(wait);
+          work += wait.getBlocked().getUntilCount() + wait.getBlocked().getClaimsCount();
+          bytes += wait.getSerializedSize();
+        }
+        if (bytes > MAX_TURN_BYTES) {
+          queue.put(channel.getKey(), id);
+          goOn();
+          return;
+        }
       }
       if (workflows.size() == TURN) {
         queue.put(channel.getKey(), workflows.getLast());

@@ -43,6 +43,7 @@ final class WatchStream {
 
   private @Nullable PendingRequest sending;
   private @Nullable PendingRequest polling;
+  private long unsentBytes;
   private long token;
   private long batches;
   private long received;
@@ -56,12 +57,14 @@ final class WatchStream {
   }
 
   void send(Watch watch) {
-    unsent.put(watch.getWorkflow(), watch);
+    var earlier = unsent.put(watch.getWorkflow(), watch);
+    unsentBytes += watch.getSerializedSize() - (earlier == null ? 0 : earlier.getSerializedSize());
     sendNextBatch();
   }
 
+  /** How many watches are unsent. Large ones count as several, so that this bounds their bytes. */
   int backlog() {
-    return unsent.size();
+    return Math.clamp(unsentBytes / (MAX_BATCH_BYTES / BATCH), unsent.size(), Integer.MAX_VALUE);
   }
 
   void close() {
@@ -84,6 +87,7 @@ final class WatchStream {
       var watch = unsent.pollFirstEntry().getValue();
       batch.addWatches(watch);
       bytes += watch.getSerializedSize();
+      unsentBytes -= watch.getSerializedSize();
     }
     var request = SpaceRequest.newBuilder().setSubscribe(batch);
     sending = router.askSpace(shard, request, 0, it -> onSent(it.getSubscription()));

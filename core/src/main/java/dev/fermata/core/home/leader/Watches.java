@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
@@ -96,13 +97,15 @@ final class Watches implements LeaderTask, WatchStream.Listener {
     var blocked = workflow.blocked();
     var wait = Wait.newBuilder().setWorkflow(workflow.id()).setRevision(workflow.revision());
     boolean wasRecent = recent.remove(workflow.id()) != null;
+    // Large claims are sent at once, since they would pile up here.
+    boolean large = blocked != null && Flows.isLarge(blocked.getSerializedSize());
     if (blocked != null) {
       wait.setBlocked(blocked);
-      if (blocked.getClaimsCount() > 0) {
+      if (blocked.getClaimsCount() > 0 && !large) {
         recent.put(workflow.id(), new RecentWait(wait.build(), loop.millis()));
       }
     }
-    var watches = watchesOf(wait.build(), false);
+    var watches = watchesOf(wait.build(), large);
     if (before != null) {
       var removal = Watch.newBuilder().setWorkflow(workflow.id());
       claimsOf(before, !wasRecent).stream()

@@ -1,6 +1,10 @@
 package dev.fermata.core.home.leader;
 
+import static dev.fermata.core.home.leader.DeferredWorkflows.TO_RUN;
+
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.home.state.Answers;
 import dev.fermata.core.home.state.HistoryPages;
 import dev.fermata.core.home.state.WorkflowState;
@@ -8,6 +12,7 @@ import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Pinger;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Start;
@@ -17,10 +22,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns runnable workflows to workers, and wakes them. A parked workflow has no entry here.
  * Assigning a workflow to a second worker is always safe, since only one of the two can append.
+ *
+ * <p>A large workflow is woken only when there is memory for its history. Until then it is one of
+ * the {@link DeferredWorkflows}, as is one whose attempt to commit has found no room.
  */
 final class WorkflowScheduler implements LeaderTask {
 
@@ -32,6 +42,9 @@ final class WorkflowScheduler implements LeaderTask {
 
     /** Answers that were sent ahead of the log, and that it has not applied yet. */
     int earlyAnswers;
+
+    /** What it is charged, from its wake until its first append. */
+    long bytes;
 
     boolean woken;
     boolean readAgain;
@@ -57,9 +70,22 @@ final class WorkflowScheduler implements LeaderTask {
    */
   private final Map<String, Integer> workers = new LinkedHashMap<>();
 
+  private final DeferredWorkflows deferred;
+  private final MemoryBudget.Account memory;
+  private final IntPredicate hasRoomToCommit;
+
   private long ticks;
 
-  WorkflowScheduler(WorkflowTable workflows, WorkerPool workerPool, Pinger pinger, Loop loop) {
+  WorkflowScheduler(
+      WorkflowTable workflows,
+      WorkerPool workerPool,
+      Pinger pinger,
+      Loop loop,
+      MemoryBudget budget,
+      IntPredicate hasRoomToCommit) {
+    this.deferred = new DeferredWorkflows(budget);
+    this.memory = budget.open(MemoryBudget.Use.WOKEN_WORKFLOWS);
+    this.hasRoomToCommit = hasRoomToCommit;
     this.workflows = workflows;
     this.workerPool = workerPool;
     this.pinger = pinger;
@@ -71,6 +97,7 @@ final class WorkflowScheduler implements LeaderTask {
     var assignment = assignments.get(workflow.id());
     if (assignment != null && assignment.revision != workflow.revision()) {
       assignment.revision = workflow.revision();
+      charge(assignment, 0);
       assignment.activeAt = loop.millis();
       assignment.timeoutMillis = loop.timings().workflow().remindAfterMillis;
       assignment.readAgain = false;
@@ -81,9 +108,9 @@ final class WorkflowScheduler implements LeaderTask {
     if (workflow.hasEnded()) {
       unassign(workflow);
     } else if (workflow.isRunnable()) {
-      sendWake(workflow, assign(workflow), workflow.calls().unseen());
+      wakeOrDefer(workflow, false);
     } else if (assignment != null && assignment.earlyAnswers == 0 && !assignment.readAgain) {
-      assignments.remove(workflow.id());
+      remove(workflow.id());
     }
   }
 
@@ -110,10 +137,82 @@ final class WorkflowScheduler implements LeaderTask {
 
   /** Wakes a workflow because a watch of its blocked branches has fired. */
   void readAgain(WorkflowState workflow) {
+    wakeOrDefer(workflow, true);
+  }
+
+  /** Takes a workflow from its worker until the shard has room for its attempt to commit. */
+  void deferCommit(Append append, int shard) {
+    var id = append.getWorkflow();
+    var old = remove(id);
+    if (old != null) {
+      deferred.add(
+          new DeferredWorkflows.Entry(id, shard, append.getSerializedSize(), old.readAgain));
+    }
+  }
+
+  /** Whether waking the workflow needs memory that it cannot have yet. */
+  boolean mustWait(WorkflowState workflow) {
+    return (!hasRoom(TO_RUN) || deferred.hasWaiting(TO_RUN))
+        && !assignments.containsKey(workflow.id())
+        && largeBytes(workflow) > 0;
+  }
+
+  boolean isBacklogged() {
+    return deferred.isFull();
+  }
+
+  @Override
+  public void close() {
+    deferred.close();
+    memory.close();
+  }
+
+  private void wakeOrDefer(WorkflowState workflow, boolean readAgain) {
+    if (mustWait(workflow)) {
+      deferred.add(
+          new DeferredWorkflows.Entry(workflow.id(), TO_RUN, largeBytes(workflow), readAgain));
+    } else {
+      wake(workflow, readAgain);
+    }
+  }
+
+  private void wake(WorkflowState workflow, boolean readAgain) {
     var assignment = assign(workflow);
-    assignment.readAgain = true;
-    assignment.woken = false;
+    if (readAgain) {
+      assignment.readAgain = true;
+      assignment.woken = false;
+    }
     sendWake(workflow, assignment, workflow.calls().unseen());
+  }
+
+  private void wakeIfNeeded(String id, boolean readAgain) {
+    var workflow = workflows.find(id);
+    if (workflow != null && (readAgain ? workflow.isOpen() : workflow.isRunnable())) {
+      wake(workflow, readAgain);
+    }
+  }
+
+  private static long largeBytes(WorkflowState workflow) {
+    int bytes = Math.clamp(workflow.historyBytes(), 0, Integer.MAX_VALUE);
+    return Flows.isLarge(bytes) ? bytes : 0;
+  }
+
+  /** Each home may run one large workflow, whatever the others hold. */
+  private boolean hasRoom(int queue) {
+    return queue == TO_RUN ? memory.isEmpty() || !memory.isSpent() : hasRoomToCommit.test(queue);
+  }
+
+  private void charge(Assignment assignment, long bytes) {
+    memory.add(bytes - assignment.bytes);
+    assignment.bytes = bytes;
+  }
+
+  private @Nullable Assignment remove(String id) {
+    var assignment = assignments.remove(id);
+    if (assignment != null) {
+      charge(assignment, 0);
+    }
+    return assignment;
   }
 
   int size() {
@@ -152,6 +251,7 @@ final class WorkflowScheduler implements LeaderTask {
   @Override
   public void tick() {
     workerPool.tick();
+    deferred.release(this::hasRoom, entry -> wakeIfNeeded(entry.workflow(), entry.readAgain()));
     var suspected = new HashSet<String>();
     workers.forEach(
         (worker, lostLinks) -> {
@@ -183,12 +283,12 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private void remind(String id, Assignment old, boolean suspected) {
-    assignments.remove(id);
+    remove(id);
     var workflow = workflows.find(id);
-    if (workflow != null && old.readAgain && workflow.isOpen()) {
-      readAgain(workflow);
-    } else if (workflow != null) {
-      onChange(workflow);
+    if (workflow != null && workflow.hasEnded()) {
+      unassign(workflow);
+    } else {
+      wakeIfNeeded(id, old.readAgain);
     }
     var renewed = assignments.get(id);
     if (renewed != null && !suspected) {
@@ -198,7 +298,12 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private Assignment assign(WorkflowState workflow) {
-    return assign(workflow.id(), workflow.revision());
+    boolean isNew = !assignments.containsKey(workflow.id());
+    var assignment = assign(workflow.id(), workflow.revision());
+    if (isNew) {
+      charge(assignment, largeBytes(workflow));
+    }
+    return assignment;
   }
 
   private Assignment assign(String id, long revision) {
@@ -207,6 +312,7 @@ final class WorkflowScheduler implements LeaderTask {
       assignment =
           new Assignment(workerPool.workerFor(id), loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
+      assignment.readAgain = deferred.remove(id);
       assignment.activeAt = loop.millis();
       assignments.put(id, assignment);
       workers.computeIfAbsent(assignment.worker, pinger::lostLinks);
@@ -238,7 +344,8 @@ final class WorkflowScheduler implements LeaderTask {
 
   /** Tells the workflow's worker to drop it. */
   void unassign(WorkflowState workflow) {
-    var assignment = assignments.remove(workflow.id());
+    deferred.remove(workflow.id());
+    var assignment = remove(workflow.id());
     var worker = assignment == null ? workerPool.workerFor(workflow.id()) : assignment.worker;
     workerPool.send(worker, Wake.newBuilder().setWorkflow(workflow.id()).setEnded(true));
   }

@@ -565,6 +565,10 @@ public final class CallTable {
     return pages.isInRecord() ? 0 : answerBytes + (long) BYTES_OF_A_CALL * numbered.size();
   }
 
+  long answerBytes() {
+    return answerBytes;
+  }
+
   int answerCount() {
     return answered.size();
   }

@@ -566,6 +566,16 @@ public final class WorkflowState {
     return segmentBytes + calls.separateBytes() + largeFields.storedBytes();
   }
 
+  /** About how many bytes a worker needs to run the workflow. */
+  public long historyBytes() {
+    return Math.max(start().getInput().size() + calls.answerBytes(), separateBytes());
+  }
+
+  /** About how many bytes this object holds beyond its record, as of its last read or write. */
+  long loadedBytes() {
+    return Math.max(start().getInput().size(), largeFields.storedBytes() + calls.separateBytes());
+  }
+
   /** Keeps only what a repeated start or a question about its outcome needs. */
   void purge() {
     journal.purge();

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.WorkflowRecord;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowTable {
   private static final int SAVES_IN_MEMORY = 10;
   private static final int MAX_UNCHANGED_IN_MEMORY = 5_000;
+
+  /** Workflows up to this size are limited only by their number. */
+  private static final int SMALL_BYTES = 2 << 10;
+
+  /** The last large workflows that were used stay, since the current command may hold them. */
+  private static final int MIN_LARGE_IN_MEMORY = 4;
 
   /**
    * A changed workflow is written after being idle for this long. That is longer than the gaps
@@ -69,6 +77,12 @@ public final class WorkflowTable {
   /** The ids that {@link #expect} has found unused, so that their starts need not read again. */
   private final Set<String> expected = new HashSet<>();
 
+  /** The sizes of the large workflows in memory, least recently used first. */
+  private final Map<String, Long> large = new LinkedHashMap<>(16, 0.75f, true);
+
+  private long largeBytes;
+  private LongSupplier maxLargeBytes = () -> Long.MAX_VALUE;
+
   private final FlowCache flows = new FlowCache();
   private long saves;
 
@@ -86,6 +100,11 @@ public final class WorkflowTable {
     this.unindexed = new UnindexedWorkflows(store);
     this.callQueue = new CallQueue(store, isOwn);
     this.pins = new Pins(store);
+  }
+
+  /** Bounds the cache in bytes. What is cached has no effect on what a save leaves in the store. */
+  public void limitCache(LongSupplier maxBytes) {
+    maxLargeBytes = maxBytes;
   }
 
   public Pins pins() {
@@ -179,6 +198,10 @@ public final class WorkflowTable {
       workflow.storedIndexEntry = workflow.isUnindexed() ? null : workflow.indexEntry();
       evictOneIfFull();
       inMemory.put(id, workflow);
+      weigh(workflow, stored.length);
+      shrink(false);
+    } else if (!large.isEmpty()) {
+      var _ = large.get(id); // Marks it as used.
     }
     workflow.usedAt = saves;
     return workflow;
@@ -202,6 +225,7 @@ public final class WorkflowTable {
     workflow.usedAt = saves;
     expected.remove(workflow.id());
     inMemory.put(workflow.id(), workflow);
+    weigh(workflow, 0);
     changed(workflow, time);
     return workflow;
   }
@@ -307,6 +331,7 @@ public final class WorkflowTable {
       changed.remove(workflow);
       write(workflow);
     }
+    shrink(true);
   }
 
   public StartIndex startIndex() {
@@ -370,6 +395,7 @@ public final class WorkflowTable {
         return;
       }
       oldestFirst.remove();
+      unweigh(workflow.id());
       if (workflow.isOpen()) {
         flows.put(workflow.id(), workflow.flow());
       }
@@ -388,7 +414,7 @@ public final class WorkflowTable {
   void purgeArchived(long segment, List<String> ids) {
     if (!ids.isEmpty()) {
       histories.delete(segment);
-      ids.forEach(inMemory::remove);
+      ids.forEach(this::uncache);
     }
   }
 
@@ -402,12 +428,12 @@ public final class WorkflowTable {
 
   void deleteArchived(String id, long locator) {
     startIndex.deleteEnded(id, locator);
-    inMemory.remove(id);
+    uncache(id);
     store.delete(Table.RECORDS.key(id));
   }
 
   private void forget(WorkflowState workflow) {
-    inMemory.remove(workflow.id());
+    uncache(workflow.id());
     changed.remove(workflow);
     recentlyChanged.remove(workflow);
   }
@@ -417,9 +443,53 @@ public final class WorkflowTable {
       return;
     }
     var oldestFirst = inMemory.values().iterator();
-    if (!changed.contains(oldestFirst.next())) {
-      oldestFirst.remove();
+    var oldest = oldestFirst.next();
+    if (!changed.contains(oldest)) {
+      uncache(oldest.id());
     }
+  }
+
+  /** Evicts large workflows until the rest fit. Changed ones can go only between commands. */
+  private void shrink(boolean mayWrite) {
+    if (large.size() <= MIN_LARGE_IN_MEMORY) {
+      return;
+    }
+    long excess = largeBytes - maxLargeBytes.getAsLong();
+    var evicted = new ArrayList<String>(0);
+    var oldestFirst = large.entrySet().iterator();
+    for (int left = large.size() - MIN_LARGE_IN_MEMORY; left > 0 && excess > 0; left--) {
+      var entry = oldestFirst.next();
+      if (mayWrite || !changed.contains(inMemory.get(entry.getKey()))) {
+        evicted.add(entry.getKey());
+        excess -= entry.getValue();
+      }
+    }
+    for (var id : evicted) {
+      var workflow = Objects.requireNonNull(inMemory.get(id));
+      if (changed.contains(workflow)) {
+        write(workflow);
+      }
+      forget(workflow);
+    }
+  }
+
+  private void weigh(WorkflowState workflow, int recordBytes) {
+    unweigh(workflow.id());
+    long bytes = recordBytes + workflow.loadedBytes();
+    if (bytes > SMALL_BYTES && inMemory.containsKey(workflow.id())) {
+      large.put(workflow.id(), bytes);
+      largeBytes += bytes;
+    }
+  }
+
+  private void unweigh(String id) {
+    var bytes = large.remove(id);
+    largeBytes -= bytes == null ? 0 : bytes;
+  }
+
+  private void uncache(String id) {
+    inMemory.remove(id);
+    unweigh(id);
   }
 
   private void writeChanged() {
@@ -429,9 +499,12 @@ public final class WorkflowTable {
   }
 
   private void write(WorkflowState workflow) {
-    store.put(Table.RECORDS.key(workflow.id()), prepare(workflow).toByteArray());
+    var record = prepare(workflow).toByteArray();
+    store.put(Table.RECORDS.key(workflow.id()), record);
     if (workflow.isDormant()) {
-      inMemory.remove(workflow.id());
+      uncache(workflow.id());
+    } else {
+      weigh(workflow, record.length);
     }
   }
 

@@ -88,7 +88,7 @@ public final class SpaceLeader {
     this.timestampCache = new TimestampCache(sequencer);
     this.snapshotReader = new SnapshotReader(space, deadlines, scheduler, timestampCache);
     this.changeWaiters = new ChangeWaiters(space, deadlines);
-    this.watchers = new Watchers(space, deadlines, indexer);
+    this.watchers = new Watchers(space, deadlines, indexer, scheduler.memory());
     this.subscribers = new Subscribers(watchers, deadlines, loop);
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
     this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);
@@ -129,6 +129,7 @@ public final class SpaceLeader {
 
   /** Drops every open request. Their senders retry with the next leader. */
   public void close() {
+    watchers.close();
     closed = true;
     space.observe(Space.NOBODY);
     indexer.close();

@@ -96,7 +96,7 @@ public final class Subscribers {
     boolean renewed;
 
     /**
-     * Whether a watch was refused for lack of room. The subscription is then ended at the next
+     * Whether a claim was refused for lack of room. The subscription is then ended at the next
      * lease check, so the home sends its watches again, which amounts to polling.
      */
     boolean overflowed;
@@ -172,8 +172,10 @@ public final class Subscribers {
         var entry = new Entry(watch);
         entries.put(entry.workflow, entry);
         if (!watchers.add(entry, watch.getClaimsList())) {
-          entries.remove(entry.workflow);
           overflowed = true;
+          if (!entry.isWatching()) {
+            entries.remove(entry.workflow);
+          }
         }
       }
     }

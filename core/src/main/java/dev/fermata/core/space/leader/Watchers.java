@@ -2,6 +2,7 @@ package dev.fermata.core.space.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Pattern;
@@ -41,8 +42,13 @@ final class Watchers {
 
   private static final int TESTS_FOR_A_CHANGE = 4;
 
-  /** The limit on watched claims, which take about a kilobyte of memory each. */
-  private static final int MAX_INTERESTS = 1 << 21;
+  /** The approximate memory of an interest, and of a topic besides its pattern. */
+  private static final int INTEREST_BYTES = 256;
+
+  private static final int TOPIC_BYTES = 512;
+
+  /** Larger claims get only half of the memory, so that a few cannot keep the usual ones out. */
+  private static final int SMALL_CLAIM_BYTES = 1 << 10;
 
   /** Small enough that sums of copies cannot wrap. */
   private static final long MAX_COPIES = Bounds.MAX / 4;
@@ -82,6 +88,10 @@ final class Watchers {
     private List<Interest> interests = List.of();
 
     abstract void fire();
+
+    boolean isWatching() {
+      return !interests.isEmpty();
+    }
   }
 
   /** The interests in one pattern. */
@@ -124,9 +134,10 @@ final class Watchers {
   private boolean sliceIsDue;
   private int firesLeft;
   private long nextNumber;
-  private int interests;
+  private final MemoryBudget.Account memory;
 
-  Watchers(Space space, DeadlineQueue deadlines, Indexer indexer) {
+  Watchers(Space space, DeadlineQueue deadlines, Indexer indexer, MemoryBudget budget) {
+    this.memory = budget.open(MemoryBudget.Use.WATCHES);
     this.indexer = indexer;
     this.space = space;
     this.deadlines = deadlines;
@@ -134,18 +145,21 @@ final class Watchers {
 
   /**
    * Fires at once if a claim without conditions is false already. The others are counted from
-   * {@link #wakeUnlessDue} on. Returns false if there is no room for the watch.
+   * {@link #wakeUnlessDue} on. Returns false if there was no room for some claims. The rest are
+   * watched.
    */
   boolean add(Watcher watcher, List<Claim> claims) {
     if (claims.stream().anyMatch(it -> it.getPattern().getConditionsCount() == 0 && isFalse(it))) {
       watcher.fire();
       return true;
     }
-    if (interests + claims.size() > MAX_INTERESTS) {
-      return false;
-    }
+    boolean complete = true;
     var added = new ArrayList<Interest>(claims.size());
     for (var claim : claims) {
+      if (claim.getSerializedSize() > SMALL_CLAIM_BYTES ? memory.isHalfSpent() : memory.isSpent()) {
+        complete = false;
+        continue;
+      }
       var bounds = Bounds.of(claim);
       if (bounds.hasFloor()) {
         added.add(register(Role.FLOOR, bounds.min(), watcher, claim));
@@ -156,7 +170,11 @@ final class Watchers {
       }
     }
     watcher.interests = List.copyOf(added);
-    return true;
+    return complete;
+  }
+
+  void close() {
+    memory.close();
   }
 
   void remove(Watcher watcher) {
@@ -296,10 +314,11 @@ final class Watchers {
     if (topic == null) {
       topic = new Topic(pattern);
       watched.put(pattern, topic);
+      memory.add(TOPIC_BYTES + pattern.getSerializedSize());
     }
     var interest = new Interest(role, bound, nextNumber++, watcher, topic);
     topic.interests.add(interest);
-    interests++;
+    memory.add(INTEREST_BYTES);
     if (pattern.getConditionsCount() > 0) {
       addCopies(uncounted, topic, role == Role.TAKER ? bound + 1 : 0);
     }
@@ -309,10 +328,11 @@ final class Watchers {
   private void unregister(Interest interest) {
     var topic = requireNonNull(interest.topic);
     topic.interests.remove(interest);
-    interests--;
+    memory.add(-INTEREST_BYTES);
     if (topic.interests.isEmpty()) {
       var watched = requireNonNull(topics.get(topic.pattern.getChannel()));
       watched.remove(topic.pattern);
+      memory.add(-TOPIC_BYTES - topic.pattern.getSerializedSize());
       if (watched.isEmpty()) {
         topics.remove(topic.pattern.getChannel());
       }

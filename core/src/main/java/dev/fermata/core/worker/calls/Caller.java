@@ -1,6 +1,7 @@
 package dev.fermata.core.worker.calls;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.port.CallTransport;
@@ -123,6 +124,7 @@ public final class Caller {
   private final Loop loop;
   private final CallTransport callTransport;
   private final GrantTimer grantTimer;
+  private final MemoryBudget.Account unlogged;
 
   /** The number of unanswered requests to homes and to the control group. */
   private int openRequests;
@@ -130,7 +132,14 @@ public final class Caller {
   private int inFlight;
   private long lastFirstSendAt;
 
+  /** For a caller whose memory is not limited. */
   public Caller(Router router, Loop loop, CallTransport callTransport) {
+    this(router, loop, callTransport, new MemoryBudget(Long.MAX_VALUE));
+  }
+
+  /** The transport reads large answers only while the budget has room for unlogged ones. */
+  public Caller(Router router, Loop loop, CallTransport callTransport, MemoryBudget budget) {
+    this.unlogged = budget.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
     this.router = router;
     this.loop = loop;
     this.callTransport = callTransport;
@@ -332,7 +341,10 @@ public final class Caller {
   }
 
   private void deliver(Input.Builder input) {
-    router.askHome(input.getWorkflow(), HomeRequest.newBuilder().setInput(input), counted(_ -> {}));
+    var request = HomeRequest.newBuilder().setInput(input);
+    long bytes = request.getInput().getSerializedSize();
+    unlogged.add(bytes);
+    router.askHome(input.getWorkflow(), request, counted(_ -> unlogged.add(-bytes)));
   }
 
   /** Converts a call's result into a report for the home, which alone decides whether to retry. */

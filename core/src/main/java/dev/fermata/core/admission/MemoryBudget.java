@@ -1,0 +1,95 @@
+package dev.fermata.core.admission;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Divides a node's heap among the things that grow with its load. All lanes share it. Each {@link
+ * Use} has a share of its own, so that none can take the room that another needs to finish.
+ *
+ * <p>It only counts. A holder that finds its share spent drops what it can rebuild, or leaves work
+ * in the store for later.
+ */
+public final class MemoryBudget {
+  /** What memory is held for. The rest of the heap is for requests, logs and garbage. */
+  public enum Use {
+    /** Workers' idle executions. They are charged their garbage too, so they hold much less. */
+    IDLE_RUNS(4),
+    /** The claims that shards' leaders watch. */
+    WATCHES(4),
+    /** The workflows that the replicas of homes have cached. */
+    CACHED_WORKFLOWS(16),
+    /** Open attempts to commit. Only leaders are charged, though followers hold them too. */
+    ATTEMPTS(16),
+    /** The histories of large workflows that have been woken. Each is held several times over. */
+    WOKEN_WORKFLOWS(32),
+    /** Large answers that services are sending. Each is charged as the largest possible. */
+    ANSWERS_BEING_READ(64),
+    /** Answers that are on their way to their homes' logs. */
+    UNLOGGED_ANSWERS(64),
+    /** The entries of workflows that wait in the store for room. */
+    DEFERRED_WORKFLOWS(32);
+
+    private final int heapDivisor;
+
+    Use(int heapDivisor) {
+      this.heapDivisor = heapDivisor;
+    }
+  }
+
+  /** What one holder has of a share. It belongs to one lane. */
+  public final class Account {
+    private final Use use;
+    private long bytes;
+    private boolean closed;
+
+    private Account(Use use) {
+      this.use = use;
+    }
+
+    /** Charges these bytes, or returns them if the number is negative. */
+    public void add(long more) {
+      if (!closed) {
+        bytes += more;
+        used.addAndGet(use.ordinal(), more);
+      }
+    }
+
+    public boolean isEmpty() {
+      return bytes == 0;
+    }
+
+    /** Whether the node's holders have together used up the share. */
+    public boolean isSpent() {
+      return used.get(use.ordinal()) >= share(use);
+    }
+
+    public boolean isHalfSpent() {
+      return used.get(use.ordinal()) >= share(use) / 2;
+    }
+
+    /** Returns all its bytes. Later charges are ignored. */
+    public void close() {
+      add(-bytes);
+      closed = true;
+    }
+  }
+
+  private final long heapBytes;
+  private final AtomicLongArray used = new AtomicLongArray(Use.values().length);
+
+  public MemoryBudget(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
+  public Account open(Use use) {
+    return new Account(use);
+  }
+
+  public long share(Use use) {
+    return heapBytes / use.heapDivisor;
+  }
+
+  public long used(Use use) {
+    return used.get(use.ordinal());
+  }
+}

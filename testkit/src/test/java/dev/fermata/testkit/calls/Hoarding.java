@@ -1,0 +1,69 @@
+package dev.fermata.testkit.calls;
+
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+import java.time.Instant;
+
+/** Workflows that each hold much, in one way. */
+public final class Hoarding {
+  public record Doc(String text) {}
+
+  public record Report(long dueMillis, String text) {}
+
+  public record Filing(String key, int bytes) {}
+
+  private static final Channels<Doc> DOCS = Channels.named("docs", Doc.class);
+  private static final Channels<Doc> APPROVALS = Channels.named("approvals", Doc.class);
+
+  private Hoarding() {}
+
+  @Workflow
+  public static int due(Flow flow, Report report) {
+    flow.sleep(Duration.between(flow.now(), Instant.ofEpochMilli(report.dueMillis())));
+    return report.text().length();
+  }
+
+  @Workflow
+  public static String file(Flow flow, Filing filing) {
+    flow.put(DOCS.at(filing.key()), new Doc("x".repeat(filing.bytes())));
+    return "filed";
+  }
+
+  @Workflow
+  public static String approve(Flow flow, Filing filing) {
+    flow.put(APPROVALS.at(filing.key()), new Doc("yes"));
+    return "approved";
+  }
+
+  @Workflow
+  public static int review(Flow flow, Filing filing) {
+    var doc = flow.take(DOCS.at(filing.key()));
+    flow.take(APPROVALS.at(filing.key()));
+    return doc.text().length();
+  }
+
+  /** Ends only if somebody else takes the document that it has read. */
+  @Workflow
+  public static String guard(Flow flow, Filing filing) {
+    if (!flow.readAll(DOCS.at(filing.key())).isEmpty()) {
+      flow.read(APPROVALS.at("never"));
+    }
+    return "gone";
+  }
+
+  @Workflow
+  public static String split(Flow flow, Filing filing) {
+    flow.read(APPROVALS.at(filing.key()));
+    for (int i = 0; i < 4; i++) {
+      flow.startAfterCommit("part", new Doc("x".repeat(filing.bytes())));
+    }
+    return "split";
+  }
+
+  @Workflow
+  public static int part(Flow flow, Doc part) {
+    return part.text().length();
+  }
+}

@@ -1,0 +1,211 @@
+package dev.fermata.testkit.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.admission.MemoryBudget.Use;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.sandbox.Guard;
+import dev.fermata.core.sandbox.Isolation;
+import dev.fermata.core.sandbox.Usage;
+import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.workflow.Program;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Each load needs more than the heap, and must still end. */
+class MemoryBudgetTest {
+  private static final ByteString JAR = Program.pack(List.of(Hoarding.class));
+  private static final int HEAP_BYTES = 4 << 20;
+  private static final int COUNT = 60;
+  private static final int BYTES = 100_000;
+
+  private long allocatedInAStep;
+
+  private final Guard guard =
+      new Guard() {
+        @Override
+        public <T> T call(Usage usage, Limits limits, Supplier<T> code) {
+          usage.add(0, allocatedInAStep);
+          return code.get();
+        }
+      };
+
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(
+          2, Budgets.DEFAULT.withHeapBytes(HEAP_BYTES), new Isolation(guard, null, Long.MAX_VALUE));
+
+  MemoryBudgetTest() {
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(JAR, Map.of(), then));
+  }
+
+  @Test
+  void largeClaimsAreWatchedOnlyWhileTheyFitAndTheirWorkflowsStillWake() {
+    for (int i = 0; i < COUNT; i++) {
+      start("file" + i, "file", filing("d" + i, BYTES));
+      cluster.result("file" + i);
+      start("w" + i, "review", filing("d" + i, 0));
+    }
+    var last = "d" + (COUNT - 1);
+    start("guard", "guard", filing(last, 0));
+    cluster.pass(Duration.ofSeconds(100));
+    assertThat(used(Use.WATCHES)).isBetween(1L, HEAP_BYTES / 4L);
+
+    start("approve", "approve", filing(last, 0));
+    cluster.pass(Duration.ofSeconds(1));
+    assertThat(cluster.status("w" + (COUNT - 1)).getEnding().getCommitted()).isTrue();
+    assertThat(cluster.result("guard")).isEqualTo("gone");
+  }
+
+  @Test
+  void commitsForAShardThatIsDownWaitInTheStoreAndThenStartsAreRefused() {
+    var key = namesOn(1).findFirst().orElseThrow();
+    var attempts = new ArrayList<HomeCommand>();
+    onHomeCommand(
+        command -> {
+          if (command.getAppend().hasAttempt()) {
+            attempts.add(command);
+          }
+        });
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    var ids = namesOn(0).limit(200).toList();
+    var healthy = filing(ids.getFirst(), 30_000);
+    var accepted = new ArrayList<String>();
+    for (var id : ids) {
+      if (tryToStart(id, "file", filing(key, 30_000)) instanceof Outcome.Done) {
+        accepted.add(id);
+      }
+      if (accepted.size() == COUNT) {
+        var other = namesOn(0).skip(ids.size()).findFirst().orElseThrow();
+        start(other, "file", healthy);
+        assertThat(cluster.result(other)).isEqualTo("filed");
+      }
+    }
+    assertThat(attempts.size()).isLessThan(20);
+    assertThat(accepted.size()).isBetween(COUNT, ids.size() - 1);
+
+    cluster.failOver();
+    cluster.pass(Duration.ofSeconds(5));
+    accepted.forEach(id -> assertThat(cluster.result(id)).isEqualTo("filed"));
+    assertThat(used(Use.ATTEMPTS) + used(Use.DEFERRED_WORKFLOWS)).isZero();
+  }
+
+  @Test
+  void workflowsWithLargeInputsDoNotStayCached() {
+    startSleepers(BYTES);
+    cluster.pass(Duration.ofSeconds(60));
+    IntStream.range(0, COUNT).forEach(i -> cluster.status("w" + i));
+    long before = cluster.reads;
+    IntStream.range(0, COUNT).forEach(i -> cluster.status("w" + i));
+    assertThat(cluster.reads - before).isGreaterThanOrEqualTo(COUNT);
+  }
+
+  @Test
+  void largeWorkflowsThatAreDueTogetherRunAFewAtATime() {
+    long due = startSleepers(BYTES);
+    cluster.pass(Duration.ofMillis(due - wallMillis() - 1_000));
+    cluster.commitMillis = 20;
+    assertThat(mostInMemoryFor(Duration.ofSeconds(5))).isBetween(1, COUNT / 4);
+    IntStream.range(0, COUNT).forEach(i -> assertThat(cluster.result("w" + i)).isEqualTo("100000"));
+    assertThat(used(Use.WOKEN_WORKFLOWS)).isZero();
+  }
+
+  @Test
+  void sleepersThatEachKeepALittleAreEvictedWhenTheyKeepMuchInSum() {
+    allocatedInAStep = BYTES;
+    long due = startSleepers(1);
+    cluster.pass(Duration.ofSeconds(5));
+    assertThat(cluster.lane().workflowsInMemory()).isLessThan(COUNT / 4);
+    cluster.pass(Duration.ofMillis(due - wallMillis()));
+    IntStream.range(0, COUNT).forEach(i -> assertThat(cluster.result("w" + i)).isEqualTo("1"));
+  }
+
+  @Test
+  void endingsWithLargeSuccessorsTakeTurns() {
+    IntStream.range(0, COUNT).forEach(i -> start("w" + i, "split", filing("go", BYTES)));
+    cluster.pass(Duration.ofSeconds(5));
+    cluster.commitMillis = 20;
+    var endingsByTime = new HashMap<Long, Integer>();
+    var parts = new ArrayList<String>();
+    onHomeCommand(
+        command -> {
+          var ending = command.getAppend().getEnding();
+          if (ending.getCommitActions().getWorkflowsCount() > 0) {
+            endingsByTime.merge(cluster.scheduler.millis() / cluster.commitMillis, 1, Integer::sum);
+          } else if (ending.getResult().toStringUtf8().equals("100000")) {
+            parts.add(command.getAppend().getWorkflow());
+          }
+        });
+    start("approve", "approve", filing("go", 0));
+    cluster.pass(Duration.ofSeconds(120));
+    assertThat(endingsByTime.values()).allMatch(endings -> endings <= COUNT / 6);
+    assertThat(parts).doesNotHaveDuplicates().hasSize(4 * COUNT);
+  }
+
+  private long startSleepers(int bytes) {
+    long due = wallMillis() + 200_000;
+    var input = "{\"dueMillis\":" + due + ",\"text\":\"" + "x".repeat(bytes) + "\"}";
+    IntStream.range(0, COUNT).forEach(i -> start("w" + i, "due", input));
+    return due;
+  }
+
+  private int mostInMemoryFor(Duration time) {
+    int[] most = {0};
+    cluster.scheduler.runUntil(
+        () -> {
+          most[0] = Math.max(most[0], cluster.lane().workflowsInMemory());
+          return false;
+        },
+        time.toMillis());
+    return most[0];
+  }
+
+  private long wallMillis() {
+    return cluster.scheduler.newLoop().wallMillis();
+  }
+
+  private long used(Use use) {
+    return cluster.lane().scheduler().memory().used(use);
+  }
+
+  private void onHomeCommand(Consumer<HomeCommand> observer) {
+    cluster.onProposal(
+        proposal -> {
+          if (proposal instanceof Command command) {
+            observer.accept(command.getHome());
+          }
+        });
+  }
+
+  private Stream<String> namesOn(int shard) {
+    return Stream.iterate(0, i -> i + 1)
+        .map(i -> "n" + i)
+        .filter(name -> cluster.lane().router().shardOf(name) == shard);
+  }
+
+  private static String filing(String key, int bytes) {
+    return "{\"key\":\"" + key + "\",\"bytes\":" + bytes + "}";
+  }
+
+  private void start(String id, String type, String input) {
+    assertThat(tryToStart(id, type, input)).isInstanceOf(Outcome.Done.class);
+  }
+
+  private Outcome<Status> tryToStart(String id, String type, String input) {
+    var json = ByteString.copyFromUtf8(input);
+    return cluster.ask(then -> cluster.lane().clientService().start(id, type, json, "", then));
+  }
+}
