@@ -103,6 +103,9 @@ public final class Formats {
   /** A round of the change feed names the one large commit that shards may send. */
   public static final int ONE_LARGE_COMMIT = 7;
 
+  /** The view says which of a node's processes had its relapses. */
+  public static final int RELAPSED_START = 7;
+
   public static final int NEWEST = 7;
 
   private Formats() {}

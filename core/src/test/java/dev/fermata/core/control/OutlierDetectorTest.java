@@ -27,6 +27,19 @@ class OutlierDetectorTest {
     assertThat(detector.judged(node).getRelapses()).isZero();
   }
 
+  @Test
+  void soDoesARestartThatOnlyTheNextLeaderSees() {
+    var node = NodeInfo.newBuilder().setId("a").setRelapses(4).build();
+    var view = View.newBuilder().setFormat(Formats.NEWEST);
+    var first = new OutlierDetector(view.addNodes(node).build(), Timings.DEFAULT);
+    first.onProcess("a", 7);
+
+    var next = new OutlierDetector(view.setNodes(0, first.judged(node)).build(), Timings.DEFAULT);
+    next.onProcess("a", 8);
+
+    assertThat(next.judged(node).getRelapses()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"410, 20, 0, true", "150, 0, 0, false", "410, 130, 0, false", "410, 20, 5, false"})
   void aMachineIsSetAsideOnlyIfItLosesFarMoreTimeThanTheOthersAndTheyHaveRoom(
