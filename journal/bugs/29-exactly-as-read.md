@@ -27,4 +27,9 @@ A second reviewer ran transactions with 1,000 `exactly` takes or `absent` condit
 - A consumer failed on `{"p": 10.50}`, while a healthy run had the older `{"p": 10.500}`. The move to the dead letters took the older one, and both ended there as 10.50.
 - On a large channel that already had its 24 indexes, 40 `absent` conditions with a number aborted as `too-costly`.
 
-Both were then repaired, with cases in `EqualValuesTest`. A trigger's own transaction takes by bytes again, and the spare indexes of [28](28-equal-tuple-not-matched.md) serve transactions too. The repairs have not been reviewed.
+Both were then repaired, with cases in `EqualValuesTest`. A trigger's own transaction takes by bytes again, and the spare indexes of [28](28-equal-tuple-not-matched.md) serve transactions too.
+
+Another reviewer ran those cases again. The spare indexes held. So did 4,000 random operations on a small channel, with failovers, and 19 transactions that were sent under
+format 6 and repeated under 7, nine of them unanswered when all nodes were killed.
+
+The repair for triggers did not hold: with a real consumer, both tuples still ended in the dead letters as 10.50. A trigger's move only reads `fermata.triggers`, and the repair and its test expect it to take there.

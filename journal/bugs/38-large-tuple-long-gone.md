@@ -22,4 +22,4 @@ On such a channel the candidates of a count are fetched once more, at most one s
 
 ## Review
 
-Read only, by a second reviewer, who found no fault.
+A second reviewer read the change, and found no fault. Another ran transactions with 40 and 100 `absent` conditions on 120 small tuples, beside one or three of 200 kB. All ended rightly.

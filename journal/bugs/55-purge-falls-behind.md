@@ -22,4 +22,5 @@ While a backlog is purged, each write of the shard's log may carry one purge. No
 
 ## Review
 
-Read only, by a second reviewer, who looked for a purge that repeats without progress, and found none.
+A second reviewer looked for a purge that repeats without progress, and found none. Another ran 2,000 results of 33 KB with four failovers. Both shards
+came down to their limit, the purges then stopped, and a parked workflow went on.

@@ -24,3 +24,5 @@ None. The journal's form is unchanged.
 
 A second reviewer read the change, and found no fault in it. The claim on a busy channel was read only. A transaction with 3,000 `absent` conditions
 ended as `internal-error` when it was run, as it did before this fix.
+
+Another reviewer let six transactions race to put a tuple if it is absent, 120 times, on a busy channel of three nodes of which one was killed and restarted. Each time one committed, and five got `no-match`.

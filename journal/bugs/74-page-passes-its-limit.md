@@ -24,4 +24,5 @@ None. Positions keep their form.
 ## Review
 
 A second reviewer read the change, and ran `PositionsTest`. A group has at most five replicas, so no new place is one that an earlier version gives to another voter.
+Another read 1,560 commits at a limit of 1, which were made while one of three nodes was killed and restarted. Each page had one commit.
 No cluster of both versions was run.

@@ -37,4 +37,10 @@ A second reviewer ran 19 further programs, and a consumer. The field was kept, o
 - Once a field is held, each match with a second record parses all the channel's staged tuples. 3,000 puts and reads took 25 s in place of 6.
 - Two odd programs that used to commit now stop. One puts a look-alike of a tuple that a cancelled branch held. The other puts a tuple back and also copies its nested record.
 
-The wait without end and the lost field were then repaired: both stop as `unknown-field`, and both are cases of `TwoRecordsTest`. The quadratic cost is left. The repairs have not been reviewed.
+The wait without end and the lost field were then repaired: both stop as `unknown-field`, and both are cases of `TwoRecordsTest`. The quadratic cost is left.
+
+Another reviewer ran those programs again, and 13 more. Both repairs held, also when a fork waits. These were found, and are not repaired:
+
+- A nested field is still lost. A workflow takes a bare order from one channel, and puts there an equal one whose address comes from another order that had a `zip`. The take and the put cancel out.
+- A workflow that first puts the record with `email` beside a bare look-alike, and then takes one of the two, commits and leaves the bare one.
+- A workflow that takes the tuple with `email` for good, and takes and puts back a bare look-alike, now stops.

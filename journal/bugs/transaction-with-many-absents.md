@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer ran 3,000 `absent` conditions on channels of 0 to 33 tuples, with and without a match, and 9,000 with five failovers. All ended rightly.
