@@ -120,9 +120,10 @@ version was never committed, the one that stands was judged against the design a
 | `RunawayIT`, the workflow `recursion` ([bug 35](bugs/35-stack-depends-on-jit.md)) | It overflows the stack inside the JDK, and was expected to halt, which was the bug. It must now be paused at its line. A new workflow, which recurses in its own code, must halt. | **Right, and as strict.** The old expectation was the bug. Checked by reading. |
 | `RunawayIT`, the workflow `steady` ([bug 65](bugs/65-short-steps-add-up.md)) | Its short steps were expected to add up to a pause, which was the bug. It now has 25 of them, which take over twice the limit, with and without real waits, and must commit while other work goes on. | **Right, and as strict.** The old expectation was the bug. Checked by reading. |
 | The simulation's `PurgeLimit`, `Links` and `ClientLoad` (seed 9338080 had failed) | A child's outcome is no longer kept for its parent's sake, nor while a start of it is on its way. [The system does that now](bugs/02-started-twice.md). | **Stricter.** An exception is gone. |
-| The simulation's load | One more kind of work, the generated programs of `Improvisations` ([bug 1](bugs/01-rewind-repeats-a-call.md)). Nothing is taken away, but every seed tells another story. | **As strict,** judged by reading. No check of an older kind of work changed. Each of those is drawn a little less often, and a seed that once found a bug may no longer find it. |
+| The simulation's load | One more kind of work, the generated programs of `Improvisations` ([bug 1](bugs/01-rewind-repeats-a-call.md)). Nothing is taken away, but every seed tells another story. | **As strict,** judged by reading. No check of an older kind of work changed. Each of those is drawn a little less often, and a seed that once found a bug may no longer find it. A further reader agrees: the model of the new work only adds checks. |
 | `BodyAggregatorTest`, `HostileClientTest` and the fuzzer's `HttpTarget` ([bug 16](bugs/16-unfinished-requests.md); no check was changed) | They pass the new arguments of `BodyAggregator` and `Gateway`, and the first two have new cases. | **As strict,** judged by reading. No assertion was removed or changed. `HttpTarget` also uses the new name of the open access mode. |
 | `PositionsTest` ([bug 74](bugs/74-page-passes-its-limit.md); no expectation was changed) | It tells the voter from a position by the voters' new places within a tick: 0, 8 and 2. | **As strict.** The three places still tell the three voters apart, and any other place now fails the test. It was run, and passes. |
-| `CodecTest`, `RefusalTest` and two lines of `everyday.txt` ([bug 63](bugs/63-replay-from-zero.md)) | They expected that a `StringJoiner` or `StringBuffer` cannot be saved, which was the bug. The first two now use a `StringTokenizer`, and the lines must give Java's result. | **Right, and as strict,** judged by reading. The same messages are demanded for another class that cannot be saved, and the two lines must now give a result. |
-| `LargeWorkflows.reread` ([bug 63](bugs/63-replay-from-zero.md)) | Its loop held a stream in a variable, which a deploy now refuses. The stream is in a list, so it still gets no checkpoint. The assertions are unchanged. | **As strict,** judged by reading. The stream is still used after every wait, so it is held at each. |
-| `aProgramEndsAlikeWhetherOrNotItIsResumed` ([bug 20](bugs/20-resumed-programs-differ.md)) | Two of its five cases are now refused a checkpoint, which the test kit reports as an error. The test demands that report for them. | **As strict for three cases, and narrower for two,** judged by reading. For those it shows that no wrong checkpoint is written. It no longer compares their results after a resumption, which now rests on replay. |
+| `CodecTest`, `RefusalTest` and two lines of `everyday.txt` ([bug 63](bugs/63-replay-from-zero.md)) | They expected that a `StringJoiner` or `StringBuffer` cannot be saved, which was the bug. The first two now use a `StringTokenizer`, and the lines must give Java's result. | **Right, and as strict,** judged by reading. The same messages are demanded for another class that cannot be saved, and the two lines must now give a result. A further reader agrees, and ran them. |
+| `LargeWorkflows.reread` ([bug 63](bugs/63-replay-from-zero.md)) | Its loop held a stream in a variable, which a deploy now refuses. The stream is in a list, so it still gets no checkpoint. The assertions are unchanged. | **As strict,** judged by reading. The stream is still used after every wait, so it is held at each. A further reader agrees, by reading: the test still demands that all 40 events are replayed. |
+| `aProgramEndsAlikeWhetherOrNotItIsResumed` ([bug 20](bugs/20-resumed-programs-differ.md)) | Two of its five cases are now refused a checkpoint, which the test kit reports as an error. The test demands that report for them. | **As strict for three cases, and narrower for two,** judged by reading. For those it shows that no wrong checkpoint is written. It no longer compares their results after a resumption, which now rests on replay. A further reader agrees. |
+| `workflowsShareNoStateThroughTheRecordsOfTheApi` ([bug 21](bugs/21-shared-state-in-records.md)) | It accepted a refusal, or a constant that is not shared. It now demands the refusal, from the test kit and from a deploy, and that the program still loads. | **Stricter,** judged by reading. One of the two outcomes is gone, and the message must name the constant. |

@@ -26,6 +26,8 @@ A workflow of an earlier version gets its notes from the replay that precedes an
 
 - One branch that loops over matched items gets its draws by their count, so an item that moves gets another one. Nothing says which item a draw is for.
   The same holds for forks that are given an index into a shifted list. `KnownRewindBugsTest` shows it, and is expected to fail.
+- An item is known by its first 256 values, six levels deep, and by the first 32 elements of each collection. The JDK's classes count only if they are plain values,
+  so a `BitSet` does not. Items that differ only elsewhere are told apart by their order. `KnownRewindBugsTest` shows that too.
 - A draw that is reached through other callers, or that a migration finds cut off and shifted, is not recognized.
 - A lone fork whose captured values all change counts as the same branch. If a later run has both the old and the new values, one gets new draws.
 - Only a branch's first 200 draws and a workflow's first 60,000 notes are kept.
@@ -51,3 +53,7 @@ A second reviewer broke the first version in five ways, which are fixed and in `
 another call; a migration hid the cut-off forks; items in maps, in groups or with equal hashes were confused; and a draw in a helper method was known by its top line alone.
 The sixth, a fork that is given an index, is left. A purchase that the previous version had parked was rewound after a rolling upgrade, and paid once.
 The independent check found that workflows which stayed in a worker's memory across the switch of the format took no notes. They are now reloaded (`RewindAfterUpgradeTest`).
+
+A further review found that items which are a `URI`, a `Currency`, a `Locale` or an `OptionalInt` all looked alike, so one more item repeated the payments of the others.
+That is fixed (`itemsOfOtherShapesAreKnownToo`). Items that differ only far inside are left. Enums, equal items, channels, operations, nested groups and 600 generated programs held.
+The reload at the switch of the format was only read.

@@ -23,3 +23,5 @@ A few bytes in a workflow's last append.
 ## Review
 
 A second reviewer found that one more draw through a helper method shifted the others. Draws are now known by their whole stack.
+
+In a further review, a draw in a helper that had waited twice kept its value, with and without checkpoints.

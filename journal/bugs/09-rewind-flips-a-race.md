@@ -31,3 +31,7 @@ A second reviewer found a flip that the fixes of 24 and 25 had made: a timer tha
 Calls and takes that lost to a timer now wait for its successor (`aTimerThatHasWonWinsAgainThoughItStartsAgain`).
 The independent check saw races flip that had run during an upgrade, under the old format. Hence the rule above, which has no test of its own.
 A race whose order the previous version has already stored wrongly can still flip.
+
+A further review found a flip that is left. If the winner's branch makes a call before its timer, and the rewind changes that call, nothing holds the loser back while the new call is open.
+A keyed loser is sent again, and can win. `KnownRewindBugsTest.aWinnerThatMustFirstMakeANewCallWinsAgain` is expected to fail, and no fix was tried.
+Two races in a row, a race for each item, and a race against a once call held.

@@ -37,4 +37,5 @@ A checkpoint hashes or compares each key once more. Checkpoints have new shapes,
 
 ## Review
 
-Not yet attacked by a second reviewer.
+It held against a second reviewer, who kept exceptions, entries, singletons with nulls, empty `nCopies` and statistics through a checkpoint and a failover.
+The cursor of enums was not attacked.

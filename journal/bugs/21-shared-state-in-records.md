@@ -27,4 +27,5 @@ A program that an earlier version deployed still shares that state, until it is 
 
 ## Review
 
-Not yet attacked by a second reviewer.
+A second reviewer looked for wrong refusals, and found none among constant channels, operations with retries, and a pattern whose tuple holds a list, a map and an optional.
+No other way to share state was tried.

@@ -31,4 +31,6 @@ The same holds for an unsavable workflow that is read-only, or that began before
 
 ## Review
 
-Not yet attacked by a second reviewer.
+A second reviewer found that a deploy refused waits that cannot repeat: one that is followed by a `return` inside a loop, and one in a `switch` with a guard.
+A loop is now found by the flow of control (`ExactnessTest.aWaitThatCannotRepeatIsNoLoop`). Workflows of 10,500 events that held caught exceptions or joiners were saved, and not paused.
+One that held a `TreeSet` copied from a descending view was paused, since the JDK's reversed comparator cannot be saved.

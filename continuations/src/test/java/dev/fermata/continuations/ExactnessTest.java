@@ -41,6 +41,7 @@ class ExactnessTest {
           new RuntimeException("[B@1").getMessage()                | [B@1
           new Own().toString()                                     | Sample$Own!
           new Bag().toString()                                     | bag[[I]
+          "" + Collections.unmodifiableList(new Bag())             | bag[[I]
           "" + java.util.regex.Pattern.compile("(?<z>.)(?<y>.)(?<x>.)(?<w>.)(?<v>.)").namedGroups() | {z=1, y=2, x=3, w=4, v=5}
           "" + java.time.ZoneId.SHORT_IDS.keySet().stream().limit(4).toList() | [ACT, AET, AGT, ART]
           "" + java.nio.charset.StandardCharsets.UTF_8.aliases()   | [UTF8, unicode-1-1-utf-8]
@@ -116,5 +117,18 @@ class ExactnessTest {
         .asString()
         .contains("Sample.java:4", "java.util.regex.Matcher");
     assertThat(Source.load("", matcher + "host.take(); return m.find();").objections()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "for (int i = 0; i < 3; i++) if (m.find()) { host.take(); return m.group(); }",
+        "switch ((Object) m.group()) { case Integer i -> host.take();"
+            + " case String s when s.isEmpty() -> {} default -> {} } return m.find();"
+      })
+  void aWaitThatCannotRepeatIsNoLoop(String body) {
+    String matcher = "var m = java.util.regex.Pattern.compile(\"a\").matcher(\"aa\");";
+
+    assertThat(Source.load("", matcher + body).objections()).isEmpty();
   }
 }

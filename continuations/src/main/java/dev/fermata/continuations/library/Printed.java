@@ -143,6 +143,7 @@ public final class Printed {
       return Text.nameOf(value);
     }
     return switch (value) {
+      case Object _ when Derived.isUnmodifiableView(value) -> text(Derived.sourceOf(value));
       case Object _ when Derived.isDerived(value.getClass()) -> text(Derived.behind(value));
       case Optional<?> optional ->
           optional.isEmpty() ? "Optional.empty" : "Optional[" + text(optional.get()) + "]";

@@ -37,11 +37,15 @@ final class FrameLayout {
   private final Map<AbstractInsnNode, State> states = new HashMap<>();
   private final Map<Object, AbstractInsnNode> allocations = new HashMap<>();
   private final int firstTemporary;
+  private final AbstractInsnNode[] code;
+  private final List<Edge> edges;
 
   /** Follows javac's own stack maps, so that no class has to be loaded. */
   FrameLayout(String owner, MethodNode method, int firstTemporary) throws AnalyzerException {
     this.firstTemporary = firstTemporary;
-    BitSet[] live = liveness(owner, method);
+    code = method.instructions.toArray();
+    edges = edgesOf(owner, method);
+    BitSet[] live = liveness(code, edges.reversed());
     var types = new AnalyzerAdapter(owner, method.access, method.name, method.desc, null);
     int index = 0;
     for (var instruction : method.instructions) {
@@ -101,6 +105,22 @@ final class FrameLayout {
     return allocations.get(stack.get(stack.size() - operands));
   }
 
+  /** Whether the method can get from this call to the same call again. */
+  boolean isInLoop(MethodInsnNode call) {
+    int start = List.of(code).indexOf(call);
+    var reached = new BitSet();
+    for (boolean grew = true; grew; ) {
+      grew = false;
+      for (Edge edge : edges) {
+        if ((edge.from() == start || reached.get(edge.from())) && !reached.get(edge.to())) {
+          reached.set(edge.to());
+          grew = true;
+        }
+      }
+    }
+    return reached.get(start);
+  }
+
   private State stateAt(MethodInsnNode call) {
     return requireNonNull(states.get(call));
   }
@@ -117,8 +137,7 @@ final class FrameLayout {
   }
 
   /** For each instruction, the locals that may be read from there on before they are written. */
-  private static BitSet[] liveness(String owner, MethodNode method) throws AnalyzerException {
-    AbstractInsnNode[] code = method.instructions.toArray();
+  private static BitSet[] liveness(AbstractInsnNode[] code, List<Edge> edges) {
     BitSet[] live = new BitSet[code.length];
     for (int i = 0; i < code.length; i++) {
       live[i] = new BitSet();
@@ -128,7 +147,6 @@ final class FrameLayout {
         live[i].set(increment.var);
       }
     }
-    List<Edge> edges = edgesOf(owner, method).reversed();
     for (boolean grew = true; grew; ) {
       grew = false;
       for (Edge edge : edges) {

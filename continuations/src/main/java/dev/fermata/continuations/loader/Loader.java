@@ -261,7 +261,6 @@ public final class Loader {
         if (!known.isLibrary(type.name)) {
           UnsavableLocals.check(
               type,
-              method,
               rewriter.layout,
               sites.stream().filter(waits::doesWait).toList(),
               objections::add);

@@ -4,9 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Finds the loops that wait while a variable holds something that no checkpoint can save. Such a
@@ -27,14 +25,10 @@ final class UnsavableLocals {
   private UnsavableLocals() {}
 
   static void check(
-      ClassNode owner,
-      MethodNode method,
-      FrameLayout layout,
-      List<MethodInsnNode> waits,
-      Consumer<Problem> problems) {
+      ClassNode owner, FrameLayout layout, List<MethodInsnNode> waits, Consumer<Problem> problems) {
     for (MethodInsnNode wait : waits) {
       for (var local : layout.liveLocalsAt(wait)) {
-        if (UNSAVABLE.matcher(local.type().getInternalName()).matches() && isInLoop(method, wait)) {
+        if (UNSAVABLE.matcher(local.type().getInternalName()).matches() && layout.isInLoop(wait)) {
           problems.accept(
               new Problem(
                   Code.locationOf(owner, wait),
@@ -44,15 +38,5 @@ final class UnsavableLocals {
         }
       }
     }
-  }
-
-  private static boolean isInLoop(MethodNode method, MethodInsnNode wait) {
-    int index = method.instructions.indexOf(wait);
-    for (var later = wait.getNext(); later != null; later = later.getNext()) {
-      if (later instanceof JumpInsnNode jump && method.instructions.indexOf(jump.label) < index) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -6,15 +6,24 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.net.URI;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.ConcurrentModificationException;
+import java.util.Currency;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +127,9 @@ final class Fingerprints {
       case Integer _, Short _, Byte _, Character _, Boolean _, Float _ -> mix(value.hashCode());
       case Double number -> mix(Double.doubleToLongBits(number));
       case String text -> addText(text);
-      case UUID id -> addText(id.toString());
+      case UUID _, URI _, Currency _, Locale _, Charset _, Pattern _, MathContext _ ->
+          addText(value.toString());
+      case OptionalInt _, OptionalLong _, OptionalDouble _ -> addText(value.toString());
       case BigInteger number -> addNumber(number);
       case BigDecimal number -> {
         mix(number.scale());

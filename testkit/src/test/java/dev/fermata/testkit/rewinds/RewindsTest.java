@@ -198,7 +198,7 @@ class RewindsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"maps", "equalHashes", "groups"})
+  @ValueSource(strings = {"maps", "equalHashes", "groups", "uris", "currencies", "optionals"})
   void itemsOfOtherShapesAreKnownToo(String variant) {
     list(2, 3);
     rewound("paysOddItems", variant, () -> list(1)).result(String.class);

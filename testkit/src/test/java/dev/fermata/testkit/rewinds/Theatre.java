@@ -6,11 +6,14 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Fork;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Currency;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /** Programs whose forks, timers and races depend on what they match. Each ends at a gate. */
 final class Theatre {
@@ -192,6 +195,15 @@ final class Theatre {
                   items.stream().map(item -> Map.of("item", item)).toList(),
                   (branch, map) -> pay(branch, "" + map.get("item")))
               .join();
+      case "uris" ->
+          payEach(flow, items.stream().map(it -> URI.create("/" + it.number())).toList());
+      case "currencies" -> {
+        var codes = List.of("CHF", "EUR", "GBP", "USD");
+        payEach(
+            flow, items.stream().map(it -> Currency.getInstance(codes.get(it.number()))).toList());
+      }
+      case "optionals" ->
+          payEach(flow, items.stream().map(it -> OptionalInt.of(it.number())).toList());
       case "equalHashes" -> {
         var names = List.of("", "AaAa", "AaBB", "BBAa");
         flow.forkEach(items.stream().map(it -> names.get(it.number())).toList(), Theatre::pay)
@@ -231,6 +243,10 @@ final class Theatre {
               return name;
             });
     return pass(flow, flow.call(PAY, new Ask(racers.first(1).getFirst())).text());
+  }
+
+  private static void payEach(Flow flow, List<?> items) {
+    flow.forkEach(items, (branch, item) -> pay(branch, "" + item)).join();
   }
 
   private static String rest(Flow flow) {
