@@ -30,7 +30,11 @@ Until that format is on, no answer is shown to a worker ahead of the log, which 
 A second reviewer found a flip that the fixes of 24 and 25 had made: a timer that had won started again after a new call, and the call that had lost was sent again and won.
 Calls and takes that lost to a timer now wait for its successor (`aTimerThatHasWonWinsAgainThoughItStartsAgain`).
 The independent check saw races flip that had run during an upgrade, under the old format. Hence the rule above, which has no test of its own.
-A race whose order the previous version has already stored wrongly can still flip.
+
+## Open
+
+A race whose order the previous version has already stored wrongly can still flip: 18 of 335 in the independent check's upgrade. `KnownRewindBugsTest` shows it, and is expected to fail.
+The journal has the true order until the rewind cuts it, so a fix could put the answers in that order first. It has not been tried.
 
 A further review found a flip that is left. If the winner's branch makes a call before its timer, and the rewind changes that call, nothing holds the loser back while the new call is open.
 A keyed loser is sent again, and can win. `KnownRewindBugsTest.aWinnerThatMustFirstMakeANewCallWinsAgain` is expected to fail, and no fix was tried.
