@@ -10,7 +10,7 @@ The leader forgot its relay while the poll waited, and answered on the broken li
 
 ## Fix
 
-A route with a relay is kept for 15 minutes, which is longer than any poll.
+A route with a relay is kept for 30 minutes, which is longer than any poll.
 
 ## Test
 

@@ -201,8 +201,8 @@ final class CarriedFields {
       if (Note.isAbout(note, record) && unknown.isLeftOut(record, note.getTuple())) {
         throw stop(
             """
-            The workflow takes two tuples that look alike as a %s, of which one has more fields, \
-            and puts only one of them on '%s'."""
+            The workflow puts a %s that may stand for either of two that it took, and only one \
+            of those has more fields. It puts that on '%s'."""
                 .formatted(record.getSimpleName(), channel));
       }
     }

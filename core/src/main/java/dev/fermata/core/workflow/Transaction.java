@@ -144,7 +144,7 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
   /** A trigger names the stored bytes of the tuple that it moves, and must take no other. */
   private boolean isOfATrigger() {
     return takes.stream()
-        .anyMatch(it -> it.takes() && it.channel().getName().equals(Limits.TRIGGER_CHANNELS));
+        .anyMatch(it -> it.takes() && it.channel().getName().startsWith(Limits.TRIGGER_CHANNELS));
   }
 
   private static Delta put(Json json) {

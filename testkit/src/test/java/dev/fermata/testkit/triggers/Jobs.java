@@ -1,5 +1,6 @@
 package dev.fermata.testkit.triggers;
 
+import java.math.BigDecimal;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
@@ -49,6 +50,17 @@ final class Jobs {
       throw new IllegalStateException("cannot read " + smile.charAt(0));
     }
     flow.put(DONE, new Done(job.name(), 0, 0));
+  }
+
+  public record Price(BigDecimal amount) {}
+
+  /** Refuses a price that has two decimals, and takes its time over any other. */
+  @Workflow
+  public static void price(Flow flow, Price price) {
+    if (price.amount().scale() == 2) {
+      throw flow.abort("too coarse");
+    }
+    flow.sleep(Duration.ofSeconds(10));
   }
 
   @Workflow

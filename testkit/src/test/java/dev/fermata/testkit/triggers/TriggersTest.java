@@ -40,6 +40,17 @@ class TriggersTest {
   }
 
   @Test
+  void aDeadLetterIsTheVeryTupleThatFailedAndNotOneOfEqualValue() {
+    define("{'kind': 'consumer', 'type': 'price', 'channel': 'jobs', 'attempts': 1}");
+    put("jobs", "", "{'amount': 10.500}", 1);
+    put("jobs", "", "{'amount': 10.50}", 1);
+    pass(Duration.ofSeconds(20));
+
+    assertThat(rows("jobs")).isEmpty();
+    assertThat(rows("jobs.dead")).singleElement().matches(row -> row.getCount() == 1);
+  }
+
+  @Test
   void aConsumerKeepsItsLimitThroughFailoversAndConsumesEachCopyOnce() {
     define("{" + CONSUMER + ", 'limit': 3}");
     for (int i = 0; i < 10; i++) {

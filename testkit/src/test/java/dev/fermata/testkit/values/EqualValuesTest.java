@@ -105,22 +105,6 @@ class EqualValuesTest {
   }
 
   @Test
-  void aTriggersMoveTakesTheVeryTupleThatItPuts() {
-    put("jobs", "{'p':10.500}");
-    put("jobs", "{'p':10.50}");
-    put(Limits.TRIGGER_CHANNELS, "{}");
-    var move = "{'take':[{'channel':'%s','key':''},{'channel':'jobs','key':'','exactly':";
-
-    assertThat(transact(move.formatted(Limits.TRIGGER_CHANNELS), "{\"p\":10.50}").getCommitted())
-        .isTrue();
-
-    var jobs = List.of(Patterns.everyKeyOf("jobs"));
-    Snapshots.Reading left =
-        cluster.done(then -> cluster.lane().clientService().read(jobs, 10, null, then));
-    assertThat(left.results().getFirst()).map(Row::getTuple).containsExactly(json("{'p':10.500}"));
-  }
-
-  @Test
   void thousandsOfWholeTuplesAreFoundAbsentOnASmallChannel() {
     assertThat(each("put", "tuple", 30, n -> "{'n':" + n + "}").getCommitted()).isTrue();
 

@@ -14,6 +14,8 @@ final class TwoRecords {
 
   record Customer(String id, String email) {}
 
+  record Letter(int number, Summary to) {}
+
   static final Customer ANN = new Customer("ann", "ann@example.org");
   static final Channels<Summary> SUMMARIES = Channels.named("customers", Summary.class);
   static final Channels<Customer> CUSTOMERS = Channels.named("customers", Customer.class);
@@ -67,6 +69,12 @@ final class TwoRecords {
       case "replace a look-alike" -> {
         flow.take(SUMMARIES.at("bare"));
         flow.put(SUMMARIES.at("bare"), flow.take(here));
+        return "";
+      }
+      case "replace a look-alike inside another" -> {
+        var letters = Channels.named("letters", Letter.class).at("");
+        flow.take(letters);
+        flow.put(letters, new Letter(1, flow.take(here)));
         return "";
       }
       case "look before the take" -> {

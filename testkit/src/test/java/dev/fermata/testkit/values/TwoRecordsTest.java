@@ -1,5 +1,6 @@
 package dev.fermata.testkit.values;
 
+import dev.fermata.api.Channels;
 import static dev.fermata.testkit.values.TwoRecords.ANN;
 import static dev.fermata.testkit.values.TwoRecords.CUSTOMERS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,7 +36,7 @@ class TwoRecordsTest {
         "twice",
         "look too early",
         "wait too early",
-        "replace a look-alike",
+        "replace a look-alike", "replace a look-alike inside another",
         "look before the take"
       })
   void whatMayLoseOrHideTheFieldIsStopped(String job) {
@@ -46,6 +47,8 @@ class TwoRecordsTest {
   private Run work(String job) {
     cluster.put(CUSTOMERS.at("here"), ANN);
     cluster.put(TwoRecords.SUMMARIES.at("bare"), new TwoRecords.Summary("ann"));
+    var letters = Channels.named("letters", TwoRecords.Letter.class).at("");
+    cluster.put(letters, new TwoRecords.Letter(1, new TwoRecords.Summary("ann")));
     return cluster.start("work", new TwoRecords.Job(job));
   }
 }

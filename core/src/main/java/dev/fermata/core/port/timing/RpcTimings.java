@@ -53,7 +53,7 @@ public final class RpcTimings extends TimingGroup {
    * The same for a route with a relay. It outlasts every long poll, whose answer would otherwise be
    * sent on the broken link.
    */
-  public final long forgetRelayTicks = 15 * 60_000 / TICK_MILLIS;
+  public final long forgetRelayTicks = vary(36_000);
 
   public RpcTimings(Variation variation) {
     super(variation);

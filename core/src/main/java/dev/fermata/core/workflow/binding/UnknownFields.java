@@ -57,8 +57,12 @@ public final class UnknownFields {
 
   /** Whether the tuple has a field, at any depth, that this record would lose. */
   public static boolean areIn(ByteString tuple, Class<?> record, Encoding encoding) {
+    return areIn(tuple, JsonType.of(record), encoding);
+  }
+
+  private static boolean areIn(ByteString tuple, JsonType type, Encoding encoding) {
     var unknown = new UnknownFields(encoding);
-    var _ = unknown.find("", Json.parse(tuple), JsonType.of(record));
+    var _ = unknown.find("", Json.parse(tuple), type);
     return !unknown.isEmpty();
   }
 
@@ -105,11 +109,25 @@ public final class UnknownFields {
     return Map.of(restore(Json.parse(tuple), JsonType.of(record), copies).withScale(), copies);
   }
 
-  /** Whether a tuple that reads as this one, but has more fields, was taken and is not put back. */
+  /**
+   * Whether something that reads as this tuple, or as a record in it, but has more fields, was taken
+   * and is not put back.
+   */
   public boolean isLeftOut(Class<?> record, ByteString tuple) {
     rememberAll();
-    return originals.getOrDefault(new Seen(record, tuple), Map.of()).entrySet().stream()
-        .anyMatch(stored -> stored.getValue() > 0 && areIn(stored.getKey(), record, encoding));
+    var leftOut = new ArrayList<Json>();
+    var _ = findLeftOut(Json.parse(tuple), JsonType.of(record), leftOut);
+    return !leftOut.isEmpty();
+  }
+
+  private Json findLeftOut(Json json, JsonType type, List<Json> leftOut) {
+    if (type instanceof RecordOf record && json instanceof Json.Fields) {
+      var stored = originals.getOrDefault(new Seen(record.type(), json.withScale()), Map.of());
+      if (stored.entrySet().stream().anyMatch(it -> it.getValue() > 0 && areIn(it.getKey(), type, encoding))) {
+        leftOut.add(json);
+      }
+    }
+    return mapParts(json, type, (part, partType) -> findLeftOut(part, partType, leftOut));
   }
 
   private void rememberAll() {
