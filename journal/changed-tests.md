@@ -127,3 +127,7 @@ version was never committed, the one that stands was judged against the design a
 | `LargeWorkflows.reread` ([bug 63](bugs/63-replay-from-zero.md)) | Its loop held a stream in a variable, which a deploy now refuses. The stream is in a list, so it still gets no checkpoint. The assertions are unchanged. | **As strict,** judged by reading. The stream is still used after every wait, so it is held at each. A further reader agrees, by reading: the test still demands that all 40 events are replayed. |
 | `aProgramEndsAlikeWhetherOrNotItIsResumed` ([bug 20](bugs/20-resumed-programs-differ.md)) | Two of its five cases are now refused a checkpoint, which the test kit reports as an error. The test demands that report for them. | **As strict for three cases, and narrower for two,** judged by reading. For those it shows that no wrong checkpoint is written. It no longer compares their results after a resumption, which now rests on replay. A further reader agrees. |
 | `workflowsShareNoStateThroughTheRecordsOfTheApi` ([bug 21](bugs/21-shared-state-in-records.md)) | It accepted a refusal, or a constant that is not shared. It now demands the refusal, from the test kit and from a deploy, and that the program still loads. | **Stricter,** judged by reading. One of the two outcomes is gone, and the message must name the constant. |
+| `CodecTest`, `RefusalTest` and two lines of `everyday.txt` ([bug 63](bugs/63-replay-from-zero.md)) | They expected that a `StringJoiner` or `StringBuffer` cannot be saved, which was the bug. The first two now use a `StringTokenizer`, and the lines must give Java's result. | **Right, and as strict,** judged by reading. The same messages are demanded for another class that cannot be saved, and the two lines must now give a result. |
+| `LargeWorkflows.reread` ([bug 63](bugs/63-replay-from-zero.md)) | Its loop held a stream in a variable, which a deploy now refuses. The stream is in a list, so it still gets no checkpoint. The assertions are unchanged. | **As strict,** judged by reading. The stream is still used after every wait, so it is held at each. |
+| `aProgramEndsAlikeWhetherOrNotItIsResumed` ([bug 20](bugs/20-resumed-programs-differ.md)) | Two of its five cases are now refused a checkpoint, which the test kit reports as an error. The test demands that report for them. | **As strict for three cases, and narrower for two,** judged by reading. For those it shows that no wrong checkpoint is written. It no longer compares their results after a resumption, which now rests on replay. |
+| `HttpCallTransportTest` and `ScriptedCluster` ([bug 48](bugs/48-large-answers-fill-the-heap.md); no check was changed) | The first gives its transport a budget of 128 MB, and the second has one more constructor. | Not yet checked. |

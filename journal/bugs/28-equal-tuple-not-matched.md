@@ -38,4 +38,4 @@ A second reviewer ran 42 further spellings, each beside 11 hostile tuples. No sh
 All of these were then repaired, with cases in `EqualValuesTest`. Numeric keys and dates have a normal form, a whole tuple is indexed on small channels too, and a channel keeps eight spare indexes for whole tuples.
 
 Another reviewer ran those cases again, and the repairs held. Of 18 further keys of maps, each beside 10 hostile ones, 16 were found and one cannot be read. A `BigDecimal` key
-that is written `"15e-1"` is read but not matched, which is not repaired. A workflow that was parked under format 6 went on under 7, and committed the right result.
+that is written `"15e-1"` was read but not matched, which is now repaired too. A workflow that was parked under format 6 went on under 7, and committed the right result.

@@ -32,4 +32,5 @@ Both were then repaired, with cases in `EqualValuesTest`. A trigger's own transa
 Another reviewer ran those cases again. The spare indexes held. So did 4,000 random operations on a small channel, with failovers, and 19 transactions that were sent under
 format 6 and repeated under 7, nine of them unanswered when all nodes were killed.
 
-The repair for triggers did not hold: with a real consumer, both tuples still ended in the dead letters as 10.50. A trigger's move only reads `fermata.triggers`, and the repair and its test expect it to take there.
+The repair for triggers did not hold: with a real consumer, both tuples still ended in the dead letters as 10.50. A trigger's move only reads `fermata.triggers`, and the repair and its test expected it to take there.
+That is now repaired, and `TriggersTest.aDeadLetterIsTheVeryTupleThatFailedAndNotOneOfEqualValue` has the reviewer's case with a real consumer.

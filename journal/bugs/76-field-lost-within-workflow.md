@@ -39,8 +39,8 @@ A second reviewer ran 19 further programs, and a consumer. The field was kept, o
 
 The wait without end and the lost field were then repaired: both stop as `unknown-field`, and both are cases of `TwoRecordsTest`. The quadratic cost is left.
 
-Another reviewer ran those programs again, and 13 more. Both repairs held, also when a fork waits. These were found, and are not repaired:
+Another reviewer ran those programs again, and 13 more. Both repairs held, also when a fork waits. These were found:
 
-- A nested field is still lost. A workflow takes a bare order from one channel, and puts there an equal one whose address comes from another order that had a `zip`. The take and the put cancel out.
-- A workflow that first puts the record with `email` beside a bare look-alike, and then takes one of the two, commits and leaves the bare one.
-- A workflow that takes the tuple with `email` for good, and takes and puts back a bare look-alike, now stops.
+- A nested field was still lost, which is now repaired and a case of `TwoRecordsTest`. A workflow takes a bare order from one channel, and puts there an equal one whose address comes from another order that had a `zip`. The take and the put cancel out.
+- A workflow that first puts the record with `email` beside a bare look-alike, and then takes one of the two, commits and leaves the bare one. That is right: a take finds staged tuples first.
+- A workflow that takes the tuple with `email` for good, and takes and puts back a bare look-alike, now stops. That is the price: it cannot be told which of the two it put.

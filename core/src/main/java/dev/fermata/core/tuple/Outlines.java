@@ -105,13 +105,16 @@ public final class Outlines {
   }
 
   private static String key(String key, Outline.Type type) {
-    if (!List.of(Kind.WHOLE_NUMBER, Kind.DOUBLE, Kind.FLOAT).contains(type.getKind())) {
+    var kind = type.getKind();
+    if (!List.of(Kind.WHOLE_NUMBER, Kind.DECIMAL, Kind.DOUBLE, Kind.FLOAT).contains(kind)) {
       return text(key, type);
     }
     try {
-      return Json.parse(ByteString.copyFromUtf8(key)) instanceof Json.Decimal exact
-          ? number(exact, type.getKind()).canonical().toStringUtf8()
-          : key;
+      if (Json.parse(ByteString.copyFromUtf8(key)) instanceof Json.Decimal exact) {
+        return (kind == Kind.DECIMAL ? exact.withScale() : number(exact, kind).canonical())
+            .toStringUtf8();
+      }
+      return key;
     } catch (Json.Malformed _) {
       return key;
     }

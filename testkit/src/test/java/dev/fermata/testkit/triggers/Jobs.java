@@ -1,10 +1,10 @@
 package dev.fermata.testkit.triggers;
 
-import java.math.BigDecimal;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
+import java.math.BigDecimal;
 import java.time.Duration;
 
 /** Workflows that take some time, and leave a record of when they ran. */

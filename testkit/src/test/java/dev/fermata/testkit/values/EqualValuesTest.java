@@ -6,12 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.schema.Ending;
-import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
-import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
-import dev.fermata.core.tuple.Limits;
-import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoder;
@@ -32,14 +28,14 @@ class EqualValuesTest {
       {'at':'2027-03-01T12:00:00+00:00','zoned':'2027-03-01T11:00:00Z[Europe/Oslo]',
        'opens':'09:00:00.000+01:00','period':'P2W','zone':'UTC+1','weight':0.123456789,'size':'MEDIUM',
        'stops':[{'waits':['PT60M','PT1S','PT1H'],'new':1}],'rates':{'PT60S':0.10000000000000000001},
-       'dates':{'1e1':'+02027-03-01'},'months':{'1.50':'+02027-03'},
+       'dates':{'1e1':'+02027-03-01'},'months':{'1.50':{'15e-1':'+02027-03'}},
        'payment':{'kind':'card'},'new':true}""";
   private static final String AS_JAVA_WRITES_IT =
       """
       {'at':'2027-03-01T12:00Z','zoned':'2027-03-01T12:00+01:00[Europe/Oslo]',
        'opens':'09:00+01:00','period':'P14D','zone':'UTC+01:00','weight':0.12345679,'size':'m',
        'holder':null,'seats':0,'stops':[{'note':null,'waits':['PT1H','PT1S']}],'rates':{'PT1M':0.1},
-       'dates':{'10':'2027-03-01'},'months':{'1.5':'2027-03'},
+       'dates':{'10':'2027-03-01'},'months':{'1.5':{'1.5':'2027-03'}},
        'payment':{'kind':'card','last_four':null}}""";
 
   /** Each field is close to the one above, but not equal to it. */
@@ -48,7 +44,7 @@ class EqualValuesTest {
       {'at':'2027-03-01T13:00+01:00','zoned':'2027-03-01T12:00+01:00[Europe/Rome]',
        'opens':'08:00Z','period':'P%dM','zone':'+01:00','weight':0.1234567,'size':'SMALL',
        'holder':'','seats':1,'stops':[{'note':'','waits':['PT1H','PT1S']}],'rates':{'PT1M':0.2},
-       'dates':{'1':'2027-03-01'},'months':{'1.5':'2027-04'},
+       'dates':{'1':'2027-03-01'},'months':{'1.5':{'1.50':'2027-03'}},
        'payment':%s}""";
 
   private final SoloCluster cluster = new SoloCluster(1, 2, _ -> null);

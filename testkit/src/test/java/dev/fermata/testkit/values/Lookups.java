@@ -7,6 +7,7 @@ import dev.fermata.api.Workflow;
 import dev.fermata.testkit.values.Values.Everything;
 import dev.fermata.testkit.values.Values.Payment;
 import dev.fermata.testkit.values.Values.Size;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
@@ -40,7 +41,7 @@ final class Lookups {
       Map<Duration, Double> rates,
       Payment payment,
       Map<Integer, LocalDate> dates,
-      Map<Double, YearMonth> months) {}
+      Map<Double, Map<BigDecimal, YearMonth>> months) {}
 
   private Lookups() {}
 

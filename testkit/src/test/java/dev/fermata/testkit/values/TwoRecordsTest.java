@@ -1,10 +1,10 @@
 package dev.fermata.testkit.values;
 
-import dev.fermata.api.Channels;
 import static dev.fermata.testkit.values.TwoRecords.ANN;
 import static dev.fermata.testkit.values.TwoRecords.CUSTOMERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.api.Channels;
 import dev.fermata.api.Copies;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.TestCluster;
@@ -36,7 +36,8 @@ class TwoRecordsTest {
         "twice",
         "look too early",
         "wait too early",
-        "replace a look-alike", "replace a look-alike inside another",
+        "replace a look-alike",
+        "replace a look-alike inside another",
         "look before the take"
       })
   void whatMayLoseOrHideTheFieldIsStopped(String job) {

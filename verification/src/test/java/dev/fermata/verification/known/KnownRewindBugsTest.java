@@ -1,21 +1,21 @@
 package dev.fermata.verification.known;
 
-import dev.fermata.core.workflow.binding.Encoding;
-import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.Execution;
-import dev.fermata.core.schema.Start;
-import dev.fermata.core.schema.History;
-import dev.fermata.core.schema.Intent;
-import dev.fermata.core.schema.Answer;
-import com.google.protobuf.ByteString;
-import java.util.Objects;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.known.Invoices.Invoice;
 import dev.fermata.verification.known.Invoices.Payment;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class KnownRewindBugsTest {
@@ -102,7 +102,9 @@ class KnownRewindBugsTest {
     if (segment.getCount() > 0) {
       history.addSegments(segment).setUntil(segment.getFrom() + segment.getCount());
     }
-    return progress.getIntentsList().stream().filter(it -> it.getKind() == Intent.Kind.ONCE).toList();
+    return progress.getIntentsList().stream()
+        .filter(it -> it.getKind() == Intent.Kind.ONCE)
+        .toList();
   }
 
   private static Answer echo(Intent call) {

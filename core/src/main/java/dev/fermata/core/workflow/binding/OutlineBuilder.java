@@ -90,7 +90,7 @@ final class OutlineBuilder {
       case EnumOf constants -> aliased(constants).isEmpty();
       case OptionalOf(var item) -> hasOneForm(item);
       case ListOf(var item) -> hasOneForm(item);
-      case MapOf(var key, var value) -> hasOneForm(key) && !isWhole(key) && hasOneForm(value);
+      case MapOf(var key, var value) -> hasOneForm(key) && !isExactNumber(key) && hasOneForm(value);
       case RecordOf _, SealedOf _, SetOf _ -> false;
       case JsonType.Unsupported _ -> true;
     };
@@ -121,7 +121,7 @@ final class OutlineBuilder {
       case MapOf(var key, var value) ->
           outline
               .setKind(Kind.MAP)
-              .addParts(isWhole(key) ? wholeKey() : part(key))
+              .addParts(isExactNumber(key) ? numberKey(key) : part(key))
               .addParts(part(value));
       case RecordOf record -> {
         outline.setKind(Kind.RECORD);
@@ -143,15 +143,15 @@ final class OutlineBuilder {
     return Outline.Part.newBuilder().setType(indexOf(type));
   }
 
-  private Outline.Part.Builder wholeKey() {
-    types.add(Outline.Type.newBuilder().setKind(Kind.WHOLE_NUMBER));
+  private Outline.Part.Builder numberKey(JsonType key) {
+    boolean scaled = key instanceof Scalar scalar && scalar.type == BigDecimal.class;
+    types.add(Outline.Type.newBuilder().setKind(scaled ? Kind.DECIMAL : Kind.WHOLE_NUMBER));
     return Outline.Part.newBuilder().setType(types.size() - 1);
   }
 
-  private static boolean isWhole(JsonType type) {
+  private static boolean isExactNumber(JsonType type) {
     return type instanceof Scalar scalar
         && scalar.kind == Scalar.Kind.NUMBER
-        && scalar.type != BigDecimal.class
         && kindOf(scalar) == Kind.AS_WRITTEN;
   }
 

@@ -110,8 +110,8 @@ public final class UnknownFields {
   }
 
   /**
-   * Whether something that reads as this tuple, or as a record in it, but has more fields, was taken
-   * and is not put back.
+   * Whether something that reads as this tuple, or as a record in it, but has more fields, was
+   * taken and is not put back.
    */
   public boolean isLeftOut(Class<?> record, ByteString tuple) {
     rememberAll();
@@ -123,7 +123,8 @@ public final class UnknownFields {
   private Json findLeftOut(Json json, JsonType type, List<Json> leftOut) {
     if (type instanceof RecordOf record && json instanceof Json.Fields) {
       var stored = originals.getOrDefault(new Seen(record.type(), json.withScale()), Map.of());
-      if (stored.entrySet().stream().anyMatch(it -> it.getValue() > 0 && areIn(it.getKey(), type, encoding))) {
+      if (stored.entrySet().stream()
+          .anyMatch(it -> it.getValue() > 0 && areIn(it.getKey(), type, encoding))) {
         leftOut.add(json);
       }
     }
