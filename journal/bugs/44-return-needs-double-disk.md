@@ -11,8 +11,8 @@ Each copy is written beside the old state, up to eight ran on each lane, and not
 ## Fix
 
 - A copy reserves a quarter more than its old state's size (`RoomForCopies`, shared by all lanes). Copies that do not fit together take turns.
-- If one does not fit even alone, the old state is deleted first, but only if the leader has trimmed past the end of this replica's log. That entry was committed without this replica,
-  so a majority of others has had all that the state holds. The replica keeps its log and its vote. A state that cannot be read is never deleted for room.
+- If one does not fit even alone, the old state is deleted first, but only if the leader has trimmed past the end of this replica's log,
+  and says that a majority of the voters is up and sound now, and holds all that was trimmed. The replica keeps its log and its vote. A state that cannot be read is never deleted for room.
 - The size is only an estimate, so a copy is abandoned when the disk comes within its slack of being full: 32 MB and a twentieth of the states. It is tried again later, alone (`CopyAdmission`).
 - The log that is kept for a follower is trimmed once it is larger than the spare room.
 - A replica that has been told that it needs a copy says so until it has one, so its node is not ready. A learner below the log's floor is not promoted.
@@ -22,13 +22,16 @@ A large compaction needs more room than the slack, with or without a copy.
 
 ## Test
 
-`RoomTest`, whose three cases failed before the fix, and `RoomForCopiesTest`.
+`RoomTest`, whose first three cases failed before the fix, and `RoomForCopiesTest`.
 
 ## Cost
 
 On a tight disk a return takes longer, and a follower may need a copy after a shorter absence. A replica that crashes between deleting its state and finishing the copy counts as a lost disk.
-Each chunk of a copy asks the file system for its free space. No format or message changes.
+Each chunk of a copy asks the file system for its free space. An append that demands a copy has one more field. An older leader never sets it, so nothing is deleted under one.
+A shard that has only its leader and such a replica left waits until somebody makes room.
 
 ## Review
 
-Not yet attacked.
+A second reviewer found that the first version trusted a majority that had *once* had the data. With one other replica wiped, the state was deleted while the leader had the only other copy,
+so one more lost disk would have left nothing to vouch for. The leader's word is now needed. `RoomTest.anOldStateIsKeptWhileOnlyTheLeaderHasANewerOne` failed before that.
+A crash between the deletion and the copy held. Nobody else has reviewed this repair. That word can be as old as a leader's timeout, and knows nothing of damage that no read has met.

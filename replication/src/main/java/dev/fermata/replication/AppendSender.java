@@ -122,7 +122,8 @@ final class AppendSender {
       load(follower, index, flow);
     } else {
       Point applied = guard.owner.applied();
-      send(follower, after(applied.getIndex(), applied.getTerm(), flow).setFloor(log.floor()));
+      var append = after(applied.getIndex(), applied.getTerm(), flow).setFloor(log.floor());
+      send(follower, append.setMajorityHoldsFloor(leadership.majorityHolds(log.floor())));
     }
   }
 

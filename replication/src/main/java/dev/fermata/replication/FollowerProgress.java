@@ -86,6 +86,10 @@ final class FollowerProgress {
     return host.now() - answeredAt < host.timings.raft().leaderTimeoutMillis;
   }
 
+  boolean isSound(Host host) {
+    return isUp(host) && proven && !repairing;
+  }
+
   long silentMillis(long now) {
     return now - Math.max(answeredAt, since);
   }

@@ -50,9 +50,9 @@ final class Guard implements Engine.Listener {
     /**
      * The leader has trimmed entries that this replica lacks, so the replica must copy the state.
      *
-     * @param floor the last of those entries
+     * @param heldByMajority an index that a majority of the voters holds now, or 0
      */
-    void needsCopyFrom(String leader, long floor);
+    void needsCopyFrom(String leader, long heldByMajority);
 
     /** An entry that the log should have could not be read. */
     void onUnreadable(long index);
@@ -251,7 +251,7 @@ final class Guard implements Engine.Listener {
   private void reject(String leader, AppendEntriesFailureResponse failure) {
     Append append = handling.getAppend();
     if (append.getFloor() > engine.commit() && handling.getTerm() == log.term()) {
-      owner.needsCopyFrom(leader, append.getFloor());
+      owner.needsCopyFrom(leader, append.getMajorityHoldsFloor() ? append.getFloor() : 0);
     }
     var rejected =
         Rejected.newBuilder()

@@ -307,6 +307,12 @@ final class Leadership {
     return values[values.length - engine.majority()];
   }
 
+  /** Whether a majority of the voters is up and sound now, and has reached this index. */
+  boolean majorityHolds(long index) {
+    long own = guard.owner.isRepairing() ? 0 : log.last();
+    return reachedByMajority(own, it -> it.isSound(host) ? it.heldIndex : 0) >= index;
+  }
+
   boolean wasHandedOver() {
     return guard.toldToTakeOverIn == term - 1;
   }

@@ -598,12 +598,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   @Override
-  public void needsCopyFrom(String leader, long floor) {
+  public void needsCopyFrom(String leader, long heldByMajority) {
     repair.onCopyOffered(leader);
     needsCopyAt = committed.index();
-    // An entry after this whole log was committed without it, so a majority of others has had all
-    // that the state holds.
-    boolean expendable = floor > log.last() && applier.store.savedIndex() > StateStore.GENESIS;
+    // A majority holds an entry after this whole log, and so all that the state holds.
+    boolean expendable =
+        heldByMajority > log.last() && applier.store.savedIndex() > StateStore.GENESIS;
     if (mayBeginCopy(expendable && !applier.store.isUnreadable())) {
       receiver = new CopyReceiver(host, group, leader, 0, this::install);
     }

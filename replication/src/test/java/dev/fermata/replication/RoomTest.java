@@ -6,6 +6,8 @@ import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of a state, and the log that is kept for them, do not fill a disk. */
 class RoomTest {
@@ -36,6 +38,50 @@ class RoomTest {
 
     s.expectWhole("ABC");
     assertThat(peakBytes).isLessThan(capacity);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldStateIsKeptWhileOnlyTheLeaderHasANewerOne(boolean otherReturnsEmpty) {
+    s.c.stop(MemoryDisk::crash);
+    long oldBytes = s.c.disk.usedBytes();
+    limit(s.c, oldBytes * 10 / 7);
+    write(50);
+    s.c.start(false);
+    s.b.stop(MemoryDisk::wipe);
+    if (otherReturnsEmpty) {
+      s.b.start(false);
+    }
+    s.links = (from, _, sent) -> !sent.hasChunk() && !(from == s.a && sent.hasAppend());
+    s.runFor(otherReturnsEmpty ? 1000 : 5000);
+    s.links = (_, _, sent) -> !sent.hasChunk();
+    s.runFor(10_000);
+
+    assertThat(s.c.disk.usedBytes()).isGreaterThan(oldBytes / 2);
+
+    s.connectAll();
+    s.c.disk.setCapacityBytes(Long.MAX_VALUE);
+    if (!otherReturnsEmpty) {
+      s.b.start(false);
+    }
+    s.runFor(60_000);
+    s.expectWhole("ABC");
+  }
+
+  @Test
+  void aReplicaThatCrashesAfterDeletingItsOldStateReturns() {
+    s.c.stop(MemoryDisk::crash);
+    long oldBytes = s.c.disk.usedBytes();
+    limit(s.c, oldBytes * 10 / 7);
+    write(50);
+    s.links = (_, _, sent) -> !sent.hasChunk();
+    s.c.start(false);
+    assertThat(s.runUntil(() -> s.c.disk.usedBytes() < oldBytes / 2, 10_000)).isTrue();
+    s.c.restart(MemoryDisk::crash);
+    s.connectAll();
+    s.runFor(60_000);
+
+    s.expectWhole("ABC");
   }
 
   @Test
