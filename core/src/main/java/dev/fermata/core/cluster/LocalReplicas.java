@@ -95,6 +95,10 @@ public final class LocalReplicas {
   }
 
   public void follow(View view) {
+    // Replicas look themselves up in the router's view, so that must not be the older one.
+    if (view.getVersion() > router.view().getVersion()) {
+      router.see(view);
+    }
     var self = nodeState.self().getNode();
     var mine = Views.groupsOn(view, self);
     List.copyOf(localReplicas.keySet()).stream().filter(not(mine::contains)).forEach(this::retire);
