@@ -37,3 +37,5 @@ A home now refuses the run of a deleted trigger. So a delete first pauses the tr
 
 A second reviewer killed the homes of parents and of 80 children at random, at a retention of 2 s, and deleted and redefined a consumer under a running parent. It held,
 and the change to `PurgeLimit` was judged stricter. Starts that span an upgrade were not tried.
+
+Another deleted two schedules that ran every second, and a consumer, on three real nodes without faults. Each delete succeeded at once, and the schedule that was watched ran no more.

@@ -24,4 +24,4 @@ None.
 
 ## Review
 
-A second reviewer read the change and saw nothing, but ran no case against it.
+A second reviewer tried 18 odd methods and names on three real nodes over HTTP/1.1, as calls and as calls after a commit: empty, `CONNECT`, `PRI`, line breaks, NUL, other alphabets and 100,000 letters. No node exited. HTTP/2 was not tried.

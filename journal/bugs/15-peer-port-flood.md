@@ -28,4 +28,4 @@ If over 512 links are dialled to one node in the same instant (fewer with under 
 
 ## Review
 
-Not yet reviewed.
+A second reviewer opened 47,000 connections from 200 addresses, each with one byte, to two real nodes. Neither exited, and each then had 135 descriptors. A third node that was restarted meanwhile got its view from them, and then met [another bug](crash-at-joining.md).

@@ -32,4 +32,4 @@ The counting was not timed.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer sent 120,000 whole HTTP/2 requests, with 215 tiny headers each and a closed window, to secured nodes with a heap of 1 GB: long polls, `/openapi.yaml` and requests without a token. It held.

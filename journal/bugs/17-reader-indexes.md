@@ -32,4 +32,4 @@ A match on an overlong path scans. A shard with thousands of busy indexed channe
 
 ## Review
 
-Not yet reviewed.
+A second reviewer matched on paths of 1,024 and 1,025 characters, also of wide ones, and on values of 900 kB, on three real nodes. Every answer had the right number of tuples, and no node exited. That run was too small to fill a heap.

@@ -23,4 +23,4 @@ A user who takes the folder's name still denies the node its marks. Each restart
 
 ## Review
 
-A second reviewer read the fix and found nothing, but ran no attack.
+A second reviewer started real nodes with a link to a private folder, a dangling link and a named pipe in the folder's place. Each warned and served, and nothing was written through a link.

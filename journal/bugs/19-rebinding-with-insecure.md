@@ -22,4 +22,4 @@ Clients that reach an `--insecure` node by a name with a dot, other than its `--
 
 ## Review
 
-Not yet reviewed.
+A second reviewer tried a trailing dot, upper case, `127.0.0.1.evil.example`, `localhost.evil.example`, `0x7f.1` and `%2e`. All got 403. That was on loopback nodes, which share the check.

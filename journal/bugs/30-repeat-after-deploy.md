@@ -22,4 +22,4 @@ Format 7. A bad start costs a read at its home, and gets 503 in place of 400 whi
 
 ## Review
 
-A second reviewer read the change and saw nothing, but ran no case against it.
+A second reviewer repeated a start through each of three real nodes after another deploy, and got its outcome. The same id got 409 with another input, and 400 with an unknown type. The input's type was the same in both deploys, so this did not test the fix itself.

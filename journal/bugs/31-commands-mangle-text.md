@@ -23,4 +23,4 @@ An argument cannot contain U+FFFD. A command whose reader leaves early, as `head
 
 ## Review
 
-Not yet reviewed.
+A second reviewer gave `put` a key in UTF-8 under `LC_ALL=C`, and one in Latin-1 under a UTF-8 locale. Both were refused with 2. An emoji was stored as given. Lost output was not tried.

@@ -24,4 +24,4 @@ While the log's disk hangs, admins are refused after some 2,500 requests.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer read the change and found nothing. Padded exports were run too, but showed only that a GET's query is never recorded. That is by design, and the guide now says so.

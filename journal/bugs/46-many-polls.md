@@ -25,4 +25,4 @@ A node holds about 125 open requests for each MiB of heap, where it held 250,000
 
 ## Review
 
-Not yet reviewed.
+A second reviewer sent 120,000 whole HTTP/2 requests, with 215 tiny headers each and a closed window, to secured nodes with a heap of 1 GB: long polls, `/openapi.yaml` and requests without a token. It held.

@@ -24,4 +24,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer stored 10,000 keys and 10,000 tuples with equal hashes, and read them and their feed. The longest stall was 0.8 s.

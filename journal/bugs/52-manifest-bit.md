@@ -23,4 +23,4 @@ A start reads each manifest, of at most a few megabytes, once more. A crash with
 
 ## Review
 
-A second reviewer read the fix and found nothing, but ran no attack.
+A second reviewer replaced a real node's manifest by 40 kB of random bytes. The folder was set aside at once.

@@ -26,4 +26,4 @@ The system's errors in a node's log are in English.
 
 ## Review
 
-A second reviewer read the fix and found nothing, but ran no attack.
+A second reviewer put a folder in the place of a manifest. The node does not take that for damage: it refuses to start, and says "Is a directory". That was left as it is. No other case was run.

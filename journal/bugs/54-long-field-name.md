@@ -22,4 +22,4 @@ The client allocates each field name anew. That was not timed.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer tried long numbers, huge exponents, deep nesting, a lone surrogate and NUL. Each was refused with 400, or could be read by `fermata read`.

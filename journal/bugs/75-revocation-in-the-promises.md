@@ -22,4 +22,4 @@ None.
 
 ## Review
 
-Not yet reviewed.
+A second reviewer read the change and found nothing, but ran no case against it.

@@ -24,4 +24,4 @@ One field in gossip. It is sent only by a node without a view, which knows no fo
 
 ## Review
 
-Not yet attacked.
+A second reviewer emptied a real node's record, removed its log, and asked another, blank node to found a cluster with it. That was refused with 409. Removing the record of one node of three showed [another bug](crash-at-joining.md).
