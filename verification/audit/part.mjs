@@ -1,6 +1,7 @@
 // One part of the audit, on a cluster of its own: node part.mjs NAME DIR SEED DEADLINE. It writes DIR/NAME.json.
 import fs from 'node:fs';
 import { checkContract } from './contract/contract.mjs';
+import { checkRules } from './contract/rules.mjs';
 import { verdictOn } from './judge/verdict.mjs';
 import { Backups } from './load/backups.mjs';
 import { Faults } from './load/faults.mjs';
@@ -8,11 +9,13 @@ import { Operations } from './load/operations.mjs';
 import { trial } from './load/trial.mjs';
 import { Cluster } from './rig/cluster.mjs';
 import { writeLines } from './rig/lines.mjs';
+import { roughVerdictOn } from './rough/judge.mjs';
+import { ROUGH_PARTS, roughTrial } from './rough/parts.mjs';
 
 const RUSH_PER_SECOND = 60;
 
 const [name, dir, seed, deadline] = process.argv.slice(2);
-const cluster = new Cluster(`${dir}/${name}`, name === 'upgrade' ? process.env.OLD_FERMATA_HOME : undefined);
+const cluster = new Cluster(`${dir}/${name}`, ['upgrade', 'parked', 'old-backup'].includes(name) ? process.env.OLD_FERMATA_HOME : undefined);
 
 async function underFaults(nodes, replicas, perSecond = 0) {
   await cluster.up(nodes, replicas);
@@ -46,7 +49,15 @@ async function recordAndJudge(options, backups) {
   return verdictOn(lines);
 }
 
+async function underRoughLoad() {
+  const lines = await roughTrial(name, cluster, Number(seed), Number(deadline));
+  await cluster.kill(cluster.nodes);
+  writeLines(`${dir}/${name}.jsonl`, lines);
+  return roughVerdictOn(lines);
+}
+
 const PARTS = {
+  ...Object.fromEntries(ROUGH_PARTS.map((part) => [part, underRoughLoad])),
   '3-replicas': () => underFaults(5, 3),
   '5-replicas': () => underFaults(5, 5),
   '3-nodes': () => underFaults(3, 3),
@@ -67,6 +78,7 @@ const PARTS = {
     const planOf = (operations) => ({ ...operations.resharding, ...backups.during(only(operations.plan, ...faults), operations) });
     return underOperations(5, 3, planOf, backups);
   },
+  rules: () => checkRules(cluster),
   contract: () => checkContract(cluster),
 };
 

@@ -4,6 +4,7 @@ import fs from 'node:fs';
 import path from 'node:path';
 import { verdictOn } from './judge/verdict.mjs';
 import { readLines } from './rig/lines.mjs';
+import { roughVerdictOn, TITLES } from './rough/judge.mjs';
 
 const PROMISES = {
   1: '1. Acknowledged means saved',
@@ -22,7 +23,9 @@ const PROMISES = {
   triggers: 'Each scheduled time runs once, and each tuple expires once and not early',
   backups: 'A backup restores to the whole cluster at one position',
   operations: 'Resharding, upgrades and reboots need no operator',
+  ...TITLES,
   contract: 'The contract, to the letter',
+  rules: 'The rules about values, limits, deploys and disks',
   judge: 'The judge can fail',
 };
 const MOST_SHOWN = 8;
@@ -31,7 +34,9 @@ function load(file) {
   if (!fs.existsSync(file)) return { complaints: [], coverage: {}, notes: ['DID NOT FINISH'], unfinished: true };
   if (!file.endsWith('.jsonl')) return JSON.parse(fs.readFileSync(file, 'utf8'));
   const told = file.replace(/jsonl$/, 'faults');
-  return verdictOn(readLines(file), fs.existsSync(told) ? readLines(told) : []);
+  const lines = readLines(file);
+  if (JSON.parse(lines.at(-1)).rough) return roughVerdictOn(lines);
+  return verdictOn(lines, fs.existsSync(told) ? readLines(told) : []);
 }
 
 const parts = process.argv.slice(2).map((file) => ({ name: path.parse(file).name, ...load(file) }));

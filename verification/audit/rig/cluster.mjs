@@ -39,12 +39,12 @@ export class Cluster extends RemoteCluster {
     this.newCommand = `${ROOT}/fermata`;
   }
 
-  async up(nodes, replicas) {
+  async up(nodes, replicas, nodeFlags = []) {
     const hosts = range(nodes).map((index) => `127.0.1.${index + 1}`);
     const shape = ['--nodes', nodes, '--replicas', replicas, '--shards', 8];
     // Thirteen JVMs that keep being restarted would otherwise spend most of the machine on compiling.
-    const flag = '--jvm-flag=-XX:TieredStopAtLevel=1';
-    await run(this.command, ['up', '--dir', this.dir, ...shape, '--port', 28000, '--hosts', hosts, flag].map(String));
+    const flags = ['--jvm-flag=-XX:TieredStopAtLevel=1', ...nodeFlags.map((flag) => `--node-flag=${flag}`)];
+    await run(this.command, ['up', '--dir', this.dir, ...shape, '--port', 28000, '--hosts', hosts, ...flags].map(String));
     this.replicas = replicas;
     this.upAt = now();
     this.reload();
@@ -105,9 +105,9 @@ export class Cluster extends RemoteCluster {
     return command.with(command.indexOf('-cp') + 1, classes);
   }
 
-  /** It is null for a command that is still running after 30 s. */
-  async exitCodeOf([program, ...words]) {
-    const [code] = await once(spawn(program, words, { stdio: 'ignore', timeout: 30_000, killSignal: 'SIGKILL' }), 'exit');
+  /** It is null for a command that is still running after `timeout`. */
+  async exitCodeOf([program, ...words], timeout = 30_000) {
+    const [code] = await once(spawn(program, words, { stdio: 'ignore', timeout, killSignal: 'SIGKILL' }), 'exit');
     return code;
   }
 

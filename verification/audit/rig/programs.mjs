@@ -8,9 +8,13 @@ const QUICK_START = ['-J-XX:TieredStopAtLevel=1', '-J-XX:+UseSerialGC'];
 
 /** The bytes of a JAR of `programs/NAME.java`, with its `VERSION` set. `command` is the path of `fermata`. */
 export function compile(command, name, version = 0) {
+  const source = fs.readFileSync(new URL(`../programs/${name}.java`, import.meta.url), 'utf8');
+  return compileSource(command, name, source.replace('VERSION = 0', `VERSION = ${version}`));
+}
+
+export function compileSource(command, name, source) {
   return inScratchFolder(command, async (dir, tool) => {
-    const source = fs.readFileSync(new URL(`../programs/${name}.java`, import.meta.url), 'utf8');
-    fs.writeFileSync(`${dir}/${name}.java`, source.replace('VERSION = 0', `VERSION = ${version}`));
+    fs.writeFileSync(`${dir}/${name}.java`, source);
     const home = path.dirname(command);
     await tool('javac', '-proc:none', '-cp', `${home}/lib/*:${home}/cli/target/lib/*`, '-d', 'classes', `${name}.java`);
     await tool('jar', 'cf', 'program.jar', '-C', 'classes', '.');
