@@ -1,6 +1,7 @@
 // One part of the audit, on a cluster of its own: node part.mjs NAME DIR SEED DEADLINE. It writes DIR/NAME.json.
 import fs from 'node:fs';
 import { checkContract } from './contract/contract.mjs';
+import { checkDoors } from './contract/doors.mjs';
 import { checkRules } from './contract/rules.mjs';
 import { verdictOn } from './judge/verdict.mjs';
 import { Backups } from './load/backups.mjs';
@@ -79,6 +80,7 @@ const PARTS = {
     return underOperations(5, 3, planOf, backups);
   },
   rules: () => checkRules(cluster),
+  doors: () => checkDoors(cluster),
   contract: () => checkContract(cluster),
 };
 

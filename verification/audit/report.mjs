@@ -26,6 +26,7 @@ const PROMISES = {
   ...TITLES,
   contract: 'The contract, to the letter',
   rules: 'The rules about values, limits, deploys and disks',
+  doors: 'The doors of a secured cluster',
   judge: 'The judge can fail',
 };
 const MOST_SHOWN = 8;

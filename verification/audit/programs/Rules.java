@@ -73,7 +73,7 @@ public final class Rules {
     var item = flow.take(NARROW.at(job.key()));
     flow.put(NARROW.at(job.key()), job.mode().equals("changed") ? new Narrow(item.number() + 1) : item);
     if (job.mode().equals("widened")) {
-      flow.put(WIDE.at(job.key()), flow.take(WIDE.at(job.key())));
+      flow.put(Channels.named("archive", Wide.class).at(job.key()), flow.take(WIDE.at(job.key())));
     }
     return item.number();
   }
@@ -86,7 +86,7 @@ public final class Rules {
 
   @Workflow
   public static String echo(Flow flow, Job job) {
-    return job.mode();
+    return String.format("%s", List.of(job.mode()));
   }
 
   @Workflow

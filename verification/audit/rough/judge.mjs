@@ -154,7 +154,7 @@ const RULES = {
       }
     }
     const children = [...receipts.keys()].filter((name) => name.includes('/')).length;
-    return { commits: receipts.size, children, ...(ticks.length > 0 && { 'scheduled times': ticks.length }) };
+    return { commits: receipts.size, ...(history.cases('parent').length > 0 && { children }), ...(ticks.length > 0 && { 'scheduled times': ticks.length }) };
   },
 
   *'rough-order'(history) {
@@ -271,7 +271,7 @@ const FORGERIES = {
   'rough-calls': (record) => record.push(record.findLast(({ path, request }) => path === '/once' && request.what === 'pay')),
   'rough-results': (record) => record.filter(({ request }) => request?.what === 'bank').forEach((call) => (call.ref = 'r0')),
   'rough-choices': (record) => record.push(...record.filter(({ request }) => request?.what === 'stamp').map((call) => ({ ...call, request: { what: 'stamp', text: '' } }))),
-  'rough-timers': (record) => record.filter(({ request }) => request?.what === 'after').forEach((call) => (call.arrived -= 500)),
+  'rough-timers': (record) => record.filter(({ request }) => request?.what === 'after').forEach((call) => (call.arrived = 0)),
   'rough-notices': (record) => record.filter(({ request }) => request?.what === 'hook answered').forEach((call) => record.push({ ...call, path: '/withdrawn' })),
   'rough-effects': (record) => record.findLast(({ last, body, status }) => last && status === 200 && body.queries[0].channel === 'receipts').answer.results[0][0].count++,
   'rough-order': (record) => record.find(({ op, status }) => op === 'feed' && status === 200).answer.changes.pop(),

@@ -45,24 +45,29 @@ class RoughTrial extends Faults {
 
   async end(rules) {
     const complete = await Promise.race([this.load.takeStock(this.deadline).then(() => true), sleep(this.deadline - now())]);
+    return this.close(complete, rules);
+  }
+
+  async close(complete, rules) {
     const layout = await this.cluster.layout(this.cluster.nodes[0]);
     await this.recovered();
     this.record.push({ kind: 'end', rough: true, rules, complete: Boolean(complete), layout });
     return this.record.map(lineOf);
   }
 
-  /** Each drain begins just after a split, and its node is destroyed as soon as the command allows it. */
+  /** Once the command has returned, the nodes are destroyed at the worst moment: just after a split onto them, if one comes. */
   async drainWhileResharding(shards) {
     const { cluster } = this;
     const serving = async () => (await cluster.layout(cluster.nodes[0]))?.shards.length ?? 0;
     await this.load.client.insist({ op: 'reshard' }, 'PUT', '/v1/admin/shards', { shards });
-    await until(now() + PATIENCE_MILLIS, async () => (await serving()) > this.layout.shards.length);
     const [staying, leaving] = [cluster.nodes.slice(0, 3), cluster.nodes.slice(3)];
     await Promise.all(leaving.map(async (node) => {
       const drained = await Promise.race([succeeds('drain', node.id, '--cluster', this.urls(staying)), sleep(2 * PATIENCE_MILLIS)]);
       this.expect(`the drain of ${node.id} succeeds`, drained);
       if (!drained) return;
       this.note(`${node.id} was drained when ${await serving()} of ${shards} shards served`);
+      const isUsed = async () => (await cluster.layout(staying[0]))?.shards.some(({ replicas }) => replicas.includes(node.id));
+      this.expect(`${node.id} has no replica after its drain`, !(await until(now() + 5000, isUsed)));
       cluster.nodes.splice(cluster.nodes.indexOf(node), 1);
       await cluster.kill([node]);
       await cluster.wipeDisk(node);
@@ -91,11 +96,9 @@ class RoughTrial extends Faults {
 
   /** Parks workflows at every kind of wait. None of them throws, since an older build may not survive that. */
   async park() {
-    this.load.era = 'old';
+    Object.assign(this.load, { era: 'old', holds: true });
     this.load.start(KINDS.filter((kind) => kind !== 'fails'));
-    await sleep(5000);
-    this.load.holds = true;
-    await sleep(10_000);
+    await sleep(15_000);
   }
 
   async restartAs(node, command) {
@@ -119,7 +122,7 @@ class RoughTrial extends Faults {
     await cluster.kill(cluster.nodes);
     for (const node of cluster.nodes) {
       await cluster.wipeDisk(node);
-      node.command = cluster.upgraded(node);
+      node.command = cluster.upgraded(node).filter((word, index, words) => ![word, words[index - 1]].includes('--cluster-id'));
       cluster.reboot(node);
     }
     await Promise.all(cluster.nodes.map(this.untilLive));
@@ -177,6 +180,16 @@ const PARTS = {
       'drain two nodes during a resharding': () => trial.drainWhileResharding(20),
     });
     return trial.end();
+  },
+
+  async drain(trial) {
+    await trial.cluster.up(5, 3, [], 3);
+    await trial.begin();
+    await trial.load.ballast(1000, 60_000);
+    trial.load.start(['job', 'tally', 'marble', 'lock', 'read']);
+    await sleep(3000);
+    await trial.suffer({ 'drain two nodes during a resharding': () => trial.drainWhileResharding(24), ...trial.usual('kill a minority') });
+    return trial.end(['rough-calls', 'rough-effects', 'rough-order', 'rough-failures', 'rough-ends']);
   },
 
   async parked(trial) {
@@ -273,4 +286,7 @@ const PARTS = {
 export const ROUGH_PARTS = Object.keys(PARTS);
 
 /** Returns the lines of the record. */
-export const roughTrial = (name, cluster, seed, deadline) => PARTS[name](new RoughTrial(cluster, seed, deadline));
+export function roughTrial(name, cluster, seed, deadline) {
+  const trial = new RoughTrial(cluster, seed, deadline);
+  return Promise.race([PARTS[name](trial), sleep(deadline + 5000 - now()).then(() => trial.close(false))]);
+}
