@@ -4,6 +4,8 @@ import { cite, effectsOf } from './history.mjs';
 import { countWhile } from './views.mjs';
 
 export function* feed(history) {
+  const switched = history.all('upgrade')[0]?.switched ?? -Infinity;
+  const older = new Set(history.commits.filter(({ began }) => began < switched).map(({ id }) => id));
   for (const [channel, pages] of groupBy(history.feedPages, ({ channel }) => channel)) {
     const changes = changesOf(history.commits, channel);
     const below = (position) => countWhile(changes, (change) => change.position < position);
@@ -18,14 +20,17 @@ export function* feed(history) {
       }
       const ranks = answer.changes.map(({ position, count }) => `${position}${count < 0 ? 0 : 1}`);
       if (answer.next < after || !equal(ranks, ranks.toSorted())) yield ['feed', `out of order: ${cite(page)}`];
-      // Past its limit, a page may go on only with commits at the very next positions.
-      const beyond = answer.changes.slice(limit - 1).map(({ position }) => BigInt(`0x${position.replace('-', '')}`));
-      if (beyond.some((position, index) => index > 0 && position - beyond[index - 1] > 1n)) yield ['feed', `over the limit: ${cite(page)}`];
+      // A page ends with the commit that fills it. Only an older format's commits at the very next positions may follow that.
+      const beyond = answer.changes.slice(limit - 1);
+      const room = ({ workflow }) => (older.has(workflow) ? 1n : 0n);
+      if (beyond.some((change, index) => index > 0 && numberOf(change) - numberOf(beyond[index - 1]) > room(change))) yield ['feed', `over the limit: ${cite(page)}`];
       const withheld = given.length === 0 && ended - sent < 10_000 && changes.slice(below(after)).find(({ acked }) => acked < sent);
       if (withheld) yield ['feed', `empty, although ${withheld.workflow} had been acknowledged: ${cite(page)}`];
     }
   }
 }
+
+const numberOf = ({ position }) => BigInt(`0x${position.replaceAll('-', '')}`);
 
 const nameOf = ({ position, workflow, key, tuple, count }) => `${position} ${workflow} ${key} ${canonical(tuple)} ${count}`;
 

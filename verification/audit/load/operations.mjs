@@ -100,7 +100,7 @@ export class Operations extends Faults {
     await this.#restartAs(first, this.cluster.upgraded(first));
     await until(now() + PATIENCE_MILLIS, async () => (await format()) > event.before);
     await sleep(3000);
-    event.after = await format();
+    Object.assign(event, { after: await format(), switched: now() });
     await this.#restartAs(first, first.command, async () => (event.exitOfOldBuild = await this.cluster.exitCodeOf(oldCommand)));
   }
 

@@ -196,7 +196,7 @@ const RULES = {
     const cases = history.cases('fails').filter(({ id }) => history.end(id));
     for (const { id, mode } of cases) {
       const { state, reason } = history.end(id);
-      const reasons = mode === 'tuple' ? ['survived', 'failed', 'halted'] : ['failed', 'halted'];
+      const reasons = ['failed', 'halted', { tuple: 'survived', memory: 'cancelled' }[mode]];
       if (!reasons.includes(reason)) yield `${id} (${mode}) ended as ${state} ${reason}`;
     }
     return history.cases('fails').length > 0 ? { 'programs that threw': cases.length } : { faults: history.all('fault').length };

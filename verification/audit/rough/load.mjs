@@ -203,7 +203,10 @@ export class RoughLoad {
     for (let state = 'running'; state === 'running'; ) {
       await Promise.race([sleep(1000), reached.then(() => until(Infinity, () => gate.isOpen))]);
       if (gate.isReached && !gate.isOpen) continue;
-      state = (await this.client.insist({ op: 'status', id }, 'GET', `/v1/workflows/${id}?wait=5s`)).answer.state;
+      const { answer } = await this.client.insist({ op: 'status', id }, 'GET', `/v1/workflows/${id}?wait=5s`);
+      state = answer.state;
+      // A thrown OutOfMemoryError looks like a true one, for which the documents promise a pause.
+      if (mode === 'memory' && answer.paused?.reason === 'runaway') await this.client.insist({ op: 'cancel', id }, 'DELETE', `/v1/workflows/${id}`);
     }
   }
 
