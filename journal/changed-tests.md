@@ -133,3 +133,5 @@ version was never committed, the one that stands was judged against the design a
 | `HttpCallTransportTest` and `ScriptedCluster` ([bug 48](bugs/48-large-answers-fill-the-heap.md); no check was changed) | The first gives its transport a budget of 128 MB, and the second has one more constructor. | Not yet checked. |
 | `SplitTest`'s helper ([bug 68](bugs/68-split-between-far-nodes.md); no check was changed) | It can put a larger tuple, which one new case asks for. | **As strict,** judged by reading. By default it replaces `{}` by `{}`, so every older case sends the same bytes. |
 | The simulation's `BackupClient` ([bug 13](bugs/13-election-during-restore.md); no check was changed) | It cuts a backup into small pieces before it loads it, also within values. | **As strict in its checks, and faults meet more of a restore,** judged by reading. Every entry and command is still loaded, in order. The simulation no longer loads a piece just as the backup wrote it, and seeds with a restore tell another story. |
+| The audit's rule for the feed's `limit` ([bug 74](bugs/74-page-passes-its-limit.md)) | Restored: a page must end with the commit that fills it. Only commits begun before an upgrade's switch of format may follow it, at the very next positions. | **Stricter,** judged by reading. Without an upgrade it allows nothing beyond the limit. |
+| The audit's rough load, for a thrown `OutOfMemoryError` | Its first run waited for such a workflow to end. It now cancels one that is paused as `runaway`, in that mode alone. | **Right,** judged by reading. Promise W3 allows the pause, and a commit or a node's exit still fails the run. |

@@ -14,6 +14,8 @@ Of 118 promises, **14 are broken**, 96 were kept, and 8 are untested.
    At the two earlier commits it was worse: workflows that were in memory when format 7 was switched on repeated once calls, had early timers and lost keyed calls (bugs 1, 24 and 25). That was fixed, and did not show at e065671e.
 2. **A restart does not always reset how long a slow node must be well.** docs/operating.md says that it "is 5 s again after a restart". At 77808ffa a node was restarted twice, was set aside each time while it was cold, and had to be well for 40 s and then 80 s. It costs only time.
 
+Finding 2 was [fixed afterwards](../bugs/relapses-outlive-a-restart.md), and so were bugs 41, 42, 45 and 48 to 50, on which some verdicts below rest. No run checked those fixes.
+
 ## The runs
 
 Every node was its own process. One cluster ran at a time, on 8 cores of a shared machine. No run that is counted was out of time, and each caught all its forgeries.
@@ -35,7 +37,8 @@ Every node was its own process. One cluster ran at a time, on 8 cores of a share
 | `parked` | 77808ffa | 31 | 5 restarts, 2 | 2,285 | 5,729 | **Failed**: finding 1, with 9 once calls repeated |
 | `rough` | 77808ffa | 32 | 7 | 3,055 | 6,956 | Passed |
 | `parked` | e065671e | 41 | 5 restarts, 2 | 1,990 | 4,937 | **Failed**: finding 1, in races only |
-
+| `reboots` | e065671e | 23 | 10 | 15,136 | 83,466 | Passed |
+| `backups` | e065671e | 24 | 7 | 5,875 | 31,639 | Passed. Five backups were restored; a sixth failed under its fault, and said so |
 
 Two runs were stopped in their first minute, and are not counted: `rough`, to mend the mistake below, and `reboots`, to make way for a newer commit.
 There was no time for `3-replicas` (its faults are all in `3-operated`), `upgrade`, the rushed parts or any part with five replicas.
@@ -135,7 +138,7 @@ And a page of the feed is again held strictly to its `limit`, now that bug 74 is
 | N1 | A node's usual command restarts it, whether its folder is current, old, damaged, empty or missing | Kept | Current, old, empty and missing folders in the loads; a damaged one in `rules`. |
 | N2 | Damage to a file is found without being read by anyone, is reported, and costs only that replica a copy | **Broken** | Open bug 66. `rules`: one flipped bit was found and mended. |
 | N3 | A replaced machine that returns, or a twin, never loses a write or serves a stale read | Kept | `3-operated`: a replaced machine, and a hung one that woke. |
-| N4 | With one node down, another can reboot without an operator | Kept | `reboots`. |
+| N4 | With one node down, another can reboot without an operator | Kept | `reboots`: three reboots beside a dead node. |
 | N5 | After a power cut of all nodes, nothing acknowledged is missing | Kept | `power`: six cuts that dropped unsynced writes, four of them of all nodes, under workflows and calls. |
 | N6 | A full disk or a failed sync never leads to an ack | Kept | `rules`: a full disk. No sync was made to fail. |
 | N7 | A crashed or frozen node's leads and workflows move | Kept | Leads and workflows, in all loads. A rebuild after a lasting death was not judged. |
