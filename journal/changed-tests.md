@@ -130,7 +130,7 @@ version was never committed, the one that stands was judged against the design a
 | `CodecTest`, `RefusalTest` and two lines of `everyday.txt` ([bug 63](bugs/63-replay-from-zero.md)) | They expected that a `StringJoiner` or `StringBuffer` cannot be saved, which was the bug. The first two now use a `StringTokenizer`, and the lines must give Java's result. | **Right, and as strict,** judged by reading. The same messages are demanded for another class that cannot be saved, and the two lines must now give a result. |
 | `LargeWorkflows.reread` ([bug 63](bugs/63-replay-from-zero.md)) | Its loop held a stream in a variable, which a deploy now refuses. The stream is in a list, so it still gets no checkpoint. The assertions are unchanged. | **As strict,** judged by reading. The stream is still used after every wait, so it is held at each. |
 | `aProgramEndsAlikeWhetherOrNotItIsResumed` ([bug 20](bugs/20-resumed-programs-differ.md)) | Two of its five cases are now refused a checkpoint, which the test kit reports as an error. The test demands that report for them. | **As strict for three cases, and narrower for two,** judged by reading. For those it shows that no wrong checkpoint is written. It no longer compares their results after a resumption, which now rests on replay. |
-| `HttpCallTransportTest` and `ScriptedCluster` ([bug 48](bugs/48-large-answers-fill-the-heap.md); no check was changed) | The first gives its transport a budget of 128 MB, and the second has one more constructor. | Not yet checked. |
+| `HttpCallTransportTest` and `ScriptedCluster` ([bug 48](bugs/48-large-answers-fill-the-heap.md); no check was changed) | The first gives its transport a budget of 128 MB, and the second has one more constructor. | **As strict,** judged by reading. No assertion was removed. |
 | `SplitTest`'s helper ([bug 68](bugs/68-split-between-far-nodes.md); no check was changed) | It can put a larger tuple, which one new case asks for. | **As strict,** judged by reading. By default it replaces `{}` by `{}`, so every older case sends the same bytes. |
 | The simulation's `BackupClient` ([bug 13](bugs/13-election-during-restore.md); no check was changed) | It cuts a backup into small pieces before it loads it, also within values. | **As strict in its checks, and faults meet more of a restore,** judged by reading. Every entry and command is still loaded, in order. The simulation no longer loads a piece just as the backup wrote it, and seeds with a restore tell another story. |
 | The audit's rule for the feed's `limit` ([bug 74](bugs/74-page-passes-its-limit.md)) | Restored: a page must end with the commit that fills it. Only commits begun before an upgrade's switch of format may follow it, at the very next positions. | **Stricter,** judged by reading. Without an upgrade it allows nothing beyond the limit. |
