@@ -44,6 +44,7 @@ final class LoneVoterCheck {
   private final AdminJobs.Job<Boolean> job;
   private final Set<String> toldTheirView = new HashSet<>();
   private final Set<String> toldTheirIndex = new HashSet<>();
+  private final long awaitsDrainedUntil;
   private boolean refreshed;
   private long newestVersion;
   private long committedElsewhere;
@@ -56,6 +57,7 @@ final class LoneVoterCheck {
     this.group = group;
     this.log = log;
     var timings = jobs.router.timings().request();
+    awaitsDrainedUntil = jobs.loop.millis() + timings.bootstrapTimeoutMillis / 2;
     job = jobs.begin(timings.bootstrapTimeoutMillis, () -> false, _ -> {});
     job.listen(this::onAnswer);
     if (group != Groups.CONTROL) {
@@ -124,12 +126,24 @@ final class LoneVoterCheck {
       return refreshed && view.getVersion() >= newestVersion;
     }
     var nodes = view.getNodesList().stream().map(NodeInfo::getId);
-    var silent = silent(Stream.concat(nodes, nodeState.settings().seeds().stream()), toldTheirView);
+    var known = Stream.concat(nodes, nodeState.settings().seeds().stream());
+    var silent = silent(known.filter(name -> !isPresumedGone(name, view)), toldTheirView);
     for (var name : silent) {
       var nothing = View.getDefaultInstance();
       jobs.router.send(name, GossipWriter.ask(nodeState, name, jobs.lane, job.id, nothing));
     }
     return silent.isEmpty() && view.getVersion() >= newestVersion;
+  }
+
+  /**
+   * A drained node may have been stopped for good, and no group moves to it. So it is waited for
+   * only a while, in case the drain was undone after this disk's time.
+   */
+  private boolean isPresumedGone(String name, View view) {
+    return jobs.loop.millis() >= awaitsDrainedUntil
+        && view.getNodesList().stream()
+            .filter(NodeInfo::getDraining)
+            .anyMatch(node -> node.getId().equals(name) || node.getPeer().equals(name));
   }
 
   private boolean haveOtherReplicasAnswered(View view) {

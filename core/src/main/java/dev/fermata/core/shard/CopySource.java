@@ -1,10 +1,15 @@
 package dev.fermata.core.shard;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.schema.CopiedEntries;
+import dev.fermata.core.schema.CopiedEntry;
 import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.CopyStep;
 import dev.fermata.core.schema.Request;
@@ -24,13 +29,16 @@ final class CopySource {
   /** A step costs a round trip and a log entry, so smaller ones would not be worth it. */
   private static final int MIN_STEP_BYTES = 16 << 10;
 
-  /** Steps grow up to this size, which a packet can hold, while the copy is falling behind. */
+  /** Steps grow up to this size while the copy is falling behind. */
   private static final int MAX_STEP_BYTES = 8 << 20;
 
   /** The store is written in bursts, so the copy's pace is judged over this many steps. */
   private static final int STEPS_IN_A_ROUND = 8;
 
   private static final int BYTES_OF_AN_ENTRY = 64;
+
+  private static final Comparator<CopyProgress> FURTHEST =
+      Comparator.comparingLong(CopyProgress::getCopy).thenComparingLong(CopyProgress::getSteps);
 
   /**
    * With more dirty keys than this, the new shard is assumed to be down, and the copy is abandoned.
@@ -48,12 +56,13 @@ final class CopySource {
   private int stepBytes;
   private long writtenInRound;
   private long sentInRound;
+  private long filled;
   private long steps;
   private long bytes;
   private boolean busy;
   private boolean lastStepTookAll;
   private boolean closed;
-  private @Nullable PendingRequest sending;
+  private final List<PendingRequest> sending = new ArrayList<>();
 
   /**
    * Creates a copy. It calls {@code oneStepBehind} whenever the new shard lacks only what was
@@ -106,9 +115,7 @@ final class CopySource {
       shard.store.observer = null;
       dirty.clear();
     }
-    if (sending != null) {
-      sending.cancel();
-    }
+    sending.forEach(PendingRequest::cancel);
   }
 
   private void written(byte[] key) {
@@ -122,13 +129,56 @@ final class CopySource {
   }
 
   private void send(CopyStep.Builder step) {
-    var request = Request.newBuilder().setCopy(step.setCopy(copy).setSequence(steps++)).build();
-    sending = shard.router.ask(Groups.ofShard(child), request, it -> onApplied(it.getCopy()));
+    send(List.of(numbered(step)));
   }
 
-  private void onApplied(CopyProgress progress) {
-    if (progress.getCopy() != copy || progress.getSteps() != steps) {
+  /** Sends a step that has grown as several of the usual size, side by side. */
+  private void sendInPieces(List<CopiedEntry> entries) {
+    var pieces = new ArrayList<CopyStep>();
+    var piece = CopiedEntries.newBuilder();
+    long pieceBytes = 0;
+    for (var entry : entries) {
+      int size = BYTES_OF_AN_ENTRY + entry.getKey().size() + entry.getValue().size();
+      if (pieceBytes > 0 && pieceBytes + size > usualStepBytes) {
+        pieces.add(numbered(CopyStep.newBuilder().setEntries(piece.build())));
+        piece.clear();
+        pieceBytes = 0;
+      }
+      piece.addEntries(entry);
+      pieceBytes += size;
+    }
+    pieces.add(numbered(CopyStep.newBuilder().setEntries(piece)));
+    send(pieces);
+  }
+
+  private CopyStep numbered(CopyStep.Builder step) {
+    return step.setCopy(copy).setSequence(steps++).build();
+  }
+
+  private void send(List<CopyStep> pieces) {
+    var answers = new ArrayList<CopyProgress>();
+    sending.clear();
+    for (var piece : pieces) {
+      sending.add(
+          shard.router.ask(
+              Groups.ofShard(child),
+              Request.newBuilder().setCopy(piece).build(),
+              response -> {
+                answers.add(response.getCopy());
+                if (answers.size() == pieces.size()) {
+                  onApplied(pieces, Collections.max(answers, FURTHEST));
+                }
+              }));
+    }
+  }
+
+  /** The new shard applies pieces only in order, so any that overtook another are sent again. */
+  private void onApplied(List<CopyStep> pieces, CopyProgress progress) {
+    long applied = progress.getSteps() - pieces.getFirst().getSequence();
+    if (progress.getCopy() != copy || applied < 1 || applied > pieces.size()) {
       close();
+    } else if (applied < pieces.size()) {
+      send(pieces.subList((int) applied, pieces.size()));
     } else if (!progress.getClearFrom().isEmpty()) {
       send(CopyStep.newBuilder().setClear(true));
     } else {
@@ -148,7 +198,7 @@ final class CopySource {
       caughtUp.run();
       return;
     }
-    if (steps % STEPS_IN_A_ROUND == 0) {
+    if (++filled % STEPS_IN_A_ROUND == 0) {
       adjustStepSize();
     }
     new Step().fill();
@@ -197,7 +247,7 @@ final class CopySource {
         schedule(this::fill);
       } else {
         lastStepTookAll = isScanned() && dirty.isEmpty();
-        send(CopyStep.newBuilder().setEntries(entries));
+        sendInPieces(entries.getEntriesList());
       }
     }
 

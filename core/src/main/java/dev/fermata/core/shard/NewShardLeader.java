@@ -1,5 +1,7 @@
 package dev.fermata.core.shard;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Command;
@@ -22,6 +24,11 @@ final class NewShardLeader implements Server {
 
   private final Shard shard;
   private final Runnable activated;
+  private final Map<Long, Runnable> early = new HashMap<>();
+
+  /** The copy and the sequence number of the step that was proposed last. */
+  private CopyProgress last = CopyProgress.getDefaultInstance();
+
   private boolean closed;
 
   NewShardLeader(Shard shard, Runnable activated) {
@@ -53,12 +60,36 @@ final class NewShardLeader implements Server {
       return;
     }
     if (step.hasActivate() || step.getSequence() > 0 || shard.log.areAllVotersProven()) {
-      propose(step, reply);
+      proposeInOrder(step, reply);
     } else if (pollsLeft > 0) {
       shard.loop.after(
           shard.loop.timings().rpc().retryPauseMillis, () -> serve(step, pollsLeft - 1, reply));
     } else {
       reply.accept(CopyProgress.getDefaultInstance());
+    }
+  }
+
+  /** Steps that are sent side by side may overtake each other, so an early one waits a moment. */
+  private void proposeInOrder(CopyStep step, Consumer<CopyProgress> reply) {
+    long sequence = step.getSequence();
+    Runnable propose =
+        () -> {
+          last = CopyProgress.newBuilder().setCopy(step.getCopy()).setSteps(sequence).build();
+          propose(step, reply);
+          release(sequence + 1);
+        };
+    boolean isEarly = step.getCopy() == last.getCopy() && sequence > last.getSteps() + 1;
+    if (isEarly && !step.hasActivate() && early.putIfAbsent(sequence, propose) == null) {
+      shard.loop.after(shard.loop.timings().rpc().retryPauseMillis, () -> release(sequence));
+    } else {
+      propose.run();
+    }
+  }
+
+  private void release(long sequence) {
+    var waiting = early.remove(sequence);
+    if (waiting != null && !closed) {
+      waiting.run();
     }
   }
 

@@ -144,6 +144,20 @@ class LoneVoterTest {
   }
 
   @Test
+  void aNodeThatWasDrainedAndStoppedIsNotWaitedFor() {
+    foundOnN1(Fleet.peers("n1"));
+    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
+    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
+    drain("n1");
+    fleet.kill("n1");
+
+    rebootOn("n2", copyOf("n2"));
+    fleet.scheduler.runFor(60_000);
+
+    assertThat(groupsAt("n2")).extracting(ClusterOverview.Group::leader).containsOnly("n2");
+  }
+
+  @Test
   void anOperatorCanEndTheWait() {
     foundOnN1(Fleet.peers("n1", "n2"));
     rebootOn("n1", copyOf("n1"));
