@@ -182,7 +182,7 @@ final class Documents {
             json.writeStringField("version", node.getVersion());
             json.writeNumberField("maxFormat", node.getMaxFormat());
             json.writeBooleanField("draining", node.getDraining());
-            json.writeNumberField("replicas", Views.groupsOn(view, node.getId()).size());
+            json.writeNumberField("replicaCount", Views.groupsOn(view, node.getId()).size());
             json.writeStringField("slow", node.hasSlow() ? Views.describe(node.getSlow()) : null);
             json.writeEndObject();
           }

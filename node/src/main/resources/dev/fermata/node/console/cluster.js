@@ -83,7 +83,7 @@ function nodesCard({ nodes, shards, sequencer }) {
     [state(node, groups), node.draining && badge('draining'), node.slow && span('note', ` ${node.slow}`)],
     span('note', node.http),
     groups.filter(({ leader }) => leader === node.id).length,
-    node.replicas,
+    node.replicaCount,
   ])));
 }
 

@@ -1061,7 +1061,7 @@ components:
               peer: { type: string }
               zone: { type: [string, 'null'] }
               draining: { type: boolean }
-              replicas:
+              replicaCount:
                 type: integer
                 description: Its replicas, also of shards that a resharding has yet to fill. It may be out of date, so ask `/v1/admin/drains` before you remove a node.
               slow:
