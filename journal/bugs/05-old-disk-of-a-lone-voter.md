@@ -30,12 +30,12 @@ A crash in the tenth of a second between saving a view and judging the disk by i
 ## Cost
 
 Availability, with one replica a shard only: if the control group has one voter and its node reboots, the cluster waits until every node that it knows of is up, or an operator trusts the disk.
-That includes a seed that is gone for good, unless the view has it as drained. A shard waits for the control group, without which it could commit nothing anyway. If it was moving, it also waits for the move's target, which may have taken over: if that is gone for good, an operator must trust the disk. No format or message changes.
+That includes a seed that is gone for good, unless the view has it as drained or without storage. A shard waits for the control group, without which it could commit nothing anyway. If it was moving, it also waits for the move's target, which may have taken over: if that is gone for good, an operator must trust the disk. No format or message changes.
 
 ## Review
 
 A second reviewer found two old disks that still led although the cluster could tell: after a shard had moved away and back, and when another node held a newer view than the control group's log.
 Both are fixed, and tested. The same review found the wait for a move's dead target, which is kept for safety. Power cuts of both nodes within a move held.
 
-The simulation then found that a cluster waited for ever for a node that had been drained and stopped for good (seeds 635 and 1116). A draining node is now waited for only a while, since no group moves to it.
-So an old disk can still lead if its group has moved to a node whose drain was undone after that disk's time, that node stays silent, and no other has heard of the move.
+The simulation then found that a cluster waited for ever for a node that had been drained and stopped for good (seeds 635 and 1116), or for a worker that was gone or behind a broken link (1212, 1456 and 1546).
+No group moves to such nodes, so they are now waited for only a while. An old disk can therefore still lead if only such nodes, by its own view, have heard of the move, and they all stay silent.

@@ -44,7 +44,7 @@ final class LoneVoterCheck {
   private final AdminJobs.Job<Boolean> job;
   private final Set<String> toldTheirView = new HashSet<>();
   private final Set<String> toldTheirIndex = new HashSet<>();
-  private final long awaitsDrainedUntil;
+  private final long awaitsAllUntil;
   private boolean refreshed;
   private long newestVersion;
   private long committedElsewhere;
@@ -57,7 +57,7 @@ final class LoneVoterCheck {
     this.group = group;
     this.log = log;
     var timings = jobs.router.timings().request();
-    awaitsDrainedUntil = jobs.loop.millis() + timings.bootstrapTimeoutMillis / 2;
+    awaitsAllUntil = jobs.loop.millis() + timings.bootstrapTimeoutMillis / 2;
     job = jobs.begin(timings.bootstrapTimeoutMillis, () -> false, _ -> {});
     job.listen(this::onAnswer);
     if (group != Groups.CONTROL) {
@@ -136,13 +136,13 @@ final class LoneVoterCheck {
   }
 
   /**
-   * A drained node may have been stopped for good, and no group moves to it. So it is waited for
-   * only a while, in case the drain was undone after this disk's time.
+   * No group moves to a node that is drained or has no storage, and it may be gone for good. So it
+   * is waited for only a while, in case it has changed since this disk's time, or has heard more.
    */
   private boolean isPresumedGone(String name, View view) {
-    return jobs.loop.millis() >= awaitsDrainedUntil
+    return jobs.loop.millis() >= awaitsAllUntil
         && view.getNodesList().stream()
-            .filter(NodeInfo::getDraining)
+            .filter(node -> node.getDraining() || !node.getStorage())
             .anyMatch(node -> node.getId().equals(name) || node.getPeer().equals(name));
   }
 

@@ -158,6 +158,20 @@ class LoneVoterTest {
   }
 
   @Test
+  void norIsANodeWithoutStorage() {
+    foundOnN1(Fleet.peers("n1", "n2"));
+    fleet.add(MemoryNode.info("n2").toBuilder().setStorage(false).build(), Fleet.peers("n1"));
+    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
+    fleet.scheduler.runFor(1_000);
+    fleet.kill("n2");
+
+    rebootOn("n1", copyOf("n1"));
+    fleet.scheduler.runFor(60_000);
+
+    assertThat(groupsAt("n1")).extracting(ClusterOverview.Group::leader).containsOnly("n1");
+  }
+
+  @Test
   void anOperatorCanEndTheWait() {
     foundOnN1(Fleet.peers("n1", "n2"));
     rebootOn("n1", copyOf("n1"));
