@@ -85,6 +85,7 @@ that was busy with other work; the pages say which.
 | [Planted bugs](planted-bugs.md) | Showing that the checks can fail |
 | [Bugs](bugs.md) | Every bug that a check found, and which check |
 | [One page for each bug](bugs/) | The bugs found since `ed741bd2`: cause, fix, test, cost and review |
+| [What the fixes cost](cost-of-the-fixes.md) | The purchase, before and after them |
 | [The promises](promises.md) and [their checks](checks/) | The list that was frozen at `ed741bd2`, and the verdicts on it |
 | [A fresh reading](fresh-reading.md) | What someone new to the code found in it, and what was left alone |
 | [Changed tests](changed-tests.md) | A second opinion on each test that was changed after it failed |

@@ -1,9 +1,5 @@
 package dev.fermata.core.shard;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.rpc.Groups;
@@ -13,7 +9,11 @@ import dev.fermata.core.schema.CopiedEntry;
 import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.CopyStep;
 import dev.fermata.core.schema.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;

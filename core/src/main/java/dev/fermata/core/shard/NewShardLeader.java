@@ -1,7 +1,5 @@
 package dev.fermata.core.shard;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Command;
@@ -10,6 +8,8 @@ import dev.fermata.core.schema.CopyStep;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SplitCommand;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

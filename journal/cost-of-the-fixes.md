@@ -1,0 +1,20 @@
+# What the fixes cost
+
+Each page in [bugs/](bugs/) says what its own fix cost. This page has the purchase, with the fixes together.
+
+`ed741bd2` and `d89b9f7a` were run alternately, three times each, on a machine that did nothing else:
+
+```sh
+./fermata bench --rate 2000 --warm-up 35 --duration 25 --seed 7 --server-cores 0-11 --driver-cores 12-19
+```
+
+| For each purchase: median, and range | `ed741bd2` | `d89b9f7a` | Change |
+| --- | --- | --- | --- |
+| CPU, in ms | 3.30 (3.23 to 3.33) | 3.47 (3.46 to 3.50) | 5% more |
+| From the last answer to the ack, p50 in ms | 10.6 (9.2 to 10.6) | 12.5 (12.3 to 12.6) | 2 ms more |
+| The same, p99 | 19.1 (17.7 to 39.7) | 22.1 (21.3 to 22.9) | Within the earlier range |
+| Written to disk, in kB | 19.9 (19.6 to 20.9) | 27.6 (27.3 to 28.1) | 39% more |
+| Sent between nodes, in kB | 29.7 (29.7 to 29.8) | 34.5 (34.4 to 34.5) | 16% more |
+
+No run refused a purchase or broke a promise. Which fix costs what was not measured. The notes that [rewinds](bugs/01-rewind-repeats-a-call.md) now store
+for each call and fork probably explain most of the bytes. The highest sustained rate was not measured again.
