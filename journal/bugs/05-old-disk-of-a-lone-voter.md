@@ -39,3 +39,7 @@ Both are fixed, and tested. The same review found the wait for a move's dead tar
 
 The simulation then found that a cluster waited for ever for a node that had been drained and stopped for good (seeds 635 and 1116), or for a worker that was gone or behind a broken link (1212, 1456 and 1546).
 No group moves to such nodes, so they are now waited for only a while. An old disk can therefore still lead if only such nodes, by its own view, have heard of the move, and they all stay silent.
+
+A further reviewer ran that case. n2 is drained, and n1's disk is copied. The drain is undone, and all groups move to n2. n1 reboots on the copy while n2 is cut off.
+Within 10 s, both nodes lead every group. They still did ten minutes after the link was back: n1 never took n2's newer view. With the check as it was before the wait was limited, n1 led nothing, and then learned of the move.
+This is open. Not tried: to go on asking the nodes that were presumed gone, which could end the split, though not prevent it.

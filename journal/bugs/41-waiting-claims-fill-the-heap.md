@@ -24,4 +24,5 @@ While the share is spent, a claim that did not fit is found false only after up 
 
 ## Review
 
-Not yet tried by a second reviewer.
+A second reviewer ran the simulation, with its faults, 178 times with a budget for a heap of 4 KiB to 512 KiB. No run failed, and no account fell below zero. Charges left over at the end were not checked.
+The share of watches was spent in some runs.

@@ -24,4 +24,5 @@ A deferred workflow is replayed from its last append. A home with a full backlog
 
 ## Review
 
-Not yet tried by a second reviewer.
+A second reviewer ran the simulation, with its faults, 178 times with a budget for a heap of 4 KiB to 512 KiB. No run failed, and no account fell below zero. Charges left over at the end were not checked.
+The share of attempts was spent in some runs. That of deferred workflows never was, so the refusal of starts has not met faults.

@@ -24,4 +24,5 @@ Large workflows are read from the store more often. When many wake together, the
 
 ## Review
 
-Not yet tried by a second reviewer.
+A second reviewer ran the simulation, with its faults, 178 times with a budget for a heap of 4 KiB to 512 KiB. No run failed, and no account fell below zero. Charges left over at the end were not checked.
+The shares of cached and of woken workflows were never spent, so these runs say little about this fix.

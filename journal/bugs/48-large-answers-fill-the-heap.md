@@ -24,4 +24,5 @@ The wait counts towards a call's timeout. A workflow with many large answers may
 
 ## Review
 
-Not yet tried by a second reviewer.
+A second reviewer ran the simulation, with its faults, 178 times with a budget for a heap of 4 KiB to 512 KiB. No run failed, and no account fell below zero. Charges left over at the end were not checked.
+The share of unlogged answers was spent in some runs. The reading of large answers from sockets is not simulated, and was not tried.

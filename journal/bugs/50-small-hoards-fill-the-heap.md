@@ -24,4 +24,5 @@ Garbage is charged too, so on a small heap workflows are replayed sooner than th
 
 ## Review
 
-Not yet tried by a second reviewer.
+A second reviewer ran the simulation, with its faults, 178 times with a budget for a heap of 4 KiB to 512 KiB. No run failed, and no account fell below zero. Charges left over at the end were not checked.
+The share of idle runs was spent in some runs.

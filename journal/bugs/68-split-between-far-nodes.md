@@ -28,3 +28,5 @@ From the second try on, requests for that shard may wait for longer than 600 ms.
 
 A second reviewer tried round trips of 300 and 500 ms, and 1% loss. It held. The larger steps came later, and broke the simulation's bound on a packet (seeds 420, 706 and 943). A large step now goes as several packets, side by side. They also noted that
 the limit does not fall until the split is done: after many failed tries, a home that dies within a pause can hold the shard for that long, at most ten minutes.
+
+Another reviewer ran the simulation 89 times with resharding in every run, and pieces of 100 or 300 bytes. No run failed. Pieces were seldom sent again, so that path has had little exercise.

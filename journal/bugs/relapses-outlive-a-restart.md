@@ -23,4 +23,4 @@ One more field in the view (format 7).
 
 ## Review
 
-Not yet reviewed.
+Read only: a second reviewer saw no fault in the change, and ran nothing aimed at it.
