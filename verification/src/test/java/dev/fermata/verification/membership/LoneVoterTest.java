@@ -8,6 +8,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -169,6 +170,23 @@ class LoneVoterTest {
     fleet.scheduler.runFor(60_000);
 
     assertThat(groupsAt("n1")).extracting(ClusterOverview.Group::leader).containsOnly("n1");
+  }
+
+  @Test
+  @KnownBug(number = 5, failsWith = "not to contain")
+  void anOldDiskLeadsNothingThoughItKnowsItsSuccessorAsDrained() {
+    foundOnN1(Fleet.peers("n1", "n2"));
+    fleet.add("n2");
+    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
+    drain("n2");
+    fleet.scheduler.runFor(2_000);
+    var old = copyOf("n1");
+    fleet.<Outcome<Integer>>await(then -> fleet.admin("n1").drain("n2", false, then));
+    drain("n1");
+
+    fleet.cutOff.add("n2");
+    rebootOn("n1", old);
+    expectNoLeadAt("n1");
   }
 
   @Test
