@@ -43,3 +43,6 @@ No group moves to such nodes, so they are now waited for only a while. An old di
 A further reviewer ran that case. n2 is drained, and n1's disk is copied. The drain is undone, and all groups move to n2. n1 reboots on the copy while n2 is cut off.
 Within 10 s, both nodes lead every group. They still did ten minutes after the link was back: n1 never took n2's newer view. With the check as it was before the wait was limited, n1 led nothing, and then learned of the move.
 This is open. Not tried: to go on asking the nodes that were presumed gone, which could end the split, though not prevent it.
+
+Seed 2176 still fails. The lone voter asks for views by gossip, which is never relayed, so a broken link to a node with storage keeps it waiting until the link heals or an operator trusts the disk.
+`LoneVoterTest.aSoundDiskLeadsThoughOneOfItsLinksIsBroken` is expected to fail. Relaying that one question should cure it, and has not been tried.

@@ -11,6 +11,7 @@ import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,6 +188,23 @@ class LoneVoterTest {
     fleet.cutOff.add("n2");
     rebootOn("n1", old);
     expectNoLeadAt("n1");
+  }
+
+  @Test
+  @KnownBug(number = 5, failsWith = "the control group's leader")
+  void aSoundDiskLeadsThoughOneOfItsLinksIsBroken() {
+    List.of("n1", "n2", "n3").forEach(fleet::add);
+    fleet.found("n1", 3, 1);
+    fleet.awaitRest();
+    String node = fleet.view().getGroups(0).getPreferredLeader();
+    fleet.holes.add(Set.of(node, node.equals("n1") ? "n2" : "n1"));
+
+    rebootOn(node, copyOf(node));
+    fleet.scheduler.runFor(120_000);
+
+    assertThat(overviewAt(node).sequencer().leader())
+        .as("the control group's leader")
+        .isEqualTo(node);
   }
 
   @Test
