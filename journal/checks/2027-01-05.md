@@ -14,7 +14,8 @@ Of 118 promises, **14 are broken**, 96 were kept, and 8 are untested.
    At the two earlier commits it was worse: workflows that were in memory when format 7 was switched on repeated once calls, had early timers and lost keyed calls (bugs 1, 24 and 25). That was fixed, and did not show at e065671e.
 2. **A restart does not always reset how long a slow node must be well.** docs/operating.md says that it "is 5 s again after a restart". At 77808ffa a node was restarted twice, was set aside each time while it was cold, and had to be well for 40 s and then 80 s. It costs only time.
 
-Finding 2 was [fixed afterwards](../bugs/relapses-outlive-a-restart.md), and so were bugs 41, 42, 45 and 48 to 50, on which some verdicts below rest. No run checked those fixes.
+Finding 2 was [fixed afterwards](../bugs/relapses-outlive-a-restart.md), and so were bugs 41, 42, 45 and 48 to 50, on which some verdicts below rest. No run aimed at those fixes.
+An author of the fixes later ran `rough`, `forgetful` and `power` again, unchanged, at fcad7222 with seed 51. All three passed.
 
 ## The runs
 

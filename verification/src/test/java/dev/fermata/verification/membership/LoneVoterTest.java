@@ -193,8 +193,10 @@ class LoneVoterTest {
   @Test
   @KnownBug(number = 5, failsWith = "the control group's leader")
   void aSoundDiskLeadsThoughOneOfItsLinksIsBroken() {
-    List.of("n1", "n2", "n3").forEach(fleet::add);
-    fleet.found("n1", 3, 1);
+    List.of("n1", "n2").forEach(fleet::add);
+    fleet.found("n1", 2, 1);
+    fleet.add(MemoryNode.info("n3").toBuilder().setStorage(false).build(), Fleet.peers("n1"));
+    fleet.awaitThat("n3 has joined", () -> fleet.view().getNodesCount() == 3);
     fleet.awaitRest();
     String node = fleet.view().getGroups(0).getPreferredLeader();
     fleet.holes.add(Set.of(node, node.equals("n1") ? "n2" : "n1"));
