@@ -83,7 +83,7 @@ final class Round {
     for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
       var latest = watcher.latest(run.id());
       switch (latest) {
-        case RunWatcher.Failed(var why) -> {
+        case RunWatcher.Failed(var why, _) -> {
           state.end(run, latest, nowMillis);
           logAfterCommit(run.id() + " failed: " + why.lines().findFirst().orElse(""));
         }

@@ -33,7 +33,10 @@ final class RunWatcher {
 
   record Committed() implements RunStatus {}
 
-  record Failed(String why) implements RunStatus {}
+  /**
+   * @param lostItsTuple whether something else has taken the tuple that it was to consume
+   */
+  record Failed(String why, boolean lostItsTuple) implements RunStatus {}
 
   private final String trigger;
   private final ClientService client;
@@ -91,7 +94,7 @@ final class RunWatcher {
         case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
             see(id, new Missing());
         case Outcome.Refused<Status>(var why, var detail) when why == Outcome.Why.INVALID ->
-            see(id, new Failed(detail));
+            see(id, new Failed(detail, false));
         default -> {
           see(id, new Pending());
           loop.after(loop.timings().workflow().triggerPollMillis, () -> poll(id, 0));
@@ -107,7 +110,7 @@ final class RunWatcher {
     }
     return ending.getCommitted()
         ? new Committed()
-        : new Failed((ending.getReason() + " " + ending.getDetail()).strip());
+        : new Failed((ending.getReason() + " " + ending.getDetail()).strip(), ending.getDetail().equals(Program.TUPLE_TAKEN));
   }
 
   private void see(String id, RunStatus runStatus) {

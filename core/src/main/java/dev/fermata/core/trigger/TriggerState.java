@@ -102,13 +102,14 @@ final class TriggerState {
     runs.remove(run);
     switch (how) {
       case RunWatcher.Committed _ -> committed++;
-      case RunWatcher.Failed(var why) -> {
+      case RunWatcher.Failed(var why, var lostItsTuple) -> {
         failed++;
         noteError(run.id() + ": " + why);
         if (!run.digest().isEmpty()) {
-          long backoff = backoffMillis(run.failures());
-          runs.add(
-              new Run("", run.key(), run.digest(), run.failures() + 1, 0, nowMillis + backoff));
+          // An equal tuple that is there by the retry is another, and has not failed yet.
+          int failures = lostItsTuple ? 0 : run.failures() + 1;
+          long backoff = backoffMillis(lostItsTuple ? 0 : run.failures());
+          runs.add(new Run("", run.key(), run.digest(), failures, 0, nowMillis + backoff));
         }
       }
       default -> {

@@ -44,6 +44,9 @@ public final class Program {
 
   public static final String READ_ONLY_CONSUMER = "A read-only workflow cannot consume tuples.";
 
+  /** The detail of the ending of a consumer's workflow that has lost its tuple. */
+  public static final String TUPLE_TAKEN = "Something else has taken its tuple.";
+
   /** The built-in program. Its one type takes the body of a transaction as its input. */
   public static final Program TRANSACTIONS =
       new Program(ByteString.EMPTY, ByteString.EMPTY, null, new TreeMap<>(), false);

@@ -28,7 +28,7 @@ interface Routine {
     @Override
     public Step resume(Reply taken) {
       if (!taken.equals(new Reply.Value(true))) {
-        throw new Stop(Transaction.NO_MATCH, "Something else has taken its tuple.");
+        throw new Stop(Transaction.NO_MATCH, Program.TUPLE_TAKEN);
       }
       interpreter.running().routine = code;
       return code.start();

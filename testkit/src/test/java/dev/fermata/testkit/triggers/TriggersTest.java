@@ -97,6 +97,23 @@ class TriggersTest {
   }
 
   @Test
+  void aTupleIsNotBlamedBecauseAnEqualOneWasTakenFromItsWorkflow() {
+    var job = "{'name': 'a', 'seconds': 10}";
+    define("{" + CONSUMER + ", 'attempts': 1}");
+    put("jobs", "", job, 1);
+    pass(Duration.ofSeconds(5));
+    cluster.<Json>done(then -> cluster.lane().triggers().setPaused("t", true, then));
+    assertThat(transact("{'take': [{'channel': 'jobs', 'key': ''}]}")).isTrue();
+    pass(Duration.ofSeconds(20));
+    put("jobs", "", job, 1);
+    cluster.<Json>done(then -> cluster.lane().triggers().setPaused("t", false, then));
+    pass(Duration.ofSeconds(30));
+
+    assertThat(rows("jobs.dead")).isEmpty();
+    assertThat(names()).containsExactly("a");
+  }
+
+  @Test
   void aConsumerWhoseTypeHasBecomeReadOnlyCommitsNothingAndSaysWhy() {
     define("{" + CONSUMER + ", 'attempts': 2}");
     var readOnly = Program.pack(List.of(ReadOnlyJobs.class));
