@@ -80,7 +80,7 @@ final class ServiceServlet extends HttpServlet {
   private static ServiceCall callOf(HttpServletRequest request) {
     var key = header(request, "Idempotency-Key");
     var token = header(request, "Fermata-Reply-Token");
-    // The header escapes some characters but not '%', so only the token has every id exactly.
+    // Older nodes do not escape '%' in the header, so only the token has every id exactly.
     var workflow = Homes.workflowOf(token).orElseGet(() -> header(request, "Fermata-Workflow"));
     return new ServiceCall(key, workflow, token);
   }

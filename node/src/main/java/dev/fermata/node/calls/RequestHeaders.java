@@ -112,7 +112,7 @@ final class RequestHeaders {
     // A request for an access token has no idempotency key, and gets none of these headers.
     if (!post.idempotencyKey().isEmpty()) {
       add.accept(KEY, post.idempotencyKey());
-      add.accept(WORKFLOW, Target.printable(post.workflow()));
+      add.accept(WORKFLOW, Target.printable(post.workflow().replace("%", "%25")));
       add.accept(TOKEN, post.replyToken());
     }
     if (!typed && !post.body().isEmpty()) {

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +117,17 @@ class HttpCallTransportTest {
     assertThat(request.authority().port()).isEqualTo(port);
     assertThat(request.version() == HttpVersion.HTTP_2).isEqualTo(scheme.equals("h2c"));
     assertThat(seen.getLast().connection()).isSameAs(request.connection());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a b", "a%20b", "100%"})
+  void aWorkflowsIdCanBeDecodedFromItsHeader(String id) {
+    var post = new Post("service", url("http"), "echo", id, "key", "token", "", BODY, 0);
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> outside.send(post, result::complete));
+
+    assertThat(result.join()).isEqualTo(ECHO);
+    assertThat(URI.create("/" + seen.getFirst().getHeader("Fermata-Workflow"))).hasPath("/" + id);
   }
 
   @ParameterizedTest
