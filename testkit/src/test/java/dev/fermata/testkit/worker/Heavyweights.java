@@ -3,6 +3,7 @@ package dev.fermata.testkit.worker;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Is;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.util.List;
@@ -54,6 +55,16 @@ final class Heavyweights {
       flow.callAfterCommit(FILE, page(n));
     }
     return page(pages).text();
+  }
+
+  /** Each pattern fetches the same page anew. */
+  @Workflow
+  static int rereads(Flow flow, None none) {
+    int reads = 0;
+    while (reads < 40) {
+      flow.read(PAGES.where(Page::number, Is.between(0, reads++)));
+    }
+    return reads;
   }
 
   @Workflow(readOnly = true)

@@ -59,6 +59,13 @@ class LargeAppendsTest {
   }
 
   @Test
+  void matchesThatFetchMoreInAllThanOneMay() {
+    putPages(1);
+
+    assertThat(cluster.start("rereads", NONE).result(Integer.class)).isEqualTo(40);
+  }
+
+  @Test
   void oneMatchThatIsLargerThanAnAppend() {
     putPages(40);
     var run = cluster.start("report", NONE);

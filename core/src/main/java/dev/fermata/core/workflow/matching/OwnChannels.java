@@ -129,6 +129,7 @@ public final class OwnChannels {
 
   /** Adds the claims that a finding depends on, and then takes the tuples that it picked. */
   public void apply(Finding finding, List<Want> wants, Observer observer, long event) {
+    pageCache.matchEnded();
     IntPredicate inseparable = observer::isWithin;
     Margins margins =
         (pattern, sign, slack) ->

@@ -78,6 +78,9 @@ public final class PageCache {
   private @Nullable Request request;
   private long bytes;
 
+  /** Whether some of those bytes were fetched for matches that have ended. */
+  private boolean holdsEarlierPages;
+
   private final boolean readOnly;
 
   /** Null until a match of a read-only workflow has been journaled. */
@@ -135,6 +138,11 @@ public final class PageCache {
     samples.clear();
     pagesAt = snapshot;
     bytes = 0;
+    holdsEarlierPages = false;
+  }
+
+  void matchEnded() {
+    holdsEarlierPages = bytes > 0;
   }
 
   /**
@@ -243,9 +251,12 @@ public final class PageCache {
 
   private PageWanted ask(Find find, Consumer<Found> then) {
     if (bytes > (readOnly ? MAX_READ_ONLY_BYTES : MAX_BYTES)) {
-      throw new IllegalArgumentException(
-          "A match on %s covers more tuples than a workflow can hold. Use a narrower pattern."
-              .formatted(find.getPattern().getChannel().getName()));
+      if (!holdsEarlierPages) {
+        throw new IllegalArgumentException(
+            "A match on %s covers more tuples than a workflow can hold. Use a narrower pattern."
+                .formatted(find.getPattern().getChannel().getName()));
+      }
+      forget(); // The limit is for one match, so this one begins again with all the room.
     }
     var at = pagesAt == null ? Position.getDefaultInstance() : pagesAt;
     request = new Request(readOnly ? find.toBuilder().setSnapshot(at).build() : find, then);
