@@ -110,7 +110,9 @@ final class RunWatcher {
     }
     return ending.getCommitted()
         ? new Committed()
-        : new Failed((ending.getReason() + " " + ending.getDetail()).strip(), ending.getDetail().equals(Program.TUPLE_TAKEN));
+        : new Failed(
+            (ending.getReason() + " " + ending.getDetail()).strip(),
+            ending.getDetail().equals(Program.TUPLE_TAKEN));
   }
 
   private void see(String id, RunStatus runStatus) {

@@ -75,7 +75,7 @@ paths:
               properties:
                 take: { type: array, items: { $ref: '#/components/schemas/Selection' } }
                 read:
-                  description: Tuples that must be there, and stay.
+                  description: Tuples that must be there, and stay. As in a join, no copy serves two reads or takes.
                   type: array
                   items: { $ref: '#/components/schemas/Selection' }
                 absent:
