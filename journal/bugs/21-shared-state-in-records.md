@@ -29,3 +29,7 @@ A program that an earlier version deployed still shares that state, until it is 
 
 A second reviewer looked for wrong refusals, and found none among constant channels, operations with retries, and a pattern whose tuple holds a list, a map and an optional.
 No other way to share state was tried.
+
+A third reviewer ran 76 programs that try to share state: through each of the API's records, lambdas, exceptions, views, entries, rows and libraries. Three did, all in one way. A lookup table
+may be passed to a collection's `addAll`, `putAll` or `containsAll`, but the program can override those and change its argument. A deploy now objects if it declares a method of that name
+(`ResumingTest.workflowsShareNoStateThroughAnOverrideThatIsGivenATable`).

@@ -39,3 +39,8 @@ All of these were then repaired, with cases in `EqualValuesTest`. Numeric keys a
 
 Another reviewer ran those cases again, and the repairs held. Of 18 further keys of maps, each beside 10 hostile ones, 16 were found and one cannot be read. A `BigDecimal` key
 that is written `"15e-1"` was read but not matched, which is now repaired too. A workflow that was parked under format 6 went on under 7, and committed the right result.
+
+A third reviewer tried ranges, dotted paths, waiting takes and 9 more spellings. These were found and repaired, with `EqualValuesTest.aRangeSeesEachValueAsItIsReadWithOrWithoutAnIndex`:
+
+- A client wrote `0.10000000000000001`, as C does. A workflow read 0.1, and then found that tuple *above* 0.1, and not between 0.1 and 0.1. So it went for floats, and for an enum constant's other names. Such ranges now carry an outline, which shards of format 7 already obey.
+- `where("payment.lastFour", …)` matched a `Cash` that had such a field, which it does not declare. The variant is now always tested.

@@ -34,3 +34,5 @@ format 6 and repeated under 7, nine of them unanswered when all nodes were kille
 
 The repair for triggers did not hold: with a real consumer, both tuples still ended in the dead letters as 10.50. A trigger's move only reads `fermata.triggers`, and the repair and its test expected it to take there.
 That is now repaired, and `TriggersTest.aDeadLetterIsTheVeryTupleThatFailedAndNotOneOfEqualValue` has the reviewer's case with a real consumer.
+
+A third reviewer ran transactions with `-0.0`, exponents, nested numbers, counts across scales, and `exactly` beside a `match` of the same tuples. All held.

@@ -23,3 +23,6 @@ Format 7. A bad start costs a read at its home, and gets 503 in place of 400 whi
 ## Review
 
 A second reviewer repeated a start through each of three real nodes after another deploy, and got its outcome. The same id got 409 with another input, and 400 with an unknown type. The input's type was the same in both deploys, so this did not test the fix itself.
+
+A third reviewer used two deploys with different inputs, on three real nodes. The repeat got its outcome through each node, in another spelling, while read-only, and 10,020 times through a split and a killed node.
+Fifteen hostile inputs under the same id were refused, and harmed no home.

@@ -44,3 +44,8 @@ Another reviewer ran those programs again, and 13 more. Both repairs held, also 
 - A nested field was still lost, which is now repaired and a case of `TwoRecordsTest`. A workflow takes a bare order from one channel, and puts there an equal one whose address comes from another order that had a `zip`. The take and the put cancel out.
 - A workflow that first puts the record with `email` beside a bare look-alike, and then takes one of the two, commits and leaves the bare one. That is right: a take finds staged tuples first.
 - A workflow that takes the tuple with `email` for good, and takes and puts back a bare look-alike, now stops. That is the price: it cannot be told which of the two it put.
+
+A third reviewer ran 20,000 random programs that move tuples with narrow, wide and nested records, through forks and cancelled branches, and compared all fields before and after.
+Three lost a field. Each took a bare letter, and put an equal one on *another* channel, whose recipient came from a tuple with `email`. The check for that
+covered only a put that cancels a take. It now covers every put, and counts what was put back inside other tuples. `TwoRecordsTest` has the case, and the random programs lose nothing.
+That check reads the taken tuples once more, in a commit that has undeclared fields.

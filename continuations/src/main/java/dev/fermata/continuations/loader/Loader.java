@@ -211,7 +211,11 @@ public final class Loader {
                     .formatted(field.getName(), mutable.getTypeName()),
                 "Use List.of, Map.of, records and final fields, only read it, or make it in a method.");
     Frames.metered(() -> codec.addConstant(value, rules)).map(problem).ifPresent(this::report);
-    Frames.metered(() -> codec.inspectConstant(value, rules))
+    var stricter =
+        tables.mayReachAnOverride(owner.name, field.getName())
+            ? new ConstantRules(0, rules.ofLibrary(), rules.isLibrary(), rules.guard())
+            : rules;
+    Frames.metered(() -> codec.inspectConstant(value, stricter))
         .map(problem)
         .ifPresent(objections::add);
   }

@@ -62,6 +62,9 @@ final class CarriedFields {
     }
   }
 
+  /** A tuple as it will be committed, and the record that wrote it. */
+  private record Put(String channel, Class<?> record, ByteString tuple, long copies) {}
+
   private final OwnChannels channels;
   private final ChannelTypes types;
   private final Encoding encoding;
@@ -138,14 +141,25 @@ final class CarriedFields {
       return deltas;
     }
     var net = new LinkedHashMap<Delta, Long>();
+    var puts = new ArrayList<Put>();
     for (var delta : deltas) {
       var blank = delta.toBuilder().clearChange();
-      restore(delta, unknown, it -> !channels.firstNotes(seen(it, delta.getChannel()), 1).isEmpty())
-          .forEach((tuple, change) -> net.merge(blank.setTuple(tuple).build(), change, Long::sum));
+      var forms =
+          restore(
+              delta,
+              unknown,
+              it -> !channels.firstNotes(seen(it, delta.getChannel()), 1).isEmpty());
+      forms.forEach((tuple, change) -> net.merge(blank.setTuple(tuple).build(), change, Long::sum));
+      var name = delta.getChannel().getName();
+      for (var record : types.putOn(name)) {
+        if (makesNotes() && delta.getChange() > 0 && isWrittenBy(delta, record)) {
+          forms.forEach((tuple, copies) -> puts.add(new Put(name, record, tuple, copies)));
+        }
+      }
     }
-    channels.notes().stream()
-        .filter(Note.CANCELLED::isKindOf)
-        .forEach(it -> checkMeant(it, unknown));
+    if (makesNotes()) {
+      checkMeant(puts, unknownFields(deltas));
+    }
     var restored = new ArrayList<Delta>();
     net.forEach(
         (delta, change) -> {
@@ -194,16 +208,28 @@ final class CarriedFields {
     }
   }
 
-  /** Throws {@link Stop} if a put that cancelled a take may have meant a tuple with more fields. */
-  private void checkMeant(Delta note, UnknownFields unknown) {
-    var channel = note.getChannel().getKey().substring(DIGEST_CHARS);
-    for (var record : types.putOn(channel)) {
-      if (Note.isAbout(note, record) && unknown.isLeftOut(record, note.getTuple())) {
+  /**
+   * Throws {@link Stop} if a put was given no fields, as it equals a tuple that was taken without
+   * any, but may have meant one that had some.
+   */
+  private void checkMeant(List<Put> puts, UnknownFields taken) {
+    puts.forEach(it -> taken.putBack(it.record, it.tuple, it.copies));
+    var doubtful = new ArrayList<>(puts);
+    for (var note : channels.notes()) {
+      if (Note.CANCELLED.isKindOf(note)) {
+        var channel = note.getChannel().getKey().substring(DIGEST_CHARS);
+        types.putOn(channel).stream()
+            .filter(record -> Note.isAbout(note, record))
+            .forEach(record -> doubtful.add(new Put(channel, record, note.getTuple(), 1)));
+      }
+    }
+    for (var put : doubtful) {
+      if (put.copies > 0 && taken.isLeftOut(put.record, put.tuple)) {
         throw stop(
             """
             The workflow puts a %s that may stand for either of two that it took, and only one \
             of those has more fields. It puts that on '%s'."""
-                .formatted(record.getSimpleName(), channel));
+                .formatted(put.record.getSimpleName(), put.channel));
       }
     }
   }

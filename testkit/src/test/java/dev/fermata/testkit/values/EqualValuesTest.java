@@ -70,6 +70,22 @@ class EqualValuesTest {
         .isEqualTo("[2,2,2,2,2,2,2,2,2,2,2,2,2,2,2,2]");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200})
+  void aRangeSeesEachValueAsItIsReadWithOrWithoutAnIndex(int others) {
+    put(
+        "parcels",
+        """
+        {'length':0.10000000000000001,'weight':0.123456789,'size':'MEDIUM',
+         'payment':{'kind':'Cash','last_four':'1234'}}""");
+    for (int i = 1; i <= others; i++) {
+      put("parcels", "{'length':-%d,'weight':%d,'size':'SMALL'}".formatted(i, i));
+    }
+
+    assertThat(run("parcels", json("{'key':''}")).getResult().toStringUtf8())
+        .isEqualTo("[1,1,1,0,0,0]");
+  }
+
   @Test
   void aWorkflowTakesAnyValueThatWasWrittenWithAFurtherField() {
     for (int seed = 0; seed < 100; seed++) {

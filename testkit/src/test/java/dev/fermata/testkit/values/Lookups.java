@@ -2,6 +2,7 @@ package dev.fermata.testkit.values;
 
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Is;
 import dev.fermata.api.Omittable;
 import dev.fermata.api.Workflow;
 import dev.fermata.testkit.values.Values.Everything;
@@ -43,7 +44,23 @@ final class Lookups {
       Map<Integer, LocalDate> dates,
       Map<Double, Map<BigDecimal, YearMonth>> months) {}
 
+  record Parcel(double length, float weight, Size size, Payment payment) {}
+
   private Lookups() {}
+
+  /** Returns how many parcels are at the oldest one's values, beyond them, and paid by card. */
+  @Workflow
+  static List<Long> parcels(Flow flow, Key key) {
+    var parcels = Channels.named("parcels", Parcel.class).at(key.key());
+    var it = flow.read(parcels);
+    return List.of(
+        flow.count(parcels.where(Parcel::length, Is.between(it.length(), it.length()))),
+        flow.count(parcels.where(Parcel::weight, Is.between(it.weight(), it.weight()))),
+        flow.count(parcels.where(Parcel::size, Is.between(it.size(), it.size()))),
+        flow.count(parcels.where(Parcel::length, Is.above(it.length()))),
+        flow.count(parcels.where(Parcel::weight, Is.below(it.weight()))),
+        flow.count(parcels.where("payment.lastFour", Is.atLeast("1"))));
+  }
 
   /** Returns how many tuples equal the oldest one in each field, and then as a whole. */
   @Workflow

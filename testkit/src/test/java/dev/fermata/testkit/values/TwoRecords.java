@@ -77,6 +77,12 @@ final class TwoRecords {
         flow.put(letters, new Letter(1, flow.take(here)));
         return "";
       }
+      case "put inside a look-alike elsewhere" -> {
+        var letters = Channels.named("letters", Letter.class);
+        flow.take(letters.at(""));
+        flow.put(letters.at("sent"), new Letter(1, flow.take(here)));
+        return "";
+      }
       case "look before the take" -> {
         flow.put(there, new Summary("ann"));
         flow.read(CUSTOMERS.at("there"));

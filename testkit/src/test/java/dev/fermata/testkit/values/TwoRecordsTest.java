@@ -38,6 +38,7 @@ class TwoRecordsTest {
         "wait too early",
         "replace a look-alike",
         "replace a look-alike inside another",
+        "put inside a look-alike elsewhere",
         "look before the take"
       })
   void whatMayLoseOrHideTheFieldIsStopped(String job) {

@@ -52,6 +52,13 @@ class ResumingTest {
   }
 
   @Test
+  void workflowsShareNoStateThroughAnOverrideThatIsGivenATable() throws Program.Refused {
+    assertThatThrownBy(() -> TestCluster.of(Grabbing.class))
+        .hasMessageContaining("the constant TABLE holds a java.util.ArrayList");
+    assertThat(Program.load(Program.pack(List.of(Grabbing.class))).types()).contains("count");
+  }
+
+  @Test
   void textThatLooksLikeAnIdentityHashIsKept() {
     var run = TestCluster.of(Histories.class).start("label", new Histories.Size(120));
     assertThat(run.result(String.class)).isEqualTo("[B@120]");

@@ -81,13 +81,25 @@ public final class Conditions {
   public static List<Condition> where(Channel<?> channel, String name, Is test, Encoding encoding) {
     var builder = new Conditions(encoding);
     var field = builder.find(channel.type(), name);
+    var conditions = new ArrayList<>(builder.passing(channel, field, test));
+    if (hasOutlines(channel, encoding)) {
+      conditions.addAll(field.guards);
+    }
+    return conditions;
+  }
+
+  private List<Condition> passing(Channel<?> channel, Field field, Is test) {
     return switch (test) {
       case Is.Equal(var value) when hasOutlines(channel, encoding) && field.part != null ->
-          readAs(field, field.part, builder.operand(field, value));
-      case Is.Equal(var value) ->
-          builder.equalTo(field.path, field.type, builder.operand(field, value));
-      case Is.Within within ->
-          List.of(builder.within(field, within).addAllPath(field.path).build());
+          readAs(field, field.part, operand(field, value));
+      case Is.Equal(var value) -> equalTo(field.path, field.type, operand(field, value));
+      case Is.Within within -> {
+        var range = within(field, within).addAllPath(field.path);
+        if (hasOutlines(channel, encoding) && OutlineBuilder.isNeededForRanges(field.type)) {
+          range.setOutline(OutlineBuilder.of(field.type));
+        }
+        yield List.of(range.build());
+      }
     };
   }
 
@@ -112,9 +124,7 @@ public final class Conditions {
     }
     var around = field.path.subList(0, field.path.size() - 1);
     var object = new Json.Fields(new TreeMap<>(Map.of(part.getNames(0), value)));
-    var conditions = new ArrayList<>(field.guards);
-    conditions.addFirst(readAs(around, OutlineBuilder.ofField(part, field.type), object));
-    return conditions;
+    return List.of(readAs(around, OutlineBuilder.ofField(part, field.type), object));
   }
 
   private static Condition readAs(List<String> path, Outline outline, Json value) {

@@ -96,6 +96,13 @@ final class OutlineBuilder {
     };
   }
 
+  /** Whether a range needs an outline, since it would misplace some spellings of this type. */
+  static boolean isNeededForRanges(JsonType type) {
+    return type instanceof Scalar scalar
+        ? kindOf(scalar) == Kind.DOUBLE || kindOf(scalar) == Kind.FLOAT
+        : type instanceof EnumOf && !hasOneForm(type);
+  }
+
   private int indexOf(JsonType declared) {
     if (declared instanceof OptionalOf(var item)) {
       return indexOf(item);

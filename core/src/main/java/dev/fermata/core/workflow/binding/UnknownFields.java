@@ -109,9 +109,14 @@ public final class UnknownFields {
     return Map.of(restore(Json.parse(tuple), JsonType.of(record), copies).withScale(), copies);
   }
 
+  /** Counts the copies of this tuple, and of the records in it, as put back. */
+  public void putBack(Class<?> record, ByteString tuple, long copies) {
+    unremembered.add(new Taken(Json.parse(tuple), JsonType.of(record), -copies));
+  }
+
   /**
-   * Whether something that reads as this tuple, or as a record in it, but has more fields, was
-   * taken and is not put back.
+   * Whether this tuple, or a record in it, has no undeclared fields, while one that reads the same
+   * and has some was taken and is not put back.
    */
   public boolean isLeftOut(Class<?> record, ByteString tuple) {
     rememberAll();
