@@ -40,9 +40,9 @@ Nothing is un-ended, since nothing above P is ever applied. Three things did not
 Writing this down showed a fourth: a program deployed between the position and the last seal could be missing for a workflow
 that is there. The backup looks, and fails.
 
-One case is not exact. A workflow that changes no tuple takes its position from a check, with no hold, and tells its home
-later. Nobody can wait for what nobody knows of, so it may come back as running. It changes nothing the second time either,
-unless the space has changed by then.
+A workflow that changes no tuple takes its position from a check, with no hold, and tells its home later. Nobody can wait
+for what nobody knows of, so it could come back as running. A home now [logs a fence](bugs/ending-below-a-backup.md) before the seal,
+and refuses such an ending from then on.
 
 ## Restoring
 

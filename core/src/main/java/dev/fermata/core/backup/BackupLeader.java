@@ -32,8 +32,11 @@ public final class BackupLeader {
 
     void end();
 
-    /** Calls back once all that has been proposed so far is applied. */
-    void flush(Runnable applied);
+    /**
+     * Calls back once all that has been proposed so far is applied, and no workflow can still end
+     * at an earlier position without an attempt.
+     */
+    void fence(Runnable applied);
 
     /** Returns a test of whether all the attempts and holds that are open now have ended. */
     BooleanSupplier openCommitsAreOver();
@@ -114,7 +117,7 @@ public final class BackupLeader {
    * and proposed before this request arrived.
    */
   private void seal(Seal seal, Consumer<BackupResponse> reply) {
-    host.flush(() -> sealOnce(host.openCommitsAreOver(), seal, reply));
+    host.fence(() -> sealOnce(host.openCommitsAreOver(), seal, reply));
   }
 
   private void sealOnce(BooleanSupplier ready, Seal seal, Consumer<BackupResponse> reply) {

@@ -1,5 +1,10 @@
 package dev.fermata.core.backup;
 
+import dev.fermata.core.schema.HomeCommand;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.HashMap;
 import static dev.fermata.core.tuple.SerialOrder.isBefore;
 
 import dev.fermata.core.schema.Command;
@@ -19,10 +24,15 @@ import java.util.stream.Stream;
  * <p>A commit is prepared, and its attempt proposed, before it takes its position. So for every
  * commit in the backup, those commands precede the first command that mentions a position above the
  * backup's. Up to that command the whole log is kept. After it, only cancels and the commands that
- * carry out a lower position are kept.
+ * carry out a lower position are kept. A workflow that ends below the position without an attempt
+ * also keeps all that led to its ending, which may have come in several appends.
  */
 final class LogTail {
   private final List<Command> commands = new ArrayList<>();
+
+  /** The indexes of the appends whose ending was refused. */
+  private final Set<Integer> refusedEndings = new HashSet<>();
+
   private long bytes;
 
   void note(Command command, Object result) {
@@ -37,6 +47,9 @@ final class LogTail {
     boolean mayBeTooLate =
         home.hasUnpin() || (home.hasChildrenStarted() && !home.hasChildrenStartedAt());
     if (!lostCancel && !command.hasWriteMode() && !mayBeTooLate) {
+      if (home.getAppend().hasEnding() && !((HomeResponse) result).getAppended().getAccepted()) {
+        refusedEndings.add(commands.size());
+      }
       commands.add(command);
       bytes += command.getSerializedSize();
     }
@@ -49,19 +62,52 @@ final class LogTail {
   List<Command> below(Position cut) {
     var kept = new ArrayList<Command>();
     boolean passed = false;
-    for (var command : commands) {
+    var endings = endingsBelow(cut);
+    for (int i = 0; i < commands.size(); i++) {
+      var command = commands.get(i);
       var positions = positionsIn(command).toList();
       passed |= positions.stream().anyMatch(position -> isBefore(cut, position));
       passed |= isBefore(cut, command.getHome().getAppend().getProgress().getSnapshot());
       // Keep a cancel that took effect, or the decision after it would commit the workflow in the
       // restore.
-      if (!passed || command.getHome().hasCancel()) {
+      if (!passed
+          || command.getHome().hasCancel()
+          || i <= endings.getOrDefault(workflowOf(command.getHome()), -1)) {
         kept.add(command);
-      } else if (positions.stream().anyMatch(position -> isBefore(position, cut))) {
+      } else if (!refusedEndings.contains(i) && positions.stream().anyMatch(position -> isBefore(position, cut))) {
         kept.add(command.getSpace().hasSettle() ? settlingBelow(cut, command) : command);
       }
     }
     return kept;
+  }
+
+  /** For each workflow that an append ended below the position, the index of that append. */
+  private Map<String, Integer> endingsBelow(Position cut) {
+    var endings = new HashMap<String, Integer>();
+    for (int i = 0; i < commands.size(); i++) {
+      var append = commands.get(i).getHome().getAppend();
+      if (append.getEnding().hasPosition()
+          && isBefore(append.getEnding().getPosition(), cut)
+          && !refusedEndings.contains(i)) {
+        endings.put(append.getWorkflow(), i);
+      }
+    }
+    return endings;
+  }
+
+  /** The running workflow that a command changes outside an attempt, or "" if there is none. */
+  private static String workflowOf(HomeCommand command) {
+    return switch (command.getKindCase()) {
+      case APPEND -> command.getAppend().getWorkflow();
+      case INPUT -> command.getInput().getWorkflow();
+      case RECLAIM -> command.getReclaim().getWorkflow();
+      case EXPIRE -> command.getExpire();
+      case RESOLVE_CALLS -> command.getResolveCalls().getWorkflow();
+      case PAUSE -> command.getPause().getWorkflow();
+      case RESUME -> command.getResume();
+      case MIGRATE -> command.getMigrate().getWorkflow();
+      case START, CANCEL, CHILDREN_STARTED, DECIDE, FORGET, PURGE, UNPIN, FENCE, KIND_NOT_SET -> "";
+    };
   }
 
   private static Stream<Position> positionsIn(Command command) {

@@ -106,7 +106,13 @@ public final class Formats {
   /** The view says which of a node's processes had its relapses. */
   public static final int RELAPSED_START = 7;
 
-  public static final int NEWEST = 7;
+  /** A home logs a fence for each backup, and then refuses endings that were checked below it. */
+  public static final int BACKUP_FENCES = 8;
+
+  /** A schedule's state keeps the spans of the times that it has started or skipped. */
+  public static final int HANDLED_SPANS = 8;
+
+  public static final int NEWEST = 8;
 
   private Formats() {}
 

@@ -58,6 +58,25 @@ class LogTailTest {
     assertKept();
   }
 
+  @Test
+  void anEndingBelowThePositionKeepsTheAppendsThatLedToIt() throws Exception {
+    var piece = "home { append { workflow: 'a' } }";
+    var ending = "home { append { workflow: 'a' ending { position { counter: 4 } } } }";
+    apply(COMMIT_AT_6, piece, "home { append { workflow: 'b' } }");
+    var accepted = TextFormat.parse("appended { accepted: true }", HomeResponse.class);
+    tail.note(TextFormat.parse(ending, Command.class), accepted);
+    assertKept(piece, ending);
+  }
+
+  @Test
+  void aRefusedEndingIsNotReplayedWithoutWhatRefusedIt() throws Exception {
+    apply(
+        COMMIT_AT_6,
+        "home { pause { workflow: 'a' } }",
+        "home { append { workflow: 'a' ending { position { counter: 4 } } } }");
+    assertKept();
+  }
+
   private void apply(String... commands) throws Exception {
     for (var command : commands) {
       tail.note(TextFormat.parse(command, Command.class), HomeResponse.getDefaultInstance());

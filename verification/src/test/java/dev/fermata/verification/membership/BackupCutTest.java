@@ -1,5 +1,9 @@
 package dev.fermata.verification.membership;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.time.Duration;
+import dev.fermata.core.shard.Shard;
+import dev.fermata.core.home.leader.HomePolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -45,6 +49,8 @@ class BackupCutTest {
   private static final int RELAYS = 8;
   private static final int LEGS = 20;
   private static final ByteString JAR = Program.pack(List.of(Waiting.class));
+
+  private static final ByteString NAPPER = Program.pack(List.of(Napper.class));
 
   private final Map<String, Ending> endings = new LinkedHashMap<>();
   private final List<Piece> pieces = new ArrayList<>();
@@ -93,6 +99,43 @@ class BackupCutTest {
     fetch(0, image);
     assertThat(pieces.stream().mapToLong(Piece::getSerializedSize).sum())
         .isGreaterThan(80L * 900_000);
+  }
+
+  /** Its worker has its position, and the append that says so is held up until after the backup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWorkflowThatChangesNoTupleDoesNotEndBelowABackupThatLacksIt(boolean leadsMove) {
+    var elsewhere = new HomePolicy(Duration.ofDays(1), Duration.ofDays(1), true);
+    old = new Fleet(1, 3, new Shard.Settings(elsewhere));
+    assertThat(old.found("n1", SHARDS, 3)).isInstanceOf(Outcome.Done.class);
+    old.awaitRest();
+    this.<Admin.Deployed>done(old, then -> old.admin("n1").deploy(NAPPER, Map.of(), then));
+    var held = new ArrayList<Ending>();
+    old.dropped =
+        (_, packet) -> {
+          var append = packet.getRequest().getHome().getAppend();
+          return append.getEnding().hasPosition() && held.add(append.getEnding());
+        };
+    var input = json("{'seconds':%d}", 0);
+    this.<Status>done(old, then -> clientService(old).start("idle", "nap", input, "", then));
+    old.awaitThat("it has a position", () -> !held.isEmpty());
+
+    backUp();
+    if (leadsMove) {
+      old.<Boolean>await(then -> old.admin(homeOf("idle")).handOverLeads(() -> then.accept(true)));
+    }
+    old.dropped = (_, _) -> false;
+    old.scheduler.runFor(10_000);
+    Status acknowledged = done(old, then -> clientService(old).status("idle", 0, then));
+    endings.put("idle", acknowledged.getEnding());
+    restore(1);
+
+    assertThat(acknowledged.getEnding().getCommitted()).isTrue();
+    assertThat(judge("idle", true)).isTrue();
+  }
+
+  private String homeOf(String id) {
+    return old.overview().shards().get(old.node("n1").lane(0).router().shardOf(id)).leader();
   }
 
   private void change(String verb, String field, int key, String value) {

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.commit.Attempts;
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.home.state.Retention;
@@ -70,6 +71,7 @@ public final class Home {
   final WorkflowTable workflows;
   final Attempts attempts;
   final Retention retention;
+  private final BackupFence fence;
   Listener listener = Listener.NONE;
   private long time;
 
@@ -81,6 +83,7 @@ public final class Home {
   public Home(Store store, Predicate<String> isOwn) {
     workflows = new WorkflowTable(store, isOwn);
     attempts = new Attempts(store);
+    fence = new BackupFence(store);
     retention = new Retention(store, workflows);
   }
 
@@ -111,6 +114,10 @@ public final class Home {
       }
       case UNPIN -> {
         command.getUnpin().getIdsList().forEach(workflows.pins()::remove);
+        yield NOTHING;
+      }
+      case FENCE -> {
+        fence.raiseTo(command.getFence());
         yield NOTHING;
       }
       case PURGE -> {
@@ -272,7 +279,7 @@ public final class Home {
 
   private HomeResponse append(WorkflowState workflow, Append append) {
     var appended = Appended.newBuilder().setAccepted(workflow.isRepeat(append));
-    if (workflow.accepts(append)) {
+    if (workflow.accepts(append) && !fence.stops(append)) {
       appended.setAccepted(true);
       workflow.append(append, time);
       if (append.hasAttempt()) {

@@ -22,7 +22,8 @@ enum Table {
   FIELDS(0x59),
   HISTORIES(0x5a),
   BATCHES(0x5b),
-  PINS(0x62);
+  PINS(0x62),
+  BACKUP_FENCE(0x6e);
 
   private final byte prefix;
 
