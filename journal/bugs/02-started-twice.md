@@ -20,8 +20,8 @@ Such a start now names its starter, and `StartGuard` follows three rules, none o
 Consumers' runs go the same way. The transactions of expiry and of the controllers each take the trigger's state at one version, so a repeat never commits.
 A backup drops unpins from its tail, and keeps "children started" if its new position is below the backup's. So no restored parent lists a child that was purged.
 
-Left: a workflow that was started before format 7 was on is pinned only by its next start. A schedule whose clock was over a minute ahead, and is set
-back, owes those times again, and only their outcomes then stop them.
+Left: a workflow that was started before format 7 was on is pinned only by its next start. A schedule whose clock was set back
+could also run a time twice, which is [now fixed](schedule-after-a-wrong-clock.md).
 
 ## Test
 

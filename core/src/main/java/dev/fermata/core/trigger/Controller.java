@@ -1,5 +1,6 @@
 package dev.fermata.core.trigger;
 
+import dev.fermata.core.rpc.Router;
 import static java.util.stream.Collectors.toSet;
 
 import dev.fermata.core.frontend.ClientService;
@@ -30,6 +31,7 @@ final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
   private final Definition definition;
+  private final Router router;
   private final Loop loop;
   private final WorkflowTimings timings;
   private final Session session;
@@ -45,7 +47,8 @@ final class Controller {
   private int conflicts;
   private String lastTrouble = "";
 
-  Controller(Definition definition, ClientService client, Loop loop) {
+  Controller(Definition definition, Router router, ClientService client, Loop loop) {
+    this.router = router;
     this.definition = definition;
     this.loop = loop;
     this.timings = loop.timings().workflow();
@@ -89,7 +92,7 @@ final class Controller {
     var state = TriggerState.parse(rows.getFirst().getTuple());
     watcher.forgetAllBut(state.runs.stream().map(Run::id).collect(toSet()));
     var round =
-        new Round(definition, state, failedMoves, conflicts, session, watcher, this::onFinished);
+        new Round(definition, state, failedMoves, conflicts, router.view(), session, watcher, this::onFinished);
     round.collectEndings();
     round.reportFailedMove();
     spec = spec == null ? TriggerSpec.parse(definition.spec()) : spec;

@@ -1,5 +1,7 @@
 package dev.fermata.core.trigger;
 
+import dev.fermata.core.schema.View;
+import dev.fermata.core.control.Formats;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
@@ -40,6 +42,9 @@ final class Round {
   /** How many rounds in a row have ended in a conflict before this one. */
   final int conflicts;
 
+  /** Whether {@link HandledTimes} may be written. */
+  final boolean keepsSpans;
+
   private final Session session;
   private final RunWatcher watcher;
   private final LongConsumer finished;
@@ -57,6 +62,7 @@ final class Round {
       TriggerState state,
       FailedMoves failedMoves,
       int conflicts,
+      View view,
       Session session,
       RunWatcher watcher,
       LongConsumer finished) {
@@ -64,6 +70,7 @@ final class Round {
     this.state = state;
     this.failedMoves = failedMoves;
     this.conflicts = conflicts;
+    this.keepsSpans = Formats.isOn(Formats.HANDLED_SPANS, view);
     this.session = session;
     this.watcher = watcher;
     this.finished = finished;

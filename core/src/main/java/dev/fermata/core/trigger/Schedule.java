@@ -84,16 +84,25 @@ record Schedule(
       round.finish(due - round.nowMillis);
       return;
     }
-    if (state.runs.size() < (overlap == Overlap.ALLOW ? MAX_RUNS : 1)) {
+    if (state.handledTimes.contains(due)) {
+      state.handledMillis = due; // A clock that was ahead has been here before.
+    } else if (state.runs.size() < (overlap == Overlap.ALLOW ? MAX_RUNS : 1)) {
       var id = round.name() + "@" + Instant.ofEpochMilli(due);
       state.runs.add(Run.ofSchedule(id, due, round.nowMillis));
-      state.handledMillis = due;
+      markHandled(round, due);
       start(round, id, due);
     } else if (overlap == Overlap.SKIP && isOverlapped(round, due)) {
       state.skipped++;
-      state.handledMillis = due;
+      markHandled(round, due);
     }
     round.finish(round.pollMillis());
+  }
+
+  private void markHandled(Round round, long due) {
+    round.state.handledMillis = due;
+    if (round.keepsSpans) {
+      round.state.handledTimes.add(due, times);
+    }
   }
 
   /** A missed time that was due before the current run began has not overlapped it, and waits. */

@@ -58,6 +58,8 @@ final class TriggerState {
   /** The latest time of a schedule that was started or skipped. */
   long handledMillis;
 
+  final HandledTimes handledTimes = new HandledTimes();
+
   long committed;
   long failed;
   long skipped;
@@ -78,6 +80,9 @@ final class TriggerState {
     state.version = json.text("version");
     state.revision = json.text("revision");
     state.handledMillis = json.number("handled");
+    if (json.has("spans")) {
+      state.handledTimes.read(json.items("spans"));
+    }
     state.committed = json.number("committed");
     state.failed = json.number("failed");
     state.skipped = json.number("skipped");
@@ -163,7 +168,8 @@ final class TriggerState {
                         .with("notBefore", run.notBeforeMillis())
                         .json())
             .toList();
-    return counts()
+    var json = handledTimes.isEmpty() ? counts() : counts().with("spans", handledTimes.json());
+    return json
         .with("version", version)
         .with("revision", revision)
         .with("handled", handledMillis)

@@ -148,6 +148,30 @@ class StartOnceTest {
     assertThat(paid()).singleElement().matches(row -> row.getCount() == 1);
   }
 
+  /** The clocks are ahead twice, and come to those times again long after the runs were purged. */
+  @Test
+  void aTimeThatRanByAWrongClockDoesNotRunAgainWhenItComes() {
+    var spec = "{'kind':'schedule','type':'pay','cron':'*/5 * * * * *','input':{'key':'k','seconds':0}}";
+    this.<Json>done(then -> lane().triggers().define("often", Json.parse(json(spec)), then));
+    for (long jumpMillis : List.of(0L, 90_000L, 90_000L, -180_000L)) {
+      fleet.machines.keySet().stream()
+          .flatMap(node -> fleet.node(node).loops().stream())
+          .forEach(loop -> loop.jumpWallClock(jumpMillis));
+      fleet.scheduler.runFor(12_000);
+    }
+    int before = paid().size();
+    fleet.scheduler.runFor(20_000);
+    assertThat(paid()).as("it goes on once the clocks are right").hasSizeGreaterThan(before + 2);
+
+    fleet.scheduler.runFor(200_000);
+
+    assertThat(paid()).allMatch(row -> row.getCount() == 1);
+    assertThat(paid())
+        .as("each time of the three minutes that the clocks had run through or skipped")
+        .filteredOn(row -> row.getTuple().toStringUtf8().matches(".*T00:0[123]:.*"))
+        .hasSize(36);
+  }
+
   private void assertAllArePurged() {
     for (var row : paid()) {
       var id = ((Json.Text) Json.parse(row.getTuple()).at(List.of("workflow"))).value();

@@ -1,0 +1,27 @@
+# A schedule ran a time twice after its clock was set back
+
+## How it showed
+
+The clocks were three minutes ahead, and were corrected. When the times that had run early came again, each committed a second time, since its outcome had been purged.
+
+## Cause
+
+A schedule kept only the latest time that it had handled. It goes back with a clock that is set back by over a minute, or a wrong clock would silence it for years.
+Only the outcomes then said which times had run.
+
+## Fix
+
+The schedule's state also keeps the times that it has started or skipped, as spans (`HandledTimes`). It passes over a time that lies in one. A new span begins only after a pause or a missed time.
+Beyond eight, the two earliest are joined. That can cost a time that a clock comes back to, but never runs one twice.
+
+A trigger that is deleted and defined again is a new one, and knows nothing of the old one's times. Times from before format 8 are known by their outcomes alone.
+
+## Test
+
+`StartOnceTest.aTimeThatRanByAWrongClockDoesNotRunAgainWhenItComes`. Without the fix, five times commit twice.
+
+## Cost
+
+Format 8: 45 bytes in a schedule's state for each span.
+
+## Review
