@@ -154,7 +154,7 @@ Each test below was seen to fail without its fix.
 | Workflows could change the channels that hold triggers. An expiry on a dotted field never fired. | A new user | Such a put or take throws, and the path is followed (`TriggersTest`). |
 | `client.run(…, Void.class)` threw for a workflow without a result. | A new user | It returns null once the workflow has committed (`TypedCallsTest`). |
 | One step of a split read more records than a task may. It was limited by its bytes alone. | Seed 5035878 at `6fb4eb9` | A step is filled in slices (`SplitWorkTest`). Smaller steps would have cost a round trip each. |
-| Nodes that all stopped at once passed the leads around. | The nodes' logs | [No lead goes back to a node that has just given it up](timings-and-invariants.md#what-the-log-lines-showed) (`MovingTest`). That was not enough on real processes, where two nodes handed a lead back before each other's next tick. A node now also remembers to whom it gave the lead. In five runs of `fermata down` the highest term was 7 to 66 before, and 7 to 10 after. No simulated test reaches this case. |
+| Nodes that all stopped at once passed the leads around. | The nodes' logs | [No lead goes back to a node that has just given it up](timings-and-invariants.md#what-the-log-lines-showed) (`MovingTest`). That was not enough on real processes, where two nodes handed a lead back before each other's next tick. A node now also remembers to whom it gave the lead. In five runs of `fermata down` the highest term was 7 to 66 before, and 7 to 10 after. `StoppingLeaderTest` plays this case, and fails without that memory. |
 | The node's log lacked the lines of a workflow's last step if it aborted, paused or changed no tuple. `fermata show` had them. The home's order to forget the run came before its response to the append, and a stopped run ignores responses. | A new user | The lines are written whether or not the run has stopped (`WorkflowLogTest`). |
 | `fermata start`, `put` and `take` printed `committed, paused (-)` for every workflow. | A new user | A null is no pause (`WorkflowTextTest`). |
 

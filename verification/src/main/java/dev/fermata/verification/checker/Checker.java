@@ -58,6 +58,19 @@ public final class Checker {
     return new Checker(history, models, limits).judge(history);
   }
 
+  /** Whether this very commit changed a tuple, according to the model of its type. */
+  public static boolean changedTuples(History history, Outcome commit, Map<String, Model> models) {
+    var story =
+        history.stories().stream()
+            .filter(it -> it.id().equals(commit.workflow()))
+            .findFirst()
+            .orElseThrow();
+    var submission = story.submission().orElseThrow();
+    var evidence = new WorkflowEvidence(story, submission, commit, new Faults(List.of(), 0));
+    var model = Objects.requireNonNull(models.get(submission.type()), submission.type());
+    return !model.judge(evidence).deltas().isEmpty();
+  }
+
   private Verdict judge(History history) {
     var violations = new ArrayList<Violation>();
     var serial = new ArrayList<Step>();

@@ -1,5 +1,6 @@
 package dev.fermata.verification.checker;
 
+import dev.fermata.verification.history.Event.PlacementDuring;
 import dev.fermata.verification.checker.WorkflowEffects.AnyOf;
 import dev.fermata.verification.checker.WorkflowEffects.Count;
 import dev.fermata.verification.checker.WorkflowEffects.Observation;
@@ -14,11 +15,13 @@ import java.util.Set;
 final class Majorities {
   private final List<LostMajority> losses;
   private final Set<Placement> placements;
+  private final Set<PlacementDuring> passingPlacements;
   private final long clockErrorMicros;
 
   Majorities(History history, long clockErrorMicros) {
     this.losses = history.all(LostMajority.class);
     this.placements = new HashSet<>(history.all(Placement.class));
+    this.passingPlacements = new HashSet<>(history.all(PlacementDuring.class));
     this.clockErrorMicros = clockErrorMicros;
   }
 
@@ -26,33 +29,34 @@ final class Majorities {
     for (var loss : losses) {
       if (loss.beganAt() + clockErrorMicros < committed.readyAt()
           && committed.outcome().seenAt() + clockErrorMicros < loss.endedAt()
-          && needs(loss.shard(), committed.id(), workflowEffects)) {
+          && needs(loss, committed.id(), workflowEffects)) {
         committed.violates(
             Rule.MAJORITY, "acknowledged at %d, inside %s", committed.outcome().seenAt(), loss);
       }
     }
   }
 
-  private boolean needs(int shard, String workflow, WorkflowEffects workflowEffects) {
-    return shard == LostMajority.CONTROL_GROUP
-        || placements.contains(new Placement(true, workflow, shard))
-        || workflowEffects.deltas().stream().anyMatch(delta -> liesOn(shard, delta.key()))
+  private boolean needs(LostMajority loss, String workflow, WorkflowEffects workflowEffects) {
+    return loss.shard() == LostMajority.CONTROL_GROUP
+        || liesOn(loss, true, workflow)
+        || workflowEffects.deltas().stream().anyMatch(delta -> liesOn(loss, false, delta.key()))
         || workflowEffects.observations().stream()
-            .anyMatch(observation -> needs(shard, observation));
+            .anyMatch(observation -> needs(loss, observation));
   }
 
   /**
    * Whether the commit needs this shard. Every observation is validated at the commit, however long
    * ago it was made.
    */
-  private boolean needs(int shard, Observation observation) {
+  private boolean needs(LostMajority loss, Observation observation) {
     return switch (observation) {
-      case Count(var query, _, _) -> query.key() == null || liesOn(shard, query.key());
-      case AnyOf(var alternatives) -> alternatives.stream().allMatch(it -> needs(shard, it));
+      case Count(var query, _, _) -> query.key() == null || liesOn(loss, false, query.key());
+      case AnyOf(var alternatives) -> alternatives.stream().allMatch(it -> needs(loss, it));
     };
   }
 
-  private boolean liesOn(int shard, String key) {
-    return placements.contains(new Placement(false, key, shard));
+  private boolean liesOn(LostMajority loss, boolean home, String name) {
+    return placements.contains(new Placement(home, name, loss.shard()))
+        || passingPlacements.contains(new PlacementDuring(home, name, loss));
   }
 }

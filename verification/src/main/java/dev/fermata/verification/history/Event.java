@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.LostMajority.class),
   @JsonSubTypes.Type(Event.Placement.class),
+  @JsonSubTypes.Type(Event.PlacementDuring.class),
   @JsonSubTypes.Type(Event.Window.class)
 })
 public sealed interface Event {
@@ -147,6 +148,9 @@ public sealed interface Event {
 
   /** Where a key, or a workflow's home, lies. Needed only to judge a {@link LostMajority}. */
   record Placement(boolean home, String name, int shard) implements Event {}
+
+  /** A key or a home that resharding moves lay on the shard throughout its loss of a majority. */
+  record PlacementDuring(boolean home, String name, LostMajority loss) implements Event {}
 
   /** The time over which a benchmark's figures are taken. The checker ignores it. */
   record Window(long beganAt, long endedAt) implements Event {

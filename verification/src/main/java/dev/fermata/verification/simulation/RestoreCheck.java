@@ -85,7 +85,8 @@ record RestoreCheck(World world, String position, long positionAskedAt) {
     boolean kept = restored != null && was.equals(restored.position());
     // In later terms the two clusters may give a workflow the same position by chance.
     boolean inSameTerm = SerialOrder.parse(was).getTerm() == SerialOrder.parse(position).getTerm();
-    if (isBelow(was) ? !kept && ClientLoad.isExactInBackups(submission, old) : kept && inSameTerm) {
+    boolean mayHaveRunOn = ClientLoad.isReadOnly(submission) && old.seenAt() >= positionAskedAt;
+    if (isBelow(was) ? !kept && !mayHaveRunOn : kept && inSameTerm) {
       world.fail(
           Check.EXACT_BACKUP,
           "a backup at %s turned %s into %s".formatted(position, old, restored));

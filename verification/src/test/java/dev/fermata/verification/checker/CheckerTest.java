@@ -1,5 +1,6 @@
 package dev.fermata.verification.checker;
 
+import dev.fermata.verification.history.Event.PlacementDuring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.verification.history.Event;
@@ -211,6 +212,13 @@ class CheckerTest {
   @Test
   void anAckWithoutAMajority() {
     assertBroken(Rule.MAJORITY, new Placement(false, "b", 4), new LostMajority(4, 150, 350));
+  }
+
+  @Test
+  void anAckWithoutTheMajorityOfAShardThatHadTheKeyAtTheTime() {
+    var loss = new LostMajority(4, 150, 350);
+    assertSound(loss, new PlacementDuring(false, "b", new LostMajority(4, 0, 50)));
+    assertBroken(Rule.MAJORITY, new PlacementDuring(false, "b", loss));
   }
 
   @Test

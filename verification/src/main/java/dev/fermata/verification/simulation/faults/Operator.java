@@ -1,5 +1,7 @@
 package dev.fermata.verification.simulation.faults;
 
+import dev.fermata.verification.simulation.world.WatchedMachine;
+import dev.fermata.core.port.Log;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.verification.history.Event;
@@ -89,11 +91,16 @@ final class Operator {
         .forEach(computer -> computer.runOnLane(lane -> lane.admin().trustDisk(_ -> {})));
   }
 
-  /** A group that had dropped an absent voter cannot go on without either of the other two. */
+  /**
+   * A group of three that had dropped an absent voter cannot go on without either of the other two.
+   * No larger group gets this help, whatever it asks for.
+   */
   private boolean isOneOfTwoVoters(Computer gone) {
     return Views.groupsOn(fleet.view(), gone.id).stream()
         .flatMap(group -> fleet.all().stream().flatMap(node -> node.replicaOf(group).stream()))
-        .map(watchedMachine -> watchedMachine.report().waitingFor())
+        .map(WatchedMachine::report)
+        .filter(report -> report.voters().size() == 2)
+        .map(Log.Report::waitingFor)
         .anyMatch(reason -> reason.contains("start a blank node") && reason.contains(gone.id));
   }
 

@@ -105,12 +105,7 @@ public final class ClientLoad {
     deploy(IMPROVISATIONS, Map.of("oracle", "http://oracle"));
     deploy(TRIALS, Map.of("oracle", "http://oracle"));
     repairs.open();
-    for (var key : inputs.keys) {
-      fleet
-          .shape
-          .fixedShardOf(key)
-          .ifPresent(shard -> world.record(new Event.Placement(false, key, shard)));
-    }
+    inputs.keys.forEach(fleet::placeKey);
     place(inputs.opening());
   }
 
@@ -196,9 +191,9 @@ public final class ClientLoad {
     return outcomes;
   }
 
-  /** Whether a backup above this outcome's position is sure to hold it. */
-  public static boolean isExactInBackups(Event.Submission submission, Event.Outcome outcome) {
-    return outcome.committed() && InputGenerator.alwaysChangesTuples(submission.type());
+  /** Whether it is ordered at its snapshot, however much later it ends. */
+  public static boolean isReadOnly(Event.Submission submission) {
+    return submission.type().equals("summarize");
   }
 
   private void deploy(ByteString jar) {

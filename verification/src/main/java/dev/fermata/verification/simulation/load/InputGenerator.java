@@ -251,7 +251,7 @@ final class InputGenerator {
         "declare", new Accounts.Declaration(accounts.getFirst(), random.scale(1, 60), others));
   }
 
-  /** Whether a commit of this type always changes some tuple, and so is exact in a backup. */
+  /** Whether a commit of this type always changes some tuple. */
   static boolean alwaysChangesTuples(String type) {
     return !List.of(
             "inspect",

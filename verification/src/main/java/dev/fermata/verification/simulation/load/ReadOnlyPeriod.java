@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation.load;
 
+import dev.fermata.verification.checker.Checker;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.tuple.SerialOrder;
@@ -47,9 +48,15 @@ public final class ReadOnlyPeriod {
   public void check(Event.Submission submission, Event.Outcome outcome) {
     var at = outcome.position();
     boolean within = at != null && from.compareTo(at) < 0 && at.compareTo(until) < 0;
-    if (within && (outcome.seenAt() < overAt || ClientLoad.isExactInBackups(submission, outcome))) {
+    if (within && (outcome.seenAt() < overAt || changedTuples(submission, outcome))) {
       world.fail(Check.HONEST_ANSWERS, "while the cluster was read-only, it came to " + outcome);
     }
+  }
+
+  private boolean changedTuples(Event.Submission submission, Event.Outcome outcome) {
+    return outcome.committed()
+        && (InputGenerator.alwaysChangesTuples(submission.type())
+            || Checker.changedTuples(world.history(), outcome, Models.byType()));
   }
 
   private void begin() {

@@ -57,10 +57,7 @@ final class Submission {
     this.submission = submission;
     this.ended = ended;
     world.record(submission);
-    fleet
-        .shape
-        .fixedShardOf(id)
-        .ifPresent(shard -> world.record(new Event.Placement(true, submission.workflow(), shard)));
+    fleet.placeHome(submission.workflow(), id);
   }
 
   /** Submits it, for the first time or again, and follows it to its end. */

@@ -78,7 +78,7 @@ public record ClusterShape(
   }
 
   /** The shard of a key or an id throughout the run; empty if resharding moves it. */
-  public OptionalInt fixedShardOf(String keyOrId) {
+  OptionalInt fixedShardOf(String keyOrId) {
     int last = new ShardMap(shards, finalShards()).shardOf(keyOrId);
     return last < shards ? OptionalInt.of(last) : OptionalInt.empty();
   }

@@ -141,6 +141,16 @@ public final class SimulatedCluster {
         .toList();
   }
 
+  /** Tells the history where a key lies. */
+  public void placeKey(String key) {
+    outages.place(false, key, key);
+  }
+
+  /** Tells the history where a workflow's home lies, given its name there and its id. */
+  public void placeHome(String workflow, String id) {
+    outages.place(true, workflow, id);
+  }
+
   void onStarted(Computer computer) {
     world.trace(() -> computer + " starts");
     outages.end();
