@@ -19,12 +19,27 @@ must also keep its width. So each restore draws an offset of 117 bits, over both
 the offset, its Raft term, its log index and its counter are all ones that the cluster can have reached.
 
 What is left is the chance that two random numbers agree: about 1 in 10^16 for each term of the control group, while its log has under 16,000
-entries, and in proportion beyond. It cannot be made 0. A cluster that was restored before format 7 keeps its old offset, and the old chance,
+entries, and in proportion beyond. It [cannot be made 0](#why-a-chance-remains). A cluster that was restored before format 7 keeps its old offset, and the old chance,
 until it is next restored. Clusters that were each created by `init` share no history, and still cannot tell each other's positions apart.
+
+### Why a chance remains
+
+Take two histories. In the first, a backup is restored once, on blank nodes, and that copy gives a reader the position p. In the second it is restored twice, on two sets
+of blank nodes with the same names and options, which never hear of each other. The first copy gives the reader p, the second goes on with other commits, and the reader
+then asks the second. That copy has seen the same file, options and messages in both histories. It must accept p in the first, if it has given out p itself, and refuse it in the second.
+So the two copies must never give out the same position, though all their inputs may be equal. Only what they draw by chance can differ, and two draws can agree.
+
+| Tried on paper | Why it does not remove the chance |
+| --- | --- |
+| A counter of restores in the backup's file | The file can be copied, and may be read-only. |
+| The time of the restore, or the machines' ids | Clocks are set back, and machines are cloned. That trades a known chance for an unknown one. |
+| A hash of the history in each position | Hashes collide too, and there are more histories than positions of any fixed width. |
+| A name that the operator gives to each restore | It is exact only while the operator never repeats a name, which is far likelier than 1 in 10^16. |
 
 ## Test
 
 `RestoreFaultsTest.noCopyOfABackupAcceptsThePositionsOfAnother`, which failed before. `positionsOutlastElectionsAndARestore` checks the other direction.
+`twoCopiesThatDrawTheSameOffsetRefuseEachOthersPositions` gives two copies the same random numbers, and is expected to fail.
 
 ## Cost
 

@@ -1,20 +1,20 @@
 package dev.fermata.core.backup;
 
-import dev.fermata.core.schema.HomeCommand;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.HashMap;
 import static dev.fermata.core.tuple.SerialOrder.isBefore;
 
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -74,7 +74,8 @@ final class LogTail {
           || command.getHome().hasCancel()
           || i <= endings.getOrDefault(workflowOf(command.getHome()), -1)) {
         kept.add(command);
-      } else if (!refusedEndings.contains(i) && positions.stream().anyMatch(position -> isBefore(position, cut))) {
+      } else if (!refusedEndings.contains(i)
+          && positions.stream().anyMatch(position -> isBefore(position, cut))) {
         kept.add(command.getSpace().hasSettle() ? settlingBelow(cut, command) : command);
       }
     }

@@ -1,9 +1,9 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.schema.HomeCommand;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.backup.BackupLeader;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.function.BooleanSupplier;
 

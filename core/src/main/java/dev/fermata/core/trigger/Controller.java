@@ -1,11 +1,11 @@
 package dev.fermata.core.trigger;
 
-import dev.fermata.core.rpc.Router;
 import static java.util.stream.Collectors.toSet;
 
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.WorkflowTimings;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.trigger.TriggerState.Run;
@@ -92,7 +92,15 @@ final class Controller {
     var state = TriggerState.parse(rows.getFirst().getTuple());
     watcher.forgetAllBut(state.runs.stream().map(Run::id).collect(toSet()));
     var round =
-        new Round(definition, state, failedMoves, conflicts, router.view(), session, watcher, this::onFinished);
+        new Round(
+            definition,
+            state,
+            failedMoves,
+            conflicts,
+            router.view(),
+            session,
+            watcher,
+            this::onFinished);
     round.collectEndings();
     round.reportFailedMove();
     spec = spec == null ? TriggerSpec.parse(definition.spec()) : spec;

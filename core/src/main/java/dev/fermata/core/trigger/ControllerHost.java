@@ -70,6 +70,7 @@ public final class ControllerHost {
         });
     controllers.keySet().retainAll(wanted.keySet());
     wanted.forEach(
-        (key, it) -> controllers.computeIfAbsent(key, _ -> new Controller(it, router, client, loop)));
+        (key, it) ->
+            controllers.computeIfAbsent(key, _ -> new Controller(it, router, client, loop)));
   }
 }

@@ -1,11 +1,11 @@
 package dev.fermata.core.trigger;
 
-import dev.fermata.core.schema.View;
-import dev.fermata.core.control.Formats;
 import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.View;
 import dev.fermata.core.trigger.TriggerState.Run;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;

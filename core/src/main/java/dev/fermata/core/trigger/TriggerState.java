@@ -169,8 +169,7 @@ final class TriggerState {
                         .json())
             .toList();
     var json = handledTimes.isEmpty() ? counts() : counts().with("spans", handledTimes.json());
-    return json
-        .with("version", version)
+    return json.with("version", version)
         .with("revision", revision)
         .with("handled", handledMillis)
         .with("runs", new Json.Items(items))

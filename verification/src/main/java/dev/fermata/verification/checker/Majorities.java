@@ -1,11 +1,11 @@
 package dev.fermata.verification.checker;
 
-import dev.fermata.verification.history.Event.PlacementDuring;
 import dev.fermata.verification.checker.WorkflowEffects.AnyOf;
 import dev.fermata.verification.checker.WorkflowEffects.Count;
 import dev.fermata.verification.checker.WorkflowEffects.Observation;
 import dev.fermata.verification.history.Event.LostMajority;
 import dev.fermata.verification.history.Event.Placement;
+import dev.fermata.verification.history.Event.PlacementDuring;
 import dev.fermata.verification.history.History;
 import java.util.HashSet;
 import java.util.List;

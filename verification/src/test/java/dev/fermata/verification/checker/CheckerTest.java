@@ -1,6 +1,5 @@
 package dev.fermata.verification.checker;
 
-import dev.fermata.verification.history.Event.PlacementDuring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.verification.history.Event;
@@ -10,6 +9,7 @@ import dev.fermata.verification.history.Event.Handling;
 import dev.fermata.verification.history.Event.LostMajority;
 import dev.fermata.verification.history.Event.Outcome;
 import dev.fermata.verification.history.Event.Placement;
+import dev.fermata.verification.history.Event.PlacementDuring;
 import dev.fermata.verification.history.Event.Query;
 import dev.fermata.verification.history.Event.Read;
 import dev.fermata.verification.history.Event.Refusal;

@@ -1,14 +1,11 @@
 package dev.fermata.verification.membership;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Duration;
-import dev.fermata.core.shard.Shard;
-import dev.fermata.core.home.leader.HomePolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
@@ -21,12 +18,14 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Seal;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.shard.Shard;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.classics.probes.Waiting;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Cuts a backup through commits, cancels and chains of workflows that are all in flight, in virtual

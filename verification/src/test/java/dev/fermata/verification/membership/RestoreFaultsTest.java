@@ -20,7 +20,9 @@ import dev.fermata.core.schema.Seal;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +144,43 @@ class RestoreFaultsTest {
       lost.add(note("later"));
       assertThat(done(changesAfter(kept)).commits()).hasSize(1);
       lost.add(kept);
+    }
+  }
+
+  /** The same seed gives both copies the same random numbers. */
+  @Test
+  @KnownBug(number = 27, failsWith = "a position of the other copy")
+  void twoCopiesThatDrawTheSameOffsetRefuseEachOthersPositions() {
+    var backup = backUp();
+    restore(backup);
+    var lost = note("lost");
+    seed--;
+    restore(backup);
+    List.of("a", "b").forEach(this::note);
+
+    assertThat(changesAfter(lost))
+        .as("a position of the other copy")
+        .isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  @KnownBug(number = 81, failsWith = "it has ended in the copy")
+  void aReadOnlyWorkflowThatIsOrderedBelowABackupHasEndedInIt() {
+    var jar = Program.pack(List.of(Tally.class));
+    this.<Admin.Deployed>expect(then -> admin().deploy(jar, Map.of(), then));
+    var input = ByteString.copyFromUtf8("{}");
+    this.<Status>expect(then -> clients().start("tally", "tally", input, "", then));
+    fleet.scheduler.runFor(1_000);
+    var backup = backUp();
+    fleet.scheduler.runFor(61_000);
+    var ending = this.<Status>expect(then -> clients().status("tally", 0, then)).getEnding();
+    assertThat(ending.getCommitted()).isTrue();
+
+    restore(backup);
+
+    if (SerialOrder.isBefore(ending.getPosition(), backup.manifest.getOrigin().getPosition())) {
+      Status restored = expect(then -> clients().status("tally", 0, then));
+      assertThat(restored.hasEnding()).as("it has ended in the copy").isTrue();
     }
   }
 

@@ -151,7 +151,8 @@ class StartOnceTest {
   /** The clocks are ahead twice, and come to those times again long after the runs were purged. */
   @Test
   void aTimeThatRanByAWrongClockDoesNotRunAgainWhenItComes() {
-    var spec = "{'kind':'schedule','type':'pay','cron':'*/5 * * * * *','input':{'key':'k','seconds':0}}";
+    var spec =
+        "{'kind':'schedule','type':'pay','cron':'*/5 * * * * *','input':{'key':'k','seconds':0}}";
     this.<Json>done(then -> lane().triggers().define("often", Json.parse(json(spec)), then));
     for (long jumpMillis : List.of(0L, 90_000L, 90_000L, -180_000L)) {
       fleet.machines.keySet().stream()

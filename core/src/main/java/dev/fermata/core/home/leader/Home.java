@@ -1,8 +1,8 @@
 package dev.fermata.core.home.leader;
 
-import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.commit.Attempts;
 import dev.fermata.core.commit.Coordinator;
+import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.home.state.Retention;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;

@@ -1,14 +1,14 @@
 package dev.fermata.verification.simulation.faults;
 
-import dev.fermata.verification.simulation.world.WatchedMachine;
-import dev.fermata.core.port.Log;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.Computer;
 import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
+import dev.fermata.verification.simulation.world.WatchedMachine;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

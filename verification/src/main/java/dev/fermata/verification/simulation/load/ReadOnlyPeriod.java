@@ -1,9 +1,9 @@
 package dev.fermata.verification.simulation.load;
 
-import dev.fermata.verification.checker.Checker;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.verification.checker.Checker;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;

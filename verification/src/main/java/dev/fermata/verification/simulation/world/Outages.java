@@ -1,10 +1,10 @@
 package dev.fermata.verification.simulation.world;
 
-import dev.fermata.core.rpc.ShardMap;
-import java.util.List;
-import java.util.ArrayList;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.verification.history.Event;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -53,7 +53,8 @@ final class Outages {
           // A key never returns to a shard, so it was there all the time if it was at both ends.
           var map = ShardMap.of(fleet.view());
           for (var mover : movers) {
-            if (began.map().shardOf(mover.hashed()) == shard && map.shardOf(mover.hashed()) == shard) {
+            if (began.map().shardOf(mover.hashed()) == shard
+                && map.shardOf(mover.hashed()) == shard) {
               fleet.world.record(new Event.PlacementDuring(mover.home(), mover.name(), loss));
             }
           }

@@ -1,0 +1,25 @@
+# Limits that take back a promise
+
+Section T of [the list of promises](../promises.md) has 17 limits that the documents stated. Stating a limit excuses nothing. So each is fixed, or is an operator's explicit choice, or
+is shown to have no fix, by two histories that the nodes cannot tell apart and that demand different actions. One that remains and breaks a promise is among
+the README's [known issues](../../README.md#known-issues), with a test that is expected to fail.
+
+| | The limit | Verdict |
+| --- | --- | --- |
+| [T1](T01-older-groups.md) | Lost disks are counted by older groups too | No fix is possible. Known issue 77. |
+| [T2](T02-restored-memory.md) | A machine that is restored with its memory votes with its old disk | No fix is possible. Known issue 78. |
+| T3 | After a power cut, or with a lost disk, a group waits for every replica | See [bug 60](../bugs/60-power-cuts-with-one-of-five-gone.md). |
+| T4 | A death and a reboot within 30 s stop a group | See [T16](T16-trusted-disks.md), which has the two histories, and [bug 60](../bugs/60-power-cuts-with-one-of-five-gone.md). |
+| T5 | A dropped voter cannot stand in | See [bug 61](../bugs/61-dropped-voter-cannot-stand-in.md). |
+| T6 | A shard is one voter short while it replaces a node | See [bug 60](../bugs/60-power-cuts-with-one-of-five-gone.md) and [bug 61](../bugs/61-dropped-voter-cannot-stand-in.md). |
+| [T7](T07-late-keyed-call.md) | A keyed call can arrive after its answer was recorded | Narrowed, and no fix is possible for the rest. Known issue 79. |
+| [T8](T08-calls-after-a-restore.md) | After a restore, later calls are made again | The operator's choice, and no fix is possible. |
+| [T9](T09-repeats-on-request.md) | `#believe-refusals` and `--allow-repeats` repeat calls | The operator's choice. |
+| [T10](T10-ack-after-a-lost-majority.md) | An ack can come just after a shard has lost its majority | No promise is broken, and no fix is possible. |
+| T11 | A program that holds something unsavable is replayed from zero | See [bug 63](../bugs/63-replay-from-zero.md). |
+| T12 | Clients that never back off can keep a cold cluster overloaded | See [bug 73](../bugs/73-cold-cluster-stays-overloaded.md). |
+| [T13](T13-cuts-beyond-one-relay.md) | Commits wait across a cut that one relay cannot mend | No promise is broken. |
+| [T14](T14-ids-after-the-retention.md) | After `--outcome-retention` an id runs again | Fixed for the cluster's own starts. For a client's, no fix is possible within a retention. Known issue 80. |
+| [T15](T15-ending-below-a-backup.md) | A workflow that changed no tuple comes back from a backup as running | Fixed, but for read-only workflows, where no fix is possible. Known issue 81. |
+| [T16](T16-trusted-disks.md) | A trusted disk votes without catching up | The operator's choice. |
+| T17 | Nothing is read without the control group's majority | See [bug 62](../bugs/62-control-group-without-majority.md). |

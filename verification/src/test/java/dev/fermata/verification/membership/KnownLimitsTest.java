@@ -1,0 +1,178 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.shard.Shard;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.memory.MemoryRecords;
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.verification.known.KnownBug;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Histories that break a promise, and that the nodes cannot tell from one in which they must act as
+ * they do. journal/limits names that other history for each.
+ */
+class KnownLimitsTest {
+  private record Copy(MemoryDisk.Image disk, MemoryRecords records) {}
+
+  private static final String STALE = "a read shows the acknowledged put, or is not answered";
+  private static final ByteString EMPTY = ByteString.copyFromUtf8("{}");
+  private static final ByteString PUT =
+      ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"notes\",\"key\":\"k\",\"tuple\":{}}]}");
+
+  private Fleet fleet = Fleet.founded(1, 3, 1, 3);
+
+  /** Of today's replicas n1, n4 and n5, only n1 has an old disk. */
+  @Test
+  @KnownBug(number = 77, failsWith = STALE)
+  void anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs() {
+    var oldN1 = copyOf("n1");
+    var oldN2 = copyOf("n2");
+    fleet.kill("n3");
+    for (var leaver : List.of("n3", "n2")) {
+      var successor = leaver.equals("n3") ? "n4" : "n5";
+      fleet.add(successor);
+      fleet.awaitThat(
+          leaver + " is empty", () -> fleet.drain(leaver).equals(new Outcome.Done<>(0)));
+    }
+    put("n1");
+
+    fleet.cutOff.addAll(Set.of("n4", "n5"));
+    rebootOn("n1", oldN1);
+    rebootOn("n2", oldN2);
+    fleet.start("n3");
+
+    assertNoStaleRead("n1");
+  }
+
+  @Test
+  @KnownBug(number = 78, failsWith = STALE)
+  void aMachineThatIsRestoredWithItsMemoryCatchesUpBeforeItVotes() {
+    fleet.kill("n2");
+    var old = copyOf("n2");
+    var disk = fleet.machines.get("n2").disk;
+    var mounted = disk.mount(fleet.scheduler.newLoop());
+    var marks = Stream.of(0, 1).map(mounted::mark).toList();
+    fleet.cutOff.add("n3");
+    fleet.start("n2");
+    fleet.scheduler.runFor(5_000);
+    put("n1");
+
+    fleet.kill("n2");
+    disk.restore(old.disk);
+    fleet.machines.get("n2").records = old.records;
+    for (int group = 0; group < marks.size(); group++) {
+      disk.mount(fleet.scheduler.newLoop()).mark(group, marks.get(group));
+    }
+    fleet.cutOff.clear();
+    fleet.cutOff.add("n1");
+    fleet.start("n2");
+
+    assertNoStaleRead("n2");
+  }
+
+  /** The network holds the first send for a minute, and its sender dies meanwhile. */
+  @Test
+  @KnownBug(number = 79, failsWith = "requests after the workflow's end")
+  void noKeyedCallArrivesAfterItsAnswerWasRecorded() {
+    var senders = new ArrayList<Object>();
+    var arrivals = new ArrayList<Long>();
+    fleet.services =
+        loop ->
+            (_, then) -> {
+              senders.add(loop);
+              long delayMillis = senders.size() == 1 ? 60_000 : 1;
+              fleet.scheduler.after(delayMillis, () -> arrivals.add(fleet.scheduler.millis()));
+              loop.after(delayMillis, () -> then.accept(new CallTransport.Responded(200, EMPTY)));
+            };
+    var jar = Program.pack(List.of(Asking.class));
+    fleet.<Outcome<Admin.Deployed>>await(
+        then -> fleet.admin("n1").deploy(jar, Map.of("bank", "http://bank"), then));
+    fleet.<Outcome<Status>>await(then -> clients("n1").start("a", "ask", EMPTY, "", then));
+    fleet.awaitThat("the call is sent", () -> !senders.isEmpty());
+    fleet.machines.keySet().stream()
+        .filter(node -> fleet.node(node).loops().stream().anyMatch(senders::contains))
+        .toList()
+        .forEach(fleet::kill);
+    fleet.scheduler.runFor(20_000);
+    Outcome<Status> ended = fleet.await(then -> clients(fleet.witness()).status("a", 0, then));
+    assertThat(ended.toString()).contains("committed: true");
+    arrivals.clear();
+
+    fleet.scheduler.runFor(60_000);
+
+    assertThat(arrivals).as("requests after the workflow's end").isEmpty();
+  }
+
+  @Test
+  @KnownBug(number = 80, failsWith = "copies of the tuple")
+  void aClientsRepeatCommitsNothingHoweverLateItComes() {
+    var brief = new HomePolicy(Duration.ofSeconds(1), Duration.ofSeconds(2), false);
+    fleet = new Fleet(1, 3, new Shard.Settings(brief));
+    fleet.found("n1", 1, 3);
+    fleet.awaitRest();
+    put("n1");
+    fleet.scheduler.runFor(20_000);
+
+    put("n1");
+
+    assertThat(copiesAt("n1")).as("copies of the tuple").hasValue(1);
+  }
+
+  private void put(String node) {
+    Outcome<Status> outcome = fleet.await(then -> clients(node).transact("put", PUT, then));
+    assertThat(outcome.toString()).contains("committed: true");
+  }
+
+  private void assertNoStaleRead(String node) {
+    fleet.scheduler.runFor(15_000);
+    assertThat(copiesAt(node).orElse(1)).as(STALE).isOne();
+  }
+
+  private OptionalLong copiesAt(String node) {
+    var notes = Query.newBuilder().setPattern(Patterns.any(Limits.channel("notes", "k"))).build();
+    Outcome<Snapshots.Reading> read =
+        fleet.await(then -> clients(node).read(List.of(notes), 10, null, then));
+    return read instanceof Outcome.Done<Snapshots.Reading>(var page)
+        ? OptionalLong.of(page.results().getFirst().stream().mapToLong(Row::getCount).sum())
+        : OptionalLong.empty();
+  }
+
+  private Copy copyOf(String node) {
+    var machine = fleet.machines.get(node);
+    return new Copy(machine.disk.image(), machine.records.copy());
+  }
+
+  private void rebootOn(String node, Copy copy) {
+    var machine = fleet.machines.get(node);
+    fleet.kill(node);
+    machine.disk.restore(copy.disk);
+    machine.disk.cutPower();
+    machine.records = copy.records;
+    fleet.start(node);
+  }
+
+  private ClientService clients(String node) {
+    return fleet.node(node).lane(1).clientService();
+  }
+}
