@@ -12,6 +12,7 @@ import { Cluster } from './rig/cluster.mjs';
 import { writeLines } from './rig/lines.mjs';
 import { roughVerdictOn } from './rough/judge.mjs';
 import { ROUGH_PARTS, roughTrial } from './rough/parts.mjs';
+import { playScenes, SCENES } from './scenes/parts.mjs';
 
 const RUSH_PER_SECOND = 60;
 
@@ -59,6 +60,7 @@ async function underRoughLoad() {
 
 const PARTS = {
   ...Object.fromEntries(ROUGH_PARTS.map((part) => [part, underRoughLoad])),
+  ...Object.fromEntries(Object.keys(SCENES).map((part) => [part, () => playScenes(part, dir, Number(seed), Number(deadline))])),
   '3-replicas': () => underFaults(5, 3),
   '5-replicas': () => underFaults(5, 5),
   '3-nodes': () => underFaults(3, 3),
@@ -71,6 +73,11 @@ const PARTS = {
   upgrade: () =>
     underOperations(3, 3, async (operations) => {
       await operations.upgrade();
+      return { ...operations.resharding, ...only(operations.plan, 'cut off the sequencer', 'freeze a minority', 'old-disk trap', 'kill all') };
+    }),
+  rolling: () =>
+    underOperations(3, 3, async (operations) => {
+      await operations.restartInTurn(3);
       return { ...operations.resharding, ...only(operations.plan, 'cut off the sequencer', 'freeze a minority', 'old-disk trap', 'kill all') };
     }),
   backups: () => {

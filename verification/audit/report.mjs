@@ -27,6 +27,7 @@ const PROMISES = {
   contract: 'The contract, to the letter',
   rules: 'The rules about values, limits, deploys and disks',
   doors: 'The doors of a secured cluster',
+  scenes: 'The promises that each scene names',
   judge: 'The judge can fail',
 };
 const MOST_SHOWN = 8;

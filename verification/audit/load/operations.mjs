@@ -104,6 +104,12 @@ export class Operations extends Faults {
     await this.#restartAs(first, first.command, async () => (event.exitOfOldBuild = await this.cluster.exitCodeOf(oldCommand)));
   }
 
+  async restartInTurn(rounds) {
+    for (let round = 0; round < rounds; round++) {
+      for (const node of this.cluster.nodes) await this.#restartAs(node, node.command);
+    }
+  }
+
   /** As the documents say: SIGTERM, start, and wait until it is ready. That must lose and repeat nothing. */
   #restartAs(node, command, meanwhile) {
     return this.during({ kind: 'rolling', node: node.id }, async () => {

@@ -39,11 +39,11 @@ export class Cluster extends RemoteCluster {
     this.newCommand = `${ROOT}/fermata`;
   }
 
-  async up(nodes, replicas, nodeFlags = [], shards = 8) {
+  async up(nodes, replicas, nodeFlags = [], shards = 8, jvmFlags = []) {
     const hosts = range(nodes).map((index) => `127.0.1.${index + 1}`);
     const shape = ['--nodes', nodes, '--replicas', replicas, '--shards', shards];
     // Thirteen JVMs that keep being restarted would otherwise spend most of the machine on compiling.
-    const flags = ['--jvm-flag=-XX:TieredStopAtLevel=1', ...nodeFlags.map((flag) => `--node-flag=${flag}`)];
+    const flags = [...['-XX:TieredStopAtLevel=1', ...jvmFlags].map((flag) => `--jvm-flag=${flag}`), ...nodeFlags.map((flag) => `--node-flag=${flag}`)];
     await run(this.command, ['up', '--dir', this.dir, ...shape, '--port', 28000, '--hosts', hosts, ...flags].map(String));
     this.replicas = replicas;
     this.upAt = now();
