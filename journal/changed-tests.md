@@ -139,3 +139,4 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's `ReadOnlyPeriod` (no test had failed) | A commit is no longer excused by its type alone. The model of that type must also find that this very commit changed no tuple. | **Stricter.** Awaits a second reader. |
 | The checker's `MAJORITY`, in simulated runs that reshard (no test had failed) | A key or a home that moves now counts on the shard that had it at both ends of a loss of majority. | **Stricter.** Awaits a second reader. |
 | The simulation's `EXACT_BACKUP` ([T15](limits/T15-ending-below-a-backup.md); no test had failed) | It excused all aborts, and nine types of workflow. It now excuses only a read-only workflow that was not seen to end before the backup's position was asked for. | **Stricter.** Awaits a second reader. |
+| Two tests of `KnownBugsTest`, and one of `ExactnessTest` (bugs [20](bugs/20-resumed-programs-differ.md) and [63](bugs/63-replay-from-zero.md)) | The first two pass now, and moved to `ResumingTest`. The second also demands a commit. The third calls `Edition.FIRST.run`, which was `Legacy.run`. | **As strict.** Awaits a second reader. |

@@ -6,3 +6,10 @@
 - **The cache of pages adds up over matches.** True, and [fixed](bugs/small-matches-add-up.md).
 - **A once call that waits for a connection is sent after its workflow was cancelled.** Only for a second, since [bug 23's fix](bugs/23-late-calls.md). The call was recorded before the cancel, and calls that were made stay made. Judged by reading.
 - **Two `read` entries of a transaction need separate copies.** True, and meant: its takes and reads are one join, in which no copy serves twice. The OpenAPI file now says so.
+
+## Programs
+
+- `availableCurrencies()`, `Charset.aliases()`, `MathContext.hashCode()` and the text of summary statistics are the same in a JVM with another language: `AllowlistTest` tries them.
+- A stack overflow in a JDK class's initializer breaks that class as a forced stop can, and decides no outcome for the same reason ([bug 14](bugs/14-stop-breaks-a-class.md)). By reading only.
+- A kept `Map.Entry` shows what was put after a `clear()`. Java leaves that open, and it is the same after a restore.
+- A hash table does not find a list of enums by an equal list of Guava's: true, and open as part of [bug 20](bugs/20-resumed-programs-differ.md).

@@ -17,6 +17,8 @@ land in the initializer. The JVM never runs one twice. The `NoClassDefFoundError
    a stream that doubles its arrays reached 4 GiB, and stalled its node for 4 s. It is now stopped at the same sizes as before the fix, mostly 128 to 512 MiB.
 3. On a node, no error of the JVM decides an outcome, even one that is wrapped or caught. The execution is discarded, and the workflow goes on in a sandbox.
 4. A sandbox process is replaced after any overrun, so what it says does not rest on such damage.
+5. A thread is not forced while it changes a `WeakHashMap`. All workflows share the one in `Joiners`, and a lost entry would have halted a fork, with no error to show why.
+6. A node that meets a broken class of the JDK while it loads a program ends itself. Before, it refused the program, and the workflows waited for as long as the node ran.
 
 What is left: a forced stop is still possible, and the second rule makes damage very unlikely, not impossible. A broken class then sends the workflows that use it
 to a sandbox until the node restarts, or ends the node if Fermata itself needs it. Damage that raises no error would not be noticed. We know of none: the JDK's
@@ -25,6 +27,7 @@ caches are either avoided by `StackSample` or published in one write.
 ## Test
 
 `ThreadGuardTest`: `codeThatComesToACheckIsStoppedThereAndNotByForce`, and `anOutcomeThatRestsOnAnErrorOfThisJvmIsDiscarded`.
+`StackSampleTest`, and `ExactnessTest.aProgramIsNotJudgedInAJvmThatHasABrokenClass`.
 
 ## Cost
 

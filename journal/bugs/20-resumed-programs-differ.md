@@ -20,20 +20,33 @@ overlooks the fields of the JDK's exceptions. The order of the JDK's own maps is
 - **Not saved**, which costs only the checkpoint: a set or map in which two keys have come to tie, an exception with fields of the JDK, and a URI that its own text does not spell.
 - **The same in every JVM:** `namedGroups()`, `SHORT_IDS`, `aliases()`, `availableCurrencies()`, `super.toString()`, the text of summary statistics, and the hashes of `MathContext` and the API's records.
 
+A test then went through the whole allowlist, and these were fixed too:
+
+- **A view of a `SortedSet`** came back as a set of its own, if the variable's type was `SortedSet` and not `TreeSet`. `Recipe` now knows those methods.
+- **Exceptions** keep disabled suppression and a cause that was set to null. `ThrowableState` reads both from the fields of the serialized form.
+- **`==`** holds for what is inside a constant of the API's types, for `Retry.standard()`, for the numbers and durations that the JDK caches, for locales, and for the parts of a date and time (`IdentityShapes`).
+  A `ZonedDateTime`'s text depended on that. The JDK's own unmodifiable views and a sequenced map's entries keep their classes.
+- **Between JVMs:** the hashes of eight more types; the text of formats, digests, gatherers, spliterators and parsed dates; the locale of `DateTimeFormatter`'s constants;
+  `Locale.availableLocales()`; the names of lambdas and proxies; and the order of fields in the message of a failed parse.
+- `Deque.reversed()` on a `LinkedList` threw a `ClassCastException`, since a bridge method had taken its recipe's place.
+
 ## Test
 
-`ResumingTest.aProgramEndsAlikeWhetherOrNotItIsResumed` and `ExactnessTest`. For what is left, `KnownBugsTest.aRestoredExceptionKeepsItsSuppressionDisabled` is expected to fail.
+`AllowlistTest` asks `Allowlist` for every type and member, generates a call of each, and fails if it finds no receiver for one. It chains those calls into short programs, and runs each straight, as plain Java,
+restored after every step, and in a second JVM with another language and zone. It leaves out `==` on strings and boxes, and compares with Java only where Java specifies the result. It does not vary the line separator.
+
+`ResumingTest.aProgramEndsAlikeWhetherOrNotItIsResumed` and `ExactnessTest`. For what is left, two tests in `KnownBugsTest` are expected to fail.
 
 ## Cost
 
 A checkpoint hashes or compares each key once more. Checkpoints have new shapes, which are written only for workflows of the third encoding (format 7). Their version and the numbers of constants are unchanged.
+The later shapes are written for every workflow once format 8 is on. Changes that a replay could notice apply only to workflows of the fourth encoding (`Edition`), unless the old result differed between JVMs or restores anyway.
 
 ## What is left
 
-- The cases were found by hand. Nothing yet tests the whole allowlist mechanically, so there may be more.
-- A restored exception forgets that its suppression was disabled, or that its cause was set to null. The JDK tells neither.
-- `==` fails after a restore for what is inside a constant of the API's types, and for values that the JDK caches without naming them, such as `BigDecimal.valueOf(5)`.
-- Workflows from before the third encoding keep the old shapes and the old cursor. They do get the refusals.
+- `==` on a string or a `BigInteger` that a value of the JDK caches and hands out twice, and on a box made with `new`. A save cannot see those caches. Making `==` compare by value would differ from Java in every run.
+- A list or set of the JDK hashes its enums by identity, and a program's own `hashCode` gets their names' hashes. So a hash table does not find the one by the other, in any JVM. A fix would have to replace the JDK's hash tables.
+- Workflows from before the third encoding keep the old cursor, and their forks copy as they did.
 
 ## Review
 

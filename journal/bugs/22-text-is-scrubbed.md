@@ -13,7 +13,10 @@
 An object on its way into text passes through `Printed`, which prints collections, maps, entries, optionals and records part by part, and shows a class's name where the JDK would show an
 identity. The loader does that for `toString`, concatenation, a record's `toString`, the formats, `Arrays`, `Objects`, assertions and the loggers.
 
-Workflows from before the third encoding keep the old search (`Legacy`), since their call keys depend on it.
+Workflows from before the third encoding keep the old search (`Edition.FIRST`), since their call keys depend on it.
+
+In two places the JDK writes an identity that nothing can reach first. From the fourth encoding on, neither touches data. An exception's message loses only the true identity of a program's loader,
+which no program can learn (`Messages`). A `DateTimeFormatter`'s text is left alone inside its quoted literals.
 
 ## Test
 
@@ -25,7 +28,8 @@ One small object for each container that is printed. Not measured.
 
 ## What is left
 
-- Two narrow searches remain, where the JDK writes an identity that nothing can reach first: `loader 'program' @1f` in an exception's message, and `$DefaultValueParser@1f` in a `DateTimeFormatter`'s text.
+- The message of a failed cast, or of an exception that it caused, loses the numbers in names such as `$$Lambda/0x1f`. In the message of a failed parse, the fields are sorted.
+  The JDK writes both differently in each JVM. Data is changed only if it quotes those very words in such a message.
 - Old workflows still lose such text. Static initializers are shared by old and new workflows, and follow the new rule, so an old workflow whose *constant* was damaged now sees it whole, and its replay can differ.
   So can one that uses the JVM's message for a `toString` on null, which now names `Printed`.
 

@@ -14,20 +14,19 @@ The deploy accepts types that a checkpoint cannot save, and a workflow that hold
 2. A deploy refuses a loop that waits while a variable holds a stream, a `Matcher`, a format, a digest, a buffer or a reader (`UnsavableLocals`). A program that was deployed before still loads.
 3. Where the code does not show it, a workflow that has been unsavable for 9,000 events is paused as `unsavable`. It keeps its journal and answers, and can be migrated.
    In the last 1,000 of those events a checkpoint is tried every 37, in case only some waits hold the object.
+4. From format 8 on, a checkpoint of 10 to 64 MiB is compressed, and old workflows get the newest shapes. Whatever still has no checkpoint is paused too: a workflow that holds too much, a read-only one, and an old one.
+5. The pause comes at each multiple of 9,000 events, in the append that reaches it. So a resumed workflow goes on for 9,000 more, and an upgrade does not at once pause every workflow that is already long.
 
 ## Test
 
 `ResumingTest.aLongHistoryIsNotReplayedFromItsStartWhateverTheWorkflowHolds` and `aWorkflowThatCannotBeSavedIsPausedBeforeItsReplayGrowsLong`, and `ExactnessTest`.
-For what is left, `KnownBugsTest.aLongHistoryIsNotReplayedFromItsStartHoweverMuchTheWorkflowHolds` is expected to fail.
+Also `aLongHistoryIsNotReplayedFromItsStartHoweverMuchTheWorkflowHolds`, `anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed` and `UnsavedHistoryTest`.
 
 ## Cost
 
 Some programs that were accepted are now refused, even if their loop is short. A long workflow that would have committed after slow replays now waits for an operator. Making a `StringJoiner` takes a lock.
-
-## What is left
-
-Replay is still unbounded for a workflow whose state is too large for a checkpoint (10 MiB). Pausing it would stop workflows that are within the documented limits.
-The same holds for an unsavable workflow that is read-only, or that began before the third encoding: older nodes could not read the new shapes, and an upgrade should pause nothing.
+That includes one which holds over 10 MiB even when compressed. Storing checkpoints in pieces would spare it, but a home keeps up to 32 of them, and a workflow may hold a gigabyte.
+Compressing counts as the workflow's CPU time, and can move it to a sandbox.
 
 ## Review
 

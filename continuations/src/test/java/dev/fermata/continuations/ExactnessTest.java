@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.continuations.codec.UnsavableException;
-import dev.fermata.continuations.library.Legacy;
+import dev.fermata.continuations.library.Edition;
 import dev.fermata.continuations.runtime.Step;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +40,8 @@ class ExactnessTest {
           new java.text.MessageFormat("{0}", Locale.ROOT).format(new Object[] {new int[0]}) | [I
           new AssertionError(new int[0]).getLocalizedMessage()     | [I
           new RuntimeException("[B@1").getMessage()                | [B@1
+          new RuntimeException("loader 'program' @1f $$Lambda/0x1f").getMessage() | loader 'program' @1f $$Lambda/0x1f
+          "" + new java.time.format.DateTimeFormatterBuilder().appendLiteral("$DefaultValueParser@1f").parseDefaulting(java.time.temporal.ChronoField.YEAR, 1).toFormatter().toString().endsWith("$DefaultValueParser@1f'java.time.format.DateTimeFormatterBuilder$DefaultValueParser") | true
           new Own().toString()                                     | Sample$Own!
           new Bag().toString()                                     | bag[[I]
           "" + Collections.unmodifiableList(new Bag())             | bag[[I]
@@ -51,12 +54,44 @@ class ExactnessTest {
         .isEqualTo(new Step.Returned(text));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (String) (Object) new Own()                    | module of loader 'program' ; java
+          (String) (Object) Map.of().keySet()            | class jdk.proxy.$Proxy cannot
+          (String) (Object) IntUnaryOperator.identity()  | IntUnaryOperator$$Lambda cannot
+          java.time.LocalDate.parse("2 3 4 1", java.time.format.DateTimeFormatter.ofPattern("d D Q F")) | {AlignedWeekOfMonth=1, DayOfMonth=2, DayOfYear=3, QuarterOfYear=4}
+          """)
+  void whatTheJvmWritesIntoAMessageIsTheSameInEveryJvm(String failing, String part) {
+    var body =
+        "try { return %s; } catch (RuntimeException e) { return host.echo(new Error(e)).getMessage(); }";
+    var program = Source.load(MEMBERS, body.formatted(failing));
+    byte[] checkpoint = Run.start(program, "run").save();
+
+    var straight = Run.straight(program, "run");
+    assertThat(straight).asString().contains(part);
+    assertThat(new String(checkpoint, StandardCharsets.ISO_8859_1)).contains(part);
+    assertThat(Run.restore(program, checkpoint).finish()).isEqualTo(straight);
+  }
+
+  @Test
+  void aProgramIsNotJudgedInAJvmThatHasABrokenClass() {
+    var members =
+        "static { if (true) throw new NoClassDefFoundError(\"Could not initialize class java.a.B\"); }";
+
+    assertThatThrownBy(() -> Source.load(members, ""))
+        .isInstanceOf(Error.class)
+        .hasMessageContaining("must be restarted");
+  }
+
   @Test
   void anOldWorkflowMakesTheTextThatItMadeBefore() {
     var program =
         Source.load(MEMBERS, "return \"\" + new R(\"[B@12\", List.of(new int[0], \"[I@1\"), 1);");
 
-    assertThat(Legacy.run(() -> Run.straight(program, "run")))
+    assertThat(Edition.FIRST.run(() -> Run.straight(program, "run")))
         .isEqualTo(new Step.Returned("R[s=[B, o=[[I, [I], n=1]"));
   }
 
@@ -75,6 +110,13 @@ class ExactnessTest {
           var v = new StringJoiner("-").add(""); host.take(); return v.add("a");              | -a
           var v = new StringJoiner("-").setEmptyValue("none"); host.take(); host.take(); return v + "" + v.length(); | none4
           var v = new StringJoiner(host.echo("-")); host.fork(v).add("x"); return v.add("a").add("b"); | a-b
+          SortedSet<Integer> s = new TreeSet<>(); var v = s.headSet(5); host.take(); s.add(1); return v; | [1]
+          Deque<Integer> d = new LinkedList<>(List.of(1, 2)); var v = d.reversed(); host.take(); return v.peek(); | 2
+          var v = BigDecimal.valueOf(5); host.take(); return v == BigDecimal.valueOf(5);      | true
+          var v = new Exception("a", null); host.take(); try { v.initCause(new Error()); } catch (IllegalStateException e) { return "set"; } | set
+          var v = new Exception("a", new Error("b"), false, false) {}; host.take(); v.addSuppressed(new Error()); return v.getSuppressed().length + v.getCause().getMessage(); | 0b
+          var v = new Exception("a", null, false, false) {}; var c = host.fork(v); c.addSuppressed(new Error()); return c.getSuppressed().length; | 0
+          var a = new Exception("a"); var b = new Exception("b", a, false, true) {}; a.initCause(b); host.echo(b); return b.getCause().getCause() == b; | true
           var v = new StringBuffer("a"); host.take(); return v.append(1);                     | a1
           var v = IntStream.of(1, 5).summaryStatistics(); host.take(); v.accept(9); return v.getSum(); | 15
           var s = EnumSet.of(E.A, E.B, E.C); var t = ""; for (E e : s) { t += e; s.remove(e); s.add(E.D); host.take(); } return t + s; | ABC[D]

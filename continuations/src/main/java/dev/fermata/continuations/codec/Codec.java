@@ -2,6 +2,8 @@ package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.Derived;
+import dev.fermata.continuations.library.Edition;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
@@ -27,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class Codec {
   /** Raise this with any change to the format, the shapes, or the frames that the loader makes. */
   private static final byte VERSION = 4;
+
+  private static final int MAX_BYTES = 16 << 20;
+
+  /** From the third edition on, a host may compress a large checkpoint. */
+  public static final int MAX_COMPRESSIBLE_BYTES = 64 << 20;
 
   private static final int HASH_BYTES = 16;
   private static final int HEADER_BYTES = 1 + HASH_BYTES + Integer.BYTES;
@@ -63,13 +70,14 @@ public final class Codec {
   }
 
   public byte[] save(@Nullable Object root, HostObjects host) {
-    var writer = new StepWriter(header());
+    boolean third = !host.editionOfCheckpoints().isBefore(Edition.THIRD);
+    var writer = new StepWriter(header(), third ? MAX_COMPRESSIBLE_BYTES : MAX_BYTES);
     meteredOr(
         thrown ->
             thrown instanceof UnsavableException unsavable
                 ? unsavable
                 : new UnsavableException("Cannot save: " + whatIs(thrown)),
-        () -> new Walk(constants, value -> shapeOf(value, host), writer).from(root));
+        () -> new Walk(constants, third, value -> shapeOf(value, host), writer).from(root));
     byte[] bytes = writer.toBytes(Integer.BYTES);
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, checksum(bytes));
     return bytes;
@@ -90,7 +98,7 @@ public final class Codec {
     var reader =
         new StepReader(
             ByteBuffer.wrap(bytes, HEADER_BYTES, end - HEADER_BYTES),
-            name -> name.equals(Shapes.HOSTED) ? hosted(List.of(), host) : shapes.named(name),
+            name -> shapeNamed(name, host),
             builder);
     return meteredOr(
         thrown ->
@@ -130,13 +138,33 @@ public final class Codec {
   }
 
   private Shape shapeOf(Object value, HostObjects host) {
+    Edition edition = host.editionOfCheckpoints();
+    boolean third = !edition.isBefore(Edition.THIRD);
+    if (third && constants.isInner(value)) {
+      return constants.innerShape;
+    }
     List<?> parts = shapes.isHosts(value.getClass()) ? host.takeApart(value) : null;
     if (parts != null) {
       return hosted(parts, host);
     }
-    return host.keepsOldShapes()
-        ? ExactShapes.checked(value, shapes.of(value.getClass()))
-        : shapes.exactly(value);
+    if (!third && needsThirdEdition(value)) {
+      return Shape.unsavable(value.getClass(), Kind.MUTABLE);
+    }
+    var shape = shapes.of(value, edition);
+    return edition == Edition.FIRST ? ExactShapes.checked(value, shape) : shape;
+  }
+
+  private static boolean needsThirdEdition(Object value) {
+    return value instanceof Throwable thrown
+        ? !ThrowableState.of(thrown).isPlain()
+        : Derived.needsThirdEdition(value);
+  }
+
+  private Shape shapeNamed(String name, HostObjects host) {
+    if (name.equals(Shapes.HOSTED)) {
+      return hosted(List.of(), host);
+    }
+    return name.equals(constants.innerShape.name()) ? constants.innerShape : shapes.named(name);
   }
 
   private static Shape hosted(List<?> parts, HostObjects host) {

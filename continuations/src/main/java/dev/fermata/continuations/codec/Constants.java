@@ -33,6 +33,19 @@ final class Constants {
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Shapes shapes;
 
+  /** What the host's records hold. These are numbered apart, since the third edition added them. */
+  private final List<Object> inner = new ArrayList<>();
+
+  private final IdentityHashMap<Object, Integer> innerNumbers = new IdentityHashMap<>();
+
+  final Shape innerShape =
+      Shape.built(
+              Object.class,
+              Kind.VALUE,
+              value -> Shape.Parts.of(innerNumbers.get(value)),
+              p -> inner.get(p.<Integer>get(0)))
+          .named("InnerConstant");
+
   Constants(Shapes shapes) {
     this.shapes = shapes;
     Stream.of(
@@ -68,7 +81,7 @@ final class Constants {
     return walk(constant, rules, false);
   }
 
-  /** Like {@link #add}, but also looks inside the host's records, and numbers nothing. */
+  /** Like {@link #add}, but also looks inside the host's records. */
   Optional<Class<?>> inspect(Object constant, ConstantRules rules) {
     return walk(constant, rules, true);
   }
@@ -93,6 +106,9 @@ final class Constants {
       }
       if (!inspecting && !numbers.containsKey(value)) {
         number(value);
+      } else if (!numbers.containsKey(value)
+          && innerNumbers.putIfAbsent(value, inner.size()) == null) {
+        inner.add(value);
       }
     }
     return Optional.empty();
@@ -150,6 +166,10 @@ final class Constants {
 
   @Nullable Integer numberOf(Object value) {
     return numbers.get(value);
+  }
+
+  boolean isInner(Object value) {
+    return innerNumbers.containsKey(value);
   }
 
   Object get(int number) {

@@ -28,7 +28,7 @@ final class Copy {
       return value;
     }
     var builder = new Builder(constants);
-    new Walk(constants, this::shapeOf, builder).from(value);
+    new Walk(constants, false, this::shapeOf, builder).from(value);
     return builder.finish();
   }
 
@@ -36,7 +36,7 @@ final class Copy {
     Object replacement = shapes.isHosts(value.getClass()) ? host.copy(value) : value;
     return replacement != value || isFrozen(value, 0)
         ? Shape.built(Object.class, Kind.VALUE, _ -> Parts.NONE, _ -> replacement)
-        : host.keepsOldShapes() ? shapes.of(value.getClass()) : shapes.exactly(value);
+        : shapes.of(value, host.editionOfCopies());
   }
 
   private boolean isFrozen(@Nullable Object value, int depth) {

@@ -218,7 +218,8 @@ final class ExactShapes {
     fields.removeIf(field -> field.getType().isPrimitive());
     fields.sort(Comparator.comparing(Field::getName));
     for (var field : fields) {
-      Object value = ObjectShapes.reflect(() -> field.get(null));
+      Object held = ObjectShapes.reflect(() -> field.get(null));
+      Object value = held instanceof DateTimeFormatter it ? Portable.inRootLocale(it) : held;
       String name = type.getSimpleName() + "." + field.getName();
       CONSTANTS.put(name, value);
       CONSTANT_NAMES.putIfAbsent(value, name);

@@ -1,5 +1,6 @@
 package dev.fermata.continuations.codec;
 
+import dev.fermata.continuations.library.Edition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +34,13 @@ public interface HostObjects {
     return object;
   }
 
-  /** Whether older nodes may have to read the checkpoint, or have made the same copy before. */
-  default boolean keepsOldShapes() {
-    return false;
+  /** A replay must make the copies that the first run made. */
+  default Edition editionOfCopies() {
+    return Edition.LATEST;
+  }
+
+  /** The latest edition that every node can read. */
+  default Edition editionOfCheckpoints() {
+    return Edition.LATEST;
   }
 }

@@ -132,8 +132,7 @@ final class ObjectShapes {
             },
             head -> {
               var thrown = (Throwable) reflect(() -> withMessage.newInstance(head.<Object>get(0)));
-              thrown.setStackTrace(
-                  new StackTraceElement[] {frameAt(head.get(1), head.<Integer>get(2))});
+              setOrigin(thrown, head.get(1), head.<Integer>get(2));
               return thrown;
             },
             thrown -> {
@@ -159,8 +158,22 @@ final class ObjectShapes {
     return author == Throwable.class || author == NullPointerException.class;
   }
 
-  private static StackTraceElement frameAt(String file, int line) {
-    return new StackTraceElement(Location.LOADER_NAME, null, null, "restored", "at", file, line);
+  static void setOrigin(Throwable thrown, String file, int line) {
+    var frame =
+        new StackTraceElement(Location.LOADER_NAME, null, null, "restored", "at", file, line);
+    thrown.setStackTrace(new StackTraceElement[] {frame});
+  }
+
+  /** A shape with only a body: the fields that the class has outside the JDK. */
+  static Shape ofOwnFields(Class<?> type) {
+    Field[] fields = fieldsOf(type, true);
+    return Shape.filled(
+        Object.class,
+        MUTABLE,
+        _ -> Parts.NONE,
+        _ -> new Object(),
+        object -> read(fields, object),
+        (object, parts) -> write(fields, object, parts));
   }
 
   /** Calls a getter of {@code Throwable} without going through an override that would add to it. */
@@ -222,7 +235,7 @@ final class ObjectShapes {
    * JDK exports this for serializers. It is looked up by name since javac's warning cannot be
    * suppressed.
    */
-  private static Constructor<?> bypassing(Class<?> type, Class<?> base, Class<?>... parameters) {
+  static Constructor<?> bypassing(Class<?> type, Class<?> base, Class<?>... parameters) {
     return reflect(
         () -> {
           Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
@@ -232,7 +245,7 @@ final class ObjectShapes {
                   .invoke(
                       factory.getMethod("getReflectionFactory").invoke(null),
                       type,
-                      base.getConstructor(parameters));
+                      base.getDeclaredConstructor(parameters));
         });
   }
 

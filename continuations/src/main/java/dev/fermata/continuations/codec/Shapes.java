@@ -7,6 +7,7 @@ import static dev.fermata.continuations.codec.Shape.Kind.VALUE;
 import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.library.Cursor;
 import dev.fermata.continuations.library.Derived;
+import dev.fermata.continuations.library.Edition;
 import dev.fermata.continuations.library.Entries;
 import dev.fermata.continuations.library.EnumCursor;
 import dev.fermata.continuations.library.ListCursor;
@@ -42,6 +43,7 @@ final class Shapes {
 
   private final ClassLoader program;
   private final Map<Class<?>, Shape> byType = new ConcurrentHashMap<>();
+  private final Map<Class<?>, Shape> exceptions = new ConcurrentHashMap<>();
   private final Map<String, Shape> byName = new ConcurrentHashMap<>();
 
   Shapes(ClassLoader program, List<Class<?>> classes, Function<Method, Entry> entries) {
@@ -107,19 +109,40 @@ final class Shapes {
     return known;
   }
 
-  /** The shape that restores this value exactly, or else refuses it. */
-  Shape exactly(Object value) {
+  /** The edition's best shape for this value. All but the first refuse what they would change. */
+  Shape of(Object value, Edition edition) {
+    Class<?> type = value.getClass();
+    if (edition == Edition.FIRST) {
+      return of(type);
+    }
+    boolean third = edition != Edition.SECOND;
     Shape exact = ExactShapes.of(value);
-    return exact != null ? exact : ExactShapes.checked(value, of(value.getClass()));
-  }
-
-  Shape named(String name) {
-    Shape exact = ExactShapes.named(name);
+    exact = exact == null && third ? IdentityShapes.of(value) : exact;
     if (exact != null) {
       return exact;
     }
-    return byName.computeIfAbsent(
-        name, _ -> of(load(name.startsWith(NO_PACKAGE) ? name.substring(1) : name)));
+    return ExactShapes.checked(
+        value, third && value instanceof Throwable ? ofException(type) : of(type));
+  }
+
+  private Shape ofException(Class<?> type) {
+    return exceptions.computeIfAbsent(type, _ -> ExceptionShapes.extending(of(type), type));
+  }
+
+  Shape named(String name) {
+    if (name.startsWith(ExceptionShapes.PREFIX)) {
+      return ofException(classOfShape(name.substring(ExceptionShapes.PREFIX.length())));
+    }
+    Shape exact = IdentityShapes.named(name);
+    exact = exact != null ? exact : ExactShapes.named(name);
+    if (exact != null) {
+      return exact;
+    }
+    return byName.computeIfAbsent(name, _ -> of(classOfShape(name)));
+  }
+
+  private Class<?> classOfShape(String name) {
+    return load(name.startsWith(NO_PACKAGE) ? name.substring(1) : name);
   }
 
   private Shape discover(Class<?> type) {

@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes steps as bytes. Numbers are zigzag varints, and a shape's name is written only once. */
 final class StepWriter implements Steps {
-  private static final int MAX_BYTES = 16 << 20;
-
+  private final int maxBytes;
   private final Map<String, Integer> shapeNumbers = new HashMap<>();
   private byte[] bytes;
   private int size;
 
-  StepWriter(byte[] header) {
+  StepWriter(byte[] header, int maxBytes) {
+    this.maxBytes = maxBytes;
     bytes = Arrays.copyOf(header, 512);
     size = header.length;
   }
@@ -125,10 +125,10 @@ final class StepWriter implements Steps {
 
   private void put(int value) {
     if (size == bytes.length) {
-      if (size >= MAX_BYTES) {
+      if (size >= maxBytes) {
         throw new UnsavableException(
             "No checkpoint was taken, since the branches hold over %d bytes. Keep less across waits."
-                .formatted(MAX_BYTES),
+                .formatted(maxBytes),
             true);
       }
       bytes = Arrays.copyOf(bytes, size * 2);

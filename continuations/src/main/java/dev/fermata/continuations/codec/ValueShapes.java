@@ -164,7 +164,7 @@ final class ValueShapes {
     return Parts.of(regex.pattern(), regex.flags());
   }
 
-  private static Parts localeParts(Locale locale) {
+  static Parts localeParts(Locale locale) {
     String tag = locale.toLanguageTag();
     if (!Locale.forLanguageTag(tag).equals(locale)) {
       throw new Shape.Unfit("No language tag spells it: make it with Locale.forLanguageTag");

@@ -17,6 +17,7 @@ final class Walk {
 
   private final Constants constants;
   private final Function<Object, Shape> shapeOf;
+  private final boolean innerConstants;
   private final Steps steps;
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Deque<Visit> path = new ArrayDeque<>();
@@ -35,7 +36,11 @@ final class Walk {
     }
   }
 
-  Walk(Constants constants, Function<Object, Shape> shapeOf, Steps steps) {
+  /**
+   * With {@code innerConstants}, those are not treated as leaves, and {@code shapeOf} gets them.
+   */
+  Walk(Constants constants, boolean innerConstants, Function<Object, Shape> shapeOf, Steps steps) {
+    this.innerConstants = innerConstants;
     this.constants = constants;
     this.shapeOf = shapeOf;
     this.steps = steps;
@@ -67,7 +72,7 @@ final class Walk {
       steps.constant(constant);
     } else if (number != null) {
       steps.again(number);
-    } else if (Leaves.isLeaf(value)) {
+    } else if (Leaves.isLeaf(value) && !(innerConstants && constants.isInner(value))) {
       numbers.put(value, numbers.size());
       steps.leaf(value);
     } else if (path.size() == MAX_DEPTH) {

@@ -30,7 +30,8 @@ public final class EnumCursor<E> implements Iterator<E>, View {
 
   static boolean suits(Collection<?> source) {
     Object origin = originOf(source);
-    return (origin instanceof EnumSet || origin instanceof EnumMap) && !Legacy.isOn();
+    return (origin instanceof EnumSet || origin instanceof EnumMap)
+        && Edition.current() != Edition.FIRST;
   }
 
   private static Object originOf(Object view) {

@@ -1,13 +1,20 @@
 package dev.fermata.continuations.library;
 
+import java.lang.constant.DynamicConstantDesc;
 import java.lang.reflect.Modifier;
 import java.math.MathContext;
+import java.text.AttributedCharacterIterator;
+import java.text.CompactNumberFormat;
+import java.text.DecimalFormatSymbols;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collector;
+import java.util.stream.Gatherer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,8 +73,20 @@ public final class Hashes {
       case MathContext context -> context.getPrecision() + 59 * hashCode(context.getRoundingMode());
       case Record record when Modifier.isPublic(record.getClass().getModifiers()) ->
           ofComponents(record);
-      default -> value.hashCode();
+      default -> hashesAnIdentity(value) ? ofIdentity(value) : value.hashCode();
     };
+  }
+
+  /** Whether it is of a JDK class whose own {@code hashCode} rests on an identity. */
+  private static boolean hashesAnIdentity(Object value) {
+    return value instanceof Queue
+        || value instanceof Collector
+        || value instanceof Gatherer
+        || value instanceof Character.Subset
+        || value instanceof AttributedCharacterIterator.Attribute
+        || value instanceof DecimalFormatSymbols
+        || value instanceof CompactNumberFormat
+        || value instanceof DynamicConstantDesc;
   }
 
   private static int ofComponents(Record record) {

@@ -93,6 +93,12 @@ public final class Ordered {
         Stream.of(entries).flatMap(entry -> Stream.of(entry.getKey(), entry.getValue())).toArray());
   }
 
+  @StandsIn(Collector.class)
+  public static Set<Collector.Characteristics> characteristics(Collector<?, ?, ?> collector) {
+    var all = collector.characteristics();
+    return isProgramMade(collector) ? all : new FrozenSet<>(all);
+  }
+
   @StandsIn(Collectors.class)
   public static <T> Collector<T, ?, Set<T>> toSet() {
     return Collectors.toCollection(LinkedHashSet::new);

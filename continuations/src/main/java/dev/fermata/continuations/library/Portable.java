@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
@@ -35,7 +36,21 @@ public final class Portable {
   public static final Map<String, String> SHORT_IDS =
       new FrozenMap<>(new TreeMap<>(ZoneId.SHORT_IDS));
 
+  /** The JDK's constant formatters have the machine's locale. */
+  private static final Map<DateTimeFormatter, DateTimeFormatter> IN_ROOT_LOCALE =
+      new ConcurrentHashMap<>();
+
   private Portable() {}
+
+  /** The loader passes each of {@code DateTimeFormatter}'s constants through this. */
+  public static DateTimeFormatter inRootLocale(DateTimeFormatter constant) {
+    return IN_ROOT_LOCALE.computeIfAbsent(constant, _ -> constant.withLocale(Locale.ROOT));
+  }
+
+  @StandsIn(Locale.class)
+  public static Stream<Locale> availableLocales() {
+    return Locale.availableLocales().sorted(Comparator.comparing(Locale::toString));
+  }
 
   @StandsIn(Pattern.class)
   public static Map<String, Integer> namedGroups(Pattern pattern) {

@@ -1,6 +1,8 @@
 package dev.fermata.continuations.library;
 
 import java.lang.reflect.Modifier;
+import java.security.MessageDigest;
+import java.text.Format;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,9 +13,12 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Spliterator;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Collector;
+import java.util.stream.Gatherer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +45,12 @@ public final class Printed {
         }
       };
 
+  /** The second edition's search, which also went through a formatter's literals. */
+  private static final Pattern DEFAULTING = Pattern.compile("(\\$DefaultValueParser)@\\p{XDigit}+");
+
+  private static final Pattern LITERAL_OR_DEFAULTING =
+      Pattern.compile("('[^']*+')|(\\$DefaultValueParser)@\\p{XDigit}+");
+
   private final Object value;
 
   private Printed(Object value) {
@@ -48,7 +59,10 @@ public final class Printed {
 
   /** Returns the value itself, or an object that prints in its place. */
   public static @Nullable Object of(@Nullable Object value) {
-    return value == null || value instanceof String || printsItself(value) || Legacy.isOn()
+    return value == null
+            || value instanceof String
+            || printsItself(value)
+            || Edition.current() == Edition.FIRST
         ? value
         : new Printed(value);
   }
@@ -59,7 +73,9 @@ public final class Printed {
       return false;
     }
     return Ordered.isProgramClass(author)
-        || !(value instanceof Collection
+        || !(isOpaque(value)
+            || (value instanceof Class<?> type && ClassNames.isNumbered(type))
+            || value instanceof Collection
             || value instanceof Map
             || value instanceof Map.Entry
             || value instanceof Optional
@@ -69,6 +85,22 @@ public final class Printed {
             || value instanceof IntSummaryStatistics
             || value instanceof LongSummaryStatistics
             || value instanceof DoubleSummaryStatistics);
+  }
+
+  /**
+   * Whether the JDK's text for it holds identities, an order of hashes or the machine's language,
+   * in parts that cannot be reached. It shows its class's name instead.
+   */
+  private static boolean isOpaque(Object value) {
+    if (Edition.current().isBefore(Edition.THIRD)) {
+      return value instanceof Collector;
+    }
+    return value instanceof Collector
+        || value instanceof Gatherer
+        || value instanceof Spliterator
+        || value instanceof Format
+        || value instanceof MessageDigest
+        || value.getClass().getName().equals("java.time.format.Parsed");
   }
 
   /** Like {@link #of}, for each argument of a format. */
@@ -139,19 +171,18 @@ public final class Printed {
 
   @Override
   public String toString() {
-    if (AUTHOR_OF_TO_STRING.get(value.getClass()) == Object.class || value instanceof Collector) {
+    if (AUTHOR_OF_TO_STRING.get(value.getClass()) == Object.class || isOpaque(value)) {
       return Text.nameOf(value);
     }
     return switch (value) {
       case Object _ when Derived.isUnmodifiableView(value) -> text(Derived.sourceOf(value));
       case Object _ when Derived.isDerived(value.getClass()) -> text(Derived.behind(value));
+      case Class<?> type -> "class " + ClassNames.getName(type);
       case Optional<?> optional ->
           optional.isEmpty() ? "Optional.empty" : "Optional[" + text(optional.get()) + "]";
       case AtomicReference<?> box -> text(box.get());
-      case Throwable thrown -> Text.withoutLoader(thrown.toString());
-      case DateTimeFormatter formatter ->
-          // Its parts cannot be reached, and this one has no toString.
-          formatter.toString().replaceAll("(\\$DefaultValueParser)@\\p{XDigit}+", "$1");
+      case Throwable thrown -> Messages.portable(thrown, thrown.toString());
+      case DateTimeFormatter formatter -> withoutIdentity(formatter);
       case IntSummaryStatistics it ->
           statistics(it.getCount(), it.getSum(), it.getMin(), it.getAverage(), it.getMax());
       case LongSummaryStatistics it ->
@@ -161,6 +192,16 @@ public final class Printed {
       case Record record -> components(record);
       default -> contents(value);
     };
+  }
+
+  /**
+   * One of a formatter's parts has no {@code toString}, and they cannot be reached. The program's
+   * own text is in the quoted literals, which stay as they are.
+   */
+  private static String withoutIdentity(DateTimeFormatter formatter) {
+    return Edition.current().isBefore(Edition.THIRD)
+        ? DEFAULTING.matcher(formatter.toString()).replaceAll("$1")
+        : LITERAL_OR_DEFAULTING.matcher(formatter.toString()).replaceAll("$1$2");
   }
 
   /** The JDK would use the machine's locale. */

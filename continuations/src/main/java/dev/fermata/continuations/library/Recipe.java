@@ -17,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -42,6 +43,8 @@ public record Recipe(String name, Method method) {
     add(Deque.class, "reversed");
     add(SequencedMap.class, "reversed");
     add(SequencedCollection.class, "reversed");
+    add(SortedSet.class, "(head|tail|sub)Set");
+    add(SortedMap.class, "(head|tail|sub)Map");
     add(NavigableSet.class, "(head|tail|sub|descending)Set");
     add(NavigableMap.class, "(head|tail|sub|descending)Map|.*KeySet|sequencedValues|reversed");
     add(Collections.class, "unmodifiable.*|reverseOrder");
@@ -83,7 +86,8 @@ public record Recipe(String name, Method method) {
 
   private static void add(Class<?> type, String namePattern) {
     for (Method method : type.getMethods()) {
-      if (method.getName().matches(namePattern)) {
+      // A bridge has the same name here, and a wider result. Reflection lists them in any order.
+      if (method.getName().matches(namePattern) && !method.isBridge()) {
         String signature = Entry.signatureOf(method);
         String name =
             method.getDeclaringClass().getSimpleName()

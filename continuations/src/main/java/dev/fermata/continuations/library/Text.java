@@ -19,32 +19,21 @@ public final class Text {
               + "|loader 'program' )"
               + "(?:/0x\\p{XDigit}+)?@\\p{XDigit}{1,8}\\b");
 
-  private static final Pattern LOADER = Pattern.compile("(loader 'program' )@\\p{XDigit}{1,8}\\b");
-
   private Text() {}
 
   /**
-   * Removes whatever looks like an identity hash, even from data. Only {@link Legacy} workflows get
-   * this; for all others, {@link Printed} keeps those hashes from getting into text.
+   * Removes whatever looks like an identity hash, even from data. Only the first {@link Edition}
+   * does this; for all others, {@link Printed} keeps those hashes from getting into text.
    */
   public static String scrub(String text) {
-    return text == null || text.indexOf('@') < 0 || !Legacy.isOn()
+    return text == null || text.indexOf('@') < 0 || Edition.current() != Edition.FIRST
         ? text
         : IDENTITY.matcher(text).replaceAll("$1");
   }
 
-  /** For an exception's message, into which the JVM itself writes our class loader's identity. */
-  public static String withoutLoader(String message) {
-    return message == null || message.indexOf('@') < 0
-        ? message
-        : LOADER.matcher(message).replaceAll("$1");
-  }
-
   /** The {@code toString} of an object that has none. */
   public static String nameOf(Object value) {
-    String name = value.getClass().getName();
-    // The name of one of the JDK's lambdas ends in an address.
-    return value.getClass().isHidden() ? name.substring(0, name.indexOf('/')) : name;
+    return ClassNames.getName(value.getClass());
   }
 
   /** The loader passes the argument of a {@code new AssertionError} through this. */

@@ -300,6 +300,7 @@ public final class Loader {
     try {
       initialize(type);
     } catch (Halt | LinkageError | AssertionError failure) {
+      Thrown.requireSoundJdk(failure);
       known.own.remove(type.name);
       var use = libraryUses.get(type.name);
       if (use != null) {
@@ -345,6 +346,7 @@ public final class Loader {
       report(type, "a static initializer was stopped", String.valueOf(e.getMessage()));
     } catch (Throwable e) {
       Thrown.rethrowIfFatal(e);
+      Thrown.requireSoundJdk(e);
       String reason = Thrown.describe(e).lines().findFirst().orElse("");
       report(
           type,

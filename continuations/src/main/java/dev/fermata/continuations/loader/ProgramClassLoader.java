@@ -1,5 +1,6 @@
 package dev.fermata.continuations.loader;
 
+import dev.fermata.continuations.library.Messages;
 import dev.fermata.continuations.library.Traps;
 import dev.fermata.continuations.runtime.Location;
 import java.io.ByteArrayInputStream;
@@ -36,6 +37,7 @@ final class ProgramClassLoader extends ClassLoader implements Traps.Program {
     // An assertion must not depend on how a node's JVM was started.
     clearAssertionStatus();
     setDefaultAssertionStatus(true);
+    Messages.hideIdentityOf(this);
   }
 
   @Override

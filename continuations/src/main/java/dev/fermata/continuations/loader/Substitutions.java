@@ -26,11 +26,13 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.SWAP;
 
 import dev.fermata.continuations.library.Allocations;
+import dev.fermata.continuations.library.ClassNames;
 import dev.fermata.continuations.library.FrozenMap;
 import dev.fermata.continuations.library.FrozenSet;
 import dev.fermata.continuations.library.Hashes;
 import dev.fermata.continuations.library.Joiners;
 import dev.fermata.continuations.library.Linker;
+import dev.fermata.continuations.library.Messages;
 import dev.fermata.continuations.library.Ordered;
 import dev.fermata.continuations.library.Portable;
 import dev.fermata.continuations.library.PortableConcurrentMap;
@@ -44,6 +46,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.text.Format;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -77,6 +80,7 @@ final class Substitutions {
               Ordered.class,
               Hashes.class,
               Text.class,
+              ClassNames.class,
               Allocations.class,
               Joiners.class,
               Portable.class,
@@ -118,6 +122,7 @@ final class Substitutions {
 
   private static final String SHORT_IDS = "java/time/Zone(Id|Offset)SHORT_IDS";
   private static final String TO_STRING = "toString()Ljava/lang/String;";
+  private static final String FORMATTER = "java/time/format/DateTimeFormatter";
   private static final String JOINER = "java/util/StringJoiner";
 
   private static final Handle PRINT =
@@ -180,6 +185,8 @@ final class Substitutions {
           code.insertBefore(call, call(Text.class, "assertionDetail", Object.class));
       case FieldInsnNode field when (field.owner + field.name).matches(SHORT_IDS) ->
           field.owner = Type.getInternalName(Portable.class);
+      case FieldInsnNode field when field.owner.equals(FORMATTER) ->
+          code.insert(field, call(Portable.class, "inRootLocale", DateTimeFormatter.class));
       case MethodInsnNode call when call.name.equals("<init>") ->
           call.owner = LINKED.getOrDefault(call.owner, call.owner);
       case MethodInsnNode call when call.owner.equals("java/lang/Math") ->
@@ -221,7 +228,8 @@ final class Substitutions {
     } else if (method.matches("get(Localized)?Message\\(\\)Ljava/lang/String;")
         || method.equals(TO_STRING)) {
       if (inherits(known.jdkTargets(call), Throwable.class)) {
-        code.insert(call, call(Text.class, "withoutLoader", String.class));
+        code.insertBefore(call, new InsnNode(DUP));
+        code.insert(call, call(Messages.class, "portable", Throwable.class, String.class));
       }
     } else if (method.equals("format(Ljava/lang/Object;)Ljava/lang/String;")
         && inherits(known.jdkTargets(call), Format.class)) {

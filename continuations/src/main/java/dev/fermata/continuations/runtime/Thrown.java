@@ -2,6 +2,7 @@ package dev.fermata.continuations.runtime;
 
 import java.util.Arrays;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Thrown {
   private static final int MAX_CAUSES = 8;
+
+  private static final Pattern BROKEN_JDK_CLASS =
+      Pattern.compile("Could not initialize class (javax?|jdk|sun|com\\.sun)\\..*");
 
   private Thrown() {}
 
@@ -58,6 +62,26 @@ public final class Thrown {
         return;
       }
       cause = cause.getCause();
+    }
+  }
+
+  /**
+   * Throws an error of the host if this says that a class of the JDK is broken for good, as a
+   * forced stop can leave one. A program that is loaded here would be refused, or lack a class,
+   * until the process is restarted.
+   */
+  public static void requireSoundJdk(Throwable thrown) {
+    if (thrown.getClass() == NoClassDefFoundError.class
+        && BROKEN_JDK_CLASS.matcher(String.valueOf(thrown.getMessage())).matches()) {
+      throw new BrokenJdk(thrown);
+    }
+  }
+
+  private static final class BrokenJdk extends Error {
+    private static final long serialVersionUID = 1;
+
+    BrokenJdk(Throwable cause) {
+      super("A class of the JDK is broken, so this process must be restarted", cause);
     }
   }
 

@@ -112,6 +112,12 @@ public final class Formats {
   /** A schedule's state keeps the spans of the times that it has started or skipped. */
   public static final int HANDLED_SPANS = 8;
 
+  /** A workflow may be started with the fourth encoding. */
+  public static final int FOURTH_ENCODING = 8;
+
+  /** Any workflow's checkpoints have the third edition's shapes, and may be compressed. */
+  public static final int LARGE_CHECKPOINTS = 8;
+
   public static final int NEWEST = 8;
 
   private Formats() {}
@@ -122,6 +128,9 @@ public final class Formats {
 
   /** The newest encoding that every node of the cluster can run. */
   public static Encoding encodingOfNewWorkflows(View view) {
+    if (isOn(FOURTH_ENCODING, view)) {
+      return Encoding.V3;
+    }
     return isOn(THIRD_ENCODING, view) ? Encoding.V2 : Encoding.V1;
   }
 

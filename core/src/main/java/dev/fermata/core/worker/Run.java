@@ -606,7 +606,9 @@ final class Run {
   }
 
   /** Builds the execution. {@code load} is what fetched the history, if anything did. */
-  private void open(History history, Load.@Nullable Builder load) {
+  private void open(History loaded, Load.@Nullable Builder load) {
+    boolean large = Formats.isOn(Formats.LARGE_CHECKPOINTS, worker.router.view());
+    var history = loaded.toBuilder().setLargeCheckpoints(large).build();
     trace = history.getStart().getTrace();
     givenBytes = history.getSerializedSize();
     parkNow |= Flows.isLarge(history.getSerializedSize()) && load != null;

@@ -5,14 +5,15 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.api.CallFailed;
+import dev.fermata.api.Retry;
 import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
+import dev.fermata.continuations.library.Edition;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.SavedChannels;
-import dev.fermata.core.workflow.binding.Encoding;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * interpreter's own objects. The codec handles records by itself.
  */
 final class Checkpoints implements HostObjects {
+  /** The most that a home stores of one checkpoint. */
+  static final int MAX_BYTES = 10 << 20;
+
   /** A message's index in this list is its tag in checkpoints, so add only at the end. */
   private static final List<MessageLite> MESSAGES =
       List.of(
@@ -33,24 +37,38 @@ final class Checkpoints implements HostObjects {
           Intent.getDefaultInstance(),
           CommitActions.getDefaultInstance());
 
+  /** The API's one constant that a program can ask for. It is saved by name, to keep {@code ==}. */
+  private static final String STANDARD_RETRY = "Retry.standard";
+
   private final Interpreter interpreter;
 
+  private final Edition edition;
+
   private Checkpoints(Interpreter interpreter) {
+    this(interpreter, interpreter.encoding().edition());
+  }
+
+  private Checkpoints(Interpreter interpreter, Edition edition) {
+    this.edition = edition;
     this.interpreter = interpreter;
   }
 
   /** Throws an {@link UnsavableException} if a branch holds something that cannot be saved. */
-  static ByteString save(Interpreter interpreter) {
+  static ByteString save(Interpreter interpreter, Edition edition) {
     var whole =
         interpreter.takesNotes()
             ? List.of(interpreter.save(), interpreter.names().save())
             : interpreter.save();
-    var state = interpreter.program().code().save(whole, new Checkpoints(interpreter));
-    return UnsafeByteOperations.unsafeWrap(state);
+    var state = interpreter.program().code().save(whole, new Checkpoints(interpreter, edition));
+    boolean compress = state.length > MAX_BYTES && !edition.isBefore(Edition.THIRD);
+    return compress
+        ? CheckpointCompression.compress(state)
+        : UnsafeByteOperations.unsafeWrap(state);
   }
 
   static void restore(Interpreter blank, ByteString state) {
-    var saved = blank.program().code().restore(state.toByteArray(), new Checkpoints(blank));
+    var saved =
+        blank.program().code().restore(CheckpointCompression.expand(state), new Checkpoints(blank));
     if (saved instanceof List<?> parts && parts.getLast() instanceof Names.Saved names) {
       blank.names().restore(names);
       saved = parts.getFirst();
@@ -74,6 +92,8 @@ final class Checkpoints implements HostObjects {
   public @Nullable List<?> takeApart(Object object) {
     return switch (object) {
       case Interpreter _ -> List.of();
+      case Retry retry when isStandard(retry) && !edition.isBefore(Edition.THIRD) ->
+          List.of(STANDARD_RETRY);
       case Branch branch when interpreter.takesNotes() -> List.of(branch.save(), branch.marks());
       case Branch branch -> List.of(branch.save());
       case ByteString bytes -> List.of(bytes.toByteArray());
@@ -91,8 +111,13 @@ final class Checkpoints implements HostObjects {
   }
 
   @Override
-  public boolean keepsOldShapes() {
-    return !interpreter.encoding().isAtLeast(Encoding.V2);
+  public Edition editionOfCopies() {
+    return interpreter.encoding().edition();
+  }
+
+  @Override
+  public Edition editionOfCheckpoints() {
+    return edition;
   }
 
   @Override
@@ -104,11 +129,17 @@ final class Checkpoints implements HostObjects {
       case Branch.Saved saved when parts.getLast() instanceof Branch.Marks marks ->
           Branch.restore(saved).with(marks);
       case Branch.Saved saved -> Branch.restore(saved);
+      case String name when name.equals(STANDARD_RETRY) -> Retry.standard();
       case byte[] bytes -> ByteString.copyFrom(bytes);
       case CallFailed.Kind kind -> failure(kind, parts);
       case Integer tag -> message(MESSAGES.get(tag), (byte[]) parts.get(1));
       default -> throw new IllegalArgumentException("it holds an unknown kind of object");
     };
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isStandard(Retry retry) {
+    return retry == Retry.standard();
   }
 
   private static CallFailed failure(CallFailed.Kind kind, List<?> parts) {

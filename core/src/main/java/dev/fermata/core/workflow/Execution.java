@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.codec.DamagedCheckpointException;
 import dev.fermata.continuations.codec.UnsavableException;
-import dev.fermata.continuations.library.Legacy;
+import dev.fermata.continuations.library.Edition;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Location;
@@ -40,13 +40,11 @@ public final class Execution {
   /** Bounds a slice in which most moves add no event. */
   private static final int SLICE_MOVES = 10 * CHECKPOINT_EVENTS;
 
-  /** A workflow that holds something unsavable for this many events is paused. */
+  /** A workflow that gets no checkpoint in this many events is paused. */
   private static final int MAX_UNSAVED_EVENTS = 9 * CHECKPOINT_EVENTS;
 
   /** How often the last attempts come. A prime, so that they meet different waits of a loop. */
   private static final int LAST_ATTEMPTS_EVENTS = 37;
-
-  private static final int MAX_CHECKPOINT_BYTES = 10 << 20;
 
   /** The checkpoint cannot be restored. Load a history from an earlier one, or from the start. */
   public static final class DamagedCheckpoint extends RuntimeException {
@@ -75,8 +73,17 @@ public final class Execution {
   private @Nullable Pause end;
   private boolean failed;
 
-  /** Why the checkpoint failed that was the last chance to stay within the longest replay. */
-  private @Nullable String hopeless;
+  /** That of its checkpoints. It is the latest as soon as every node can read that. */
+  private final Edition edition;
+
+  /** Why the last checkpoint could not be taken, if that may pause the workflow. */
+  private @Nullable String whyUnsaved;
+
+  /**
+   * The events since the checkpoint at which it is then paused: the next multiple of the most. So a
+   * workflow that is resumed, or is already long at an upgrade, goes on until the next one.
+   */
+  private long pauseAt;
 
   private Consumer<ByteString> keyListener = _ -> {};
 
@@ -86,8 +93,11 @@ public final class Execution {
       Checkpoint checkpoint,
       JournalTail journal,
       KnownCalls calls,
-      ProgramLog log) {
+      ProgramLog log,
+      Edition edition) {
     this.log = log;
+    this.edition = edition;
+    pauseAt = (journal.sinceCheckpoint() / MAX_UNSAVED_EVENTS + 1) * MAX_UNSAVED_EVENTS;
     this.program = program;
     this.checkpoint = checkpoint;
     this.journal = journal;
@@ -111,8 +121,16 @@ public final class Execution {
     long from = history.getCheckpoint().getAt();
     boolean replays = history.getUntil() > from || (from == 0 && history.getAppended());
     var log = new ProgramLog(replays ? history.getUntil() : -1);
+    var edition =
+        history.getLargeCheckpoints() ? Edition.LATEST : Encoding.of(history.getStart()).edition();
     return new Execution(
-        program, history.getStart(), history.getCheckpoint(), JournalTail.of(history), calls, log);
+        program,
+        history.getStart(),
+        history.getCheckpoint(),
+        JournalTail.of(history),
+        calls,
+        log,
+        edition);
   }
 
   /** How many events this load re-executes. */
@@ -139,9 +157,7 @@ public final class Execution {
     }
     Frames.logTo((level, text) -> log.add(journal.position(), wallMillis, level, text));
     try {
-      return isLegacy()
-          ? Legacy.run(() -> slice(wallMillis, shouldYield))
-          : slice(wallMillis, shouldYield);
+      return interpreter.encoding().edition().run(() -> slice(wallMillis, shouldYield));
     } catch (Throwable thrown) {
       var stop = Stop.between(thrown);
       if (stop == null) {
@@ -271,7 +287,8 @@ public final class Execution {
           checkpoint,
           journal.before(event),
           calls.detachedCopy(),
-          log.before(event));
+          log.before(event),
+          edition);
     } catch (DamagedCheckpoint _) {
       return null;
     }
@@ -306,17 +323,14 @@ public final class Execution {
     return needs;
   }
 
-  private boolean isLegacy() {
-    return !interpreter.encoding().isAtLeast(Encoding.V2);
-  }
-
   /** Pauses a workflow whose replay would grow without bound. It keeps all that it has done. */
   private Pause pauseAsUnsavable(String why) {
     failed = true;
     var detail =
         ("No checkpoint could be taken in %d events. %s\nNothing was committed or lost. Migrate the"
-                + " workflow to a program that does not hold this across its waits, or abort it.")
-            .formatted(journal.sinceCheckpoint(), why);
+                + " workflow to a program that does not hold this across its waits, or resume it"
+                + " to let it go on for %d more events.")
+            .formatted(journal.sinceCheckpoint(), why, MAX_UNSAVED_EVENTS);
     return new Stop(Stop.UNSAVABLE, detail).pause(true);
   }
 
@@ -351,8 +365,8 @@ public final class Execution {
         end = returned(root, wallMillis);
         return end;
       }
-      if (hopeless != null) {
-        end = pauseAsUnsavable(hopeless);
+      if (whyUnsaved != null && journal.sinceCheckpoint() >= pauseAt) {
+        end = pauseAsUnsavable(whyUnsaved);
         return end;
       }
       var find = pageCache().wanted();
@@ -434,35 +448,43 @@ public final class Execution {
       // journal.
     }
     try {
-      var state = Frames.metered(() -> Checkpoints.save(interpreter));
-      if (state.size() > MAX_CHECKPOINT_BYTES) {
+      var state = Frames.metered(() -> Checkpoints.save(interpreter, edition));
+      if (state.size() > Checkpoints.MAX_BYTES) {
         progress.setWarning(
             "No checkpoint was taken, since the branches hold %d bytes. Keep less across waits."
                 .formatted(state.size()));
+        boundReplay(progress.getWarning(), false);
         return;
       }
       checkpoint = Checkpoint.newBuilder().setAt(journal.length()).setState(state).build();
     } catch (UnsavableException | Halt e) {
       progress.setWarning(String.valueOf(e.getMessage()));
-      if (e instanceof UnsavableException unsavable && !unsavable.isTooLarge()) {
-        boundReplay(progress.getWarning());
-      }
+      boundReplay(
+          progress.getWarning(),
+          e instanceof UnsavableException unsavable && !unsavable.isTooLarge());
       return;
     }
     progress.setCheckpoint(checkpoint);
     journal.checkpointed();
+    whyUnsaved = null;
+    pauseAt = MAX_UNSAVED_EVENTS;
     if (program.resumesAtEveryWait()) {
       progress.setWarning(reloadCheckpoint());
     }
   }
 
-  private void boundReplay(String whyUnsavable) {
-    if (isLegacy() || program.isReadOnly(interpreter.start().getType())) {
+  /**
+   * Notes a checkpoint that failed.
+   *
+   * @param cheap whether it failed over one object, and not over its size or its time
+   */
+  private void boundReplay(String why, boolean cheap) {
+    // Until the upgrade is done, the latest edition may yet save what this one cannot.
+    if (edition == Edition.FIRST || (edition == Edition.SECOND && !cheap)) {
       return;
     }
-    if (journal.sinceCheckpoint() >= MAX_UNSAVED_EVENTS) {
-      hopeless = whyUnsavable;
-    } else if (journal.sinceCheckpoint() >= MAX_UNSAVED_EVENTS - CHECKPOINT_EVENTS) {
+    whyUnsaved = why;
+    if (cheap && journal.sinceCheckpoint() >= pauseAt - CHECKPOINT_EVENTS) {
       checkpointDue = Math.min(checkpointDue, effort() + LAST_ATTEMPTS_EVENTS);
     }
   }

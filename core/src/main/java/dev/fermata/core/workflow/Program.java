@@ -6,7 +6,6 @@ import dev.fermata.api.Fork;
 import dev.fermata.api.Waits;
 import dev.fermata.api.Workflow;
 import dev.fermata.continuations.Suspendable;
-import dev.fermata.continuations.library.Legacy;
 import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.loader.Host;
 import dev.fermata.continuations.loader.HostCall;
@@ -277,7 +276,7 @@ public final class Program {
     try {
       var record = entry.method().getParameterTypes()[1];
       Supplier<Object> decode = () -> decoder.decode(json, record, encoding);
-      return encoding.isAtLeast(Encoding.V2) ? decode.get() : Legacy.run(decode);
+      return encoding.edition().run(decode);
     } catch (TypeMismatch mismatch) {
       throw new IllegalArgumentException(mismatch.describe("input"), mismatch);
     }

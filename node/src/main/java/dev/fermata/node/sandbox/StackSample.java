@@ -41,6 +41,7 @@ enum StackSample {
     "java.lang.ref.",
     "java.time.zone.ZoneRulesProvider",
     "java.util.ResourceBundle",
+    "java.util.WeakHashMap",
     "java.util.concurrent.",
     "jdk.internal.util.Referenced",
     "com.fasterxml.",

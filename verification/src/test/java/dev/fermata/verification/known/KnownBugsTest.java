@@ -17,7 +17,6 @@ import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.ReadChanges;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
-import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.core.space.ChangeScan;
 import dev.fermata.core.space.Space;
@@ -34,29 +33,20 @@ import org.junit.jupiter.api.Test;
 /** The README's known issues that show on one node, in virtual time. */
 class KnownBugsTest {
   @Test
-  @KnownBug(number = 20, failsWith = "suppressed exceptions")
-  void aRestoredExceptionKeepsItsSuppressionDisabled() {
-    var run = TestCluster.resumingAtEveryWait(Holders.class).start("suppress", new Holders.None());
-    assertThat(run.result(Integer.class)).as("suppressed exceptions").isZero();
+  @KnownBug(number = 20, failsWith = "== on a string")
+  void aStringThatTheJdkHandsOutTwiceIsOneObjectAfterARestore() {
+    var cluster = TestCluster.resumingAtEveryWait(Comparisons.class);
+    var run = cluster.start("sameName", new Comparisons.None());
+
+    assertThat(run.result(Boolean.class)).as("== on a string").isTrue();
   }
 
   @Test
-  @KnownBug(number = 63, failsWith = "events that one resumption replayed")
-  void aLongHistoryIsNotReplayedFromItsStartHoweverMuchTheWorkflowHolds() {
-    var cluster = new SoloCluster(1, 1, Shard.Settings.DEFAULT, _ -> (_, _) -> {});
-    var jar = Program.pack(List.of(Holders.class));
-    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
-    var client = cluster.lane().clientService();
-    cluster.<Status>done(
-        then -> client.start("w", "hoard", ByteString.copyFromUtf8("{}"), "", then));
-    cluster.scheduler().runFor(10_000);
-    cluster.failOver();
-    cluster.scheduler().runFor(120_000);
+  @KnownBug(number = 20, failsWith = "an equal list is found")
+  void aListOfEnumsFindsAnEqualListThatHashesForItself() {
+    var run = TestCluster.of(Comparisons.class).start("findsEqualList", new Comparisons.None());
 
-    Status status = cluster.done(then -> client.status("w", 0, then));
-    assertThat(status.getMostReplayed())
-        .as("events that one resumption replayed")
-        .isLessThanOrEqualTo(10_000);
+    assertThat(run.result(Boolean.class)).as("an equal list is found").isTrue();
   }
 
   @Test

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An accepted program gives Java's result wherever it is resumed, after a bounded replay. */
 class ResumingTest {
@@ -107,6 +109,59 @@ class ResumingTest {
         then -> cluster.lane().migrator().migrate(List.of("w40000"), options, then));
     Status migrated = cluster.done(then -> client.status("w40000", 60_000, then));
     assertThat(migrated.getEnding().getResult().toStringUtf8()).isEqualTo("3");
+  }
+
+  @Test
+  void aRestoredExceptionKeepsItsSuppressionDisabled() {
+    var run = TestCluster.resumingAtEveryWait(Holders.class).start("suppress", new Holders.None());
+
+    assertThat(run.result(Integer.class)).as("suppressed exceptions").isZero();
+  }
+
+  @Test
+  void whatIsInsideAConstantOfTheApiKeepsItsIdentity() {
+    var run = TestCluster.resumingAtEveryWait(Holders.class).start("compare", new Holders.None());
+
+    assertThat(run.resultJson()).isEqualTo("[true,true,true]");
+  }
+
+  @Test
+  void aLongHistoryIsNotReplayedFromItsStartHoweverMuchTheWorkflowHolds() {
+    var cluster = running("hoard");
+    cluster.failOver();
+    cluster.scheduler().runFor(120_000);
+
+    Status status = cluster.done(then -> cluster.lane().clientService().status("w", 0, then));
+    assertThat(status.getEnding().getCommitted()).isTrue();
+    assertThat(status.getMostReplayed())
+        .as("events that one resumption replayed")
+        .isLessThanOrEqualTo(10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hoardNoise", "report"})
+  void anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed(String type) {
+    var cluster = running(type);
+    var client = cluster.lane().clientService();
+
+    Status paused = cluster.done(then -> client.status("w", 0, then));
+    assertThat(paused.getPaused().getReason()).isEqualTo("unsavable");
+    assertThat(paused.getEvents()).isBetween(9_000L, 10_000L);
+
+    cluster.failOver();
+    cluster.<Status>done(then -> client.resume("w", then));
+    Status resumed = cluster.done(then -> client.status("w", 60_000, then));
+    assertThat(resumed.getEnding().getCommitted()).isTrue();
+  }
+
+  private static SoloCluster running(String type) {
+    var cluster = new SoloCluster(1, 1, Shard.Settings.DEFAULT, _ -> (_, _) -> {});
+    var jar = Program.pack(List.of(Holders.class));
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
+    var input = ByteString.copyFromUtf8("{}");
+    cluster.<Status>done(then -> cluster.lane().clientService().start("w", type, input, "", then));
+    cluster.scheduler().runFor(10_000);
+    return cluster;
   }
 
   private static String result(TestCluster cluster, String type) {

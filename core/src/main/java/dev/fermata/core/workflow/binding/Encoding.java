@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow.binding;
 
+import dev.fermata.continuations.library.Edition;
 import dev.fermata.core.schema.Start;
 
 /**
@@ -18,15 +19,19 @@ public enum Encoding {
    * Writes the same JSON. Its matches see a tuple as the program would read it, its text is never
    * searched for identity hashes, and its checkpoints have more shapes.
    */
-  V2;
+  V2,
 
-  public static final Encoding LATEST = V2;
+  /** Writes the same JSON. Its program gets the third edition of the stand-ins for the JDK. */
+  V3;
+
+  public static final Encoding LATEST = V3;
 
   public static Encoding of(Start start) {
     return switch (start.getEncoding()) {
       case 0 -> V0;
       case 1 -> V1;
       case 2 -> V2;
+      case 3 -> V3;
       default -> throw new IllegalStateException("the workflow was started by a newer version");
     };
   }
@@ -34,6 +39,14 @@ public enum Encoding {
   /** What a {@link Start} records. */
   public int number() {
     return ordinal();
+  }
+
+  public Edition edition() {
+    return switch (this) {
+      case V0, V1 -> Edition.FIRST;
+      case V2 -> Edition.SECOND;
+      case V3 -> Edition.THIRD;
+    };
   }
 
   public boolean isAtLeast(Encoding other) {

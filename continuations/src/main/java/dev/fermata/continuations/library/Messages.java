@@ -1,0 +1,79 @@
+package dev.fermata.continuations.library;
+
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The messages of exceptions, into which the JVM and the JDK write before a stand-in can. */
+public final class Messages {
+  private static final Pattern LOADER =
+      Pattern.compile("(loader 'program' )@(\\p{XDigit}{1,8})\\b");
+
+  /** The fields that a date's parser has found, in the order of their identity hashes. */
+  private static final Pattern PARSED_FIELDS =
+      Pattern.compile(
+          "(?<=TemporalAccessor: \\{)[^{}]*+(?=},[^{}]* of type java\\.time\\.format\\.Parsed)");
+
+  /** The JVM numbers its lambdas, its proxies and their modules as it makes them. */
+  private static final Pattern NUMBER_OF_A_CLASS =
+      Pattern.compile("(?<=\\$\\$Lambda)/0x\\p{XDigit}+|(?<=jdk\\.proxy|\\.\\$Proxy)\\d+");
+
+  private static final int MAX_CAUSES = 8;
+
+  private static final Pattern COMMA = Pattern.compile(", ");
+
+  private static final Set<ClassLoader> LOADERS =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  private Messages() {}
+
+  /** Notes a program's class loader, whose identity the JVM writes when a cast fails. */
+  public static void hideIdentityOf(ClassLoader loader) {
+    LOADERS.add(loader);
+  }
+
+  /**
+   * Returns the message as it is in every JVM. It leaves out the true identity of a loader, which
+   * no program can learn, and the numbers of the classes that a failed cast names.
+   */
+  public static String portable(Throwable thrown, String message) {
+    if (message == null) {
+      return message;
+    }
+    if (Edition.current().isBefore(Edition.THIRD)) {
+      return LOADER.matcher(message).replaceAll("$1");
+    }
+    String anonymous = LOADER.matcher(message).replaceAll(it -> isOurs(it.group(2)) ? "$1" : "$0");
+    String portable = PARSED_FIELDS.matcher(anonymous).replaceAll(Messages::sorted);
+    if (NUMBER_OF_A_CLASS.matcher(portable).find() && isFromFailedCast(thrown)) {
+      portable = NUMBER_OF_A_CLASS.matcher(portable).replaceAll("");
+    }
+    return portable.equals(message) ? message : portable;
+  }
+
+  private static boolean isFromFailedCast(Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+        .limit(MAX_CAUSES)
+        .anyMatch(it -> it instanceof ClassCastException || it instanceof ArrayStoreException);
+  }
+
+  private static boolean isOurs(String identity) {
+    for (Object loader : LOADERS.toArray()) {
+      if (Integer.toHexString(System.identityHashCode(loader)).equals(identity)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static String sorted(MatchResult fields) {
+    return Matcher.quoteReplacement(
+        COMMA.splitAsStream(fields.group()).sorted().collect(Collectors.joining(", ")));
+  }
+}

@@ -1,0 +1,51 @@
+package dev.fermata.verification.known;
+
+import dev.fermata.api.Flow;
+import dev.fermata.api.Workflow;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.util.AbstractList;
+import java.util.HashSet;
+import java.util.List;
+
+/** Workflows whose comparisons do not come out as in plain Java. */
+final class Comparisons {
+  record None() {}
+
+  /** Spells out the hash that {@code List} specifies, as Guava's lists do. */
+  static final class Mondays extends AbstractList<DayOfWeek> {
+    @Override
+    public DayOfWeek get(int index) {
+      return DayOfWeek.MONDAY;
+    }
+
+    @Override
+    public int size() {
+      return 1;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return super.equals(other);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 + get(0).hashCode();
+    }
+  }
+
+  @Workflow
+  @SuppressWarnings("ReferenceEquality")
+  static boolean sameName(Flow flow, None none) {
+    String name = DayOfWeek.MONDAY.name();
+    flow.sleep(Duration.ofSeconds(1));
+    flow.sleep(Duration.ofSeconds(1));
+    return name == DayOfWeek.MONDAY.name();
+  }
+
+  @Workflow
+  static boolean findsEqualList(Flow flow, None none) {
+    return new HashSet<>(List.of(List.of(DayOfWeek.MONDAY))).contains(new Mondays());
+  }
+}

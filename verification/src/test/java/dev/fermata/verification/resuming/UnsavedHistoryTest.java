@@ -1,0 +1,53 @@
+package dev.fermata.verification.resuming;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.Pause;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoding;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The replay of a workflow that an earlier version started is bounded once the upgrade is done. */
+class UnsavedHistoryTest {
+  private long checkpointAt;
+
+  @Test
+  void anOldWorkflowGetsNewShapesOnlyOnceEveryNodeCanReadThem() throws Program.Refused {
+    assertThat(runOld("join", false)).isInstanceOf(Pause.Returned.class);
+    assertThat(checkpointAt).isZero();
+
+    assertThat(runOld("join", true)).isInstanceOf(Pause.Returned.class);
+    assertThat(checkpointAt).isGreaterThan(10_000);
+  }
+
+  @Test
+  void anOldWorkflowThatStillCannotBeSavedIsThenPaused() throws Program.Refused {
+    assertThat(runOld("hide", false)).isInstanceOf(Pause.Returned.class);
+
+    assertThat(runOld("hide", true))
+        .isInstanceOfSatisfying(
+            Pause.Aborted.class, it -> assertThat(it.ending().getPause()).isTrue());
+  }
+
+  private Pause runOld(String type, boolean upgraded) throws Program.Refused {
+    var start =
+        Start.newBuilder()
+            .setWorkflow("old")
+            .setType(type)
+            .setEncoding(Encoding.V1.number())
+            .setInput(ByteString.copyFromUtf8("{}"))
+            .setSecret(ByteString.copyFromUtf8("sixteen bytes..."));
+    var history = History.newBuilder().setStart(start).setLargeCheckpoints(upgraded).build();
+    var execution = Execution.resume(Program.load(Program.pack(List.of(Holders.class))), history);
+    var pause = execution.run(0);
+    for (; pause instanceof Pause.Yielded; pause = execution.run(0)) {
+      checkpointAt = Math.max(checkpointAt, execution.drain().getCheckpoint().getAt());
+    }
+    return pause;
+  }
+}
