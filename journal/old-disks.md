@@ -90,7 +90,7 @@ It costs next to nothing: a learner is proven only once every member has answere
 
 ## Four voters and two lost disks
 
-An admission must hear every member, so a voter that is down is dropped before its replacement is admitted. A group of five then has four
+Since format 8 [this no longer arises](limits/T06-one-voter-short.md). Before it, an admission must hear every member, so a voter that is down is dropped before its replacement is admitted. A group of five then has four
 voters, and survives one more loss instead of two. In 2 of 200,000 seeds it lost two: one machine for good, and another's disk. No commit was lost, but
 two proven voters of four elect nobody, and a unanimous vote needs the machine that is gone. The dropped voter's return does not help, as it has missed commits.
 

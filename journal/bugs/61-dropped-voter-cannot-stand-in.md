@@ -1,21 +1,51 @@
 # 61. Two of three replicas are up on sound disks, and nothing can be read
 
-## How it shows
+## How it showed
 
-One node is down for 35 s. Then a second is lost, and the first returns with its own disk. The shard waits for an operator.
+1. One node was down for 30 s under load, and returned. A second was lost while the first caught up.
+2. One node was down for 35 s. Then a second was lost, and only then did the first return.
+
+Both times the shard waited for an operator.
 
 ## Cause
 
-A group of three drops a voter that stays away, so that another can reboot alone (`MembershipChanger`). The dropped one counts again only after the others have taken it back.
+A group of three drops a voter that stays away, so that another can reboot alone (`MembershipChanger`). The dropped one was promoted again only once it had caught up.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+A group of two now promotes a learner with a proven disk at once (`mayVoteAtOnce`). It needs two votes before and after, so the laggard delays nothing,
+and to Raft it is a voter that is behind. The models never required a promoted learner to have caught up. That takes two commits, or about 0.2 s, and fixes the first case.
+
+## What is left, and why no fix is possible
+
+In the second case one of two voters is gone, and cannot agree to the promotion. Let the voters be A and B, with C dropped, and suppose that A could go on with C alone.
+
+| | First history | Second history |
+| --- | --- | --- |
+| 1 | C stays away, and is dropped. | The same. |
+| 2 | B is cut off. A goes on with C, and acknowledges a write. | B is cut off. Nothing is written. |
+| 3 | C is cut off. A's machine boots from a copy of its disk that was made after step 1. | C is gone for good. A has a power cut, and boots from its own disk. |
+| 4 | A and B meet. | A and B meet. |
+
+At step 4, A's disk and all that B has ever seen are the same in both. In the first history, which has just one old disk, they must wait, or the write is lost.
+In the second they must go on: that is the promise that a node can reboot while another has been down for 30 s. Timing does not tell the two apart,
+as nothing is assumed of clocks, and a reboot may take any time.
+
+So for each of the two voters, a group can allow either that it reboots while C is away, or that it goes on with C without the other. It cannot allow both.
+Allowing one thing for A and the other for B only changes which failures stop the group.
+Fermata keeps the reboot. A node that has been away for 20 s has often rebooted itself, and could then [not stand in](../limits/T04-reboot-after-a-death.md) even if it had kept its vote.
+
+The cure is a blank node under the lost id. That tells the group what it cannot find out, that this disk is lost and not just silent. It trusts no disk, and loses nothing.
 
 ## Test
 
-`KnownClusterBugsTest.aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed`, which is expected to fail.
+`RebootTest.aDroppedVoterOnAProvenDiskIsTakenBackBeforeItHasCaughtUp` fails without the fix. `MinoritiesTest.aBlankNodeCuresALossWhileAnotherIsDropped` shows the cure.
+`KnownClusterBugsTest.aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed` is the second case, and is expected to fail.
 
-## Suggested fix
+## Cost
 
-Take a returning voter with a proven disk back at once, if that can be made safe. Or drop a voter only when that is needed.
+None. A node whose machine has rebooted must still catch up before it is taken back.
+
+## Review
+
+Not yet attacked.

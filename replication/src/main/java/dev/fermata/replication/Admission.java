@@ -7,7 +7,7 @@ final class Admission {
     CATCHING_UP,
     /** The follower has a new incarnation, and must store it before any member stores the fence. */
     NUMBERED,
-    /** The leader has raised the fence, and the other members must store it. */
+    /** The leader has raised the fence, and other members must store it. */
     FENCED,
     /** Every message to the follower now tells it that it is proven. */
     ADMITTED

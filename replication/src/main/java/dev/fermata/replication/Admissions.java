@@ -9,7 +9,6 @@ import dev.fermata.replication.schema.Admit;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Fences;
 import dev.fermata.replication.store.DurableLog;
-import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,10 +16,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Admits a leader's unproven followers, each under a new incarnation, and spreads the fences.
  *
- * <p>Invariant: a follower is admitted only after the other members, still in this leader's term,
- * have stored its fence, and it holds the log as far as the leader had it when the fence was
- * raised. So it has all that an earlier disk of its node acknowledged, no forgotten vote can elect
- * anybody, and no earlier disk counts again. Compare recovery in Viewstamped Replication Revisited.
+ * <p>Invariant: a follower is admitted only after a majority of the voters, all proven and still in
+ * this leader's term, have stored its fence, and it holds the log as far as the leader had it when
+ * the fence was raised. So it has all that an earlier disk of its node acknowledged. Every quorum
+ * has a voter that knows the fence, so no forgotten vote can elect anybody, and no earlier disk
+ * counts again. Compare the crash vectors of Michael, Ports, Sharma and Szekeres. The model is
+ * journal/experiments/model/Five.java.
  */
 final class Admissions {
   private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
@@ -123,15 +124,27 @@ final class Admissions {
     }
     // A member whose removal is not yet committed could still win with a forgotten vote.
     boolean membersCommitted = engine.members().getIndex() <= engine.commit();
-    List<String> learners = engine.members().getLearnersList();
-    boolean everyone =
-        allHaveAnswered(
-            Stream.concat(engine.voters().stream(), learners.stream()), round, newcomer);
+    boolean everyone = allHaveAnswered(membersToHear(newcomer), round, newcomer);
     long provenRound =
         leadership.reachedByMajority(
             Long.MAX_VALUE, f -> f.proven && f != newcomer ? f.storedRound : 0);
     return provenRound > round
         && ((membersCommitted && everyone) || !host.enforces(Rule.ADMISSION_HEARS_EVERYONE));
+  }
+
+  /**
+   * The members that must answer, besides a proven majority. A learner waits for all who stay, so
+   * that no voter that is still wanted sleeps through a move.
+   */
+  private Stream<String> membersToHear(FollowerProgress newcomer) {
+    var members =
+        Stream.concat(engine.voters().stream(), engine.members().getLearnersList().stream());
+    if (!guard.admitsByMajority()) {
+      return members;
+    }
+    return engine.voters().contains(newcomer.name)
+        ? Stream.empty()
+        : members.filter(leadership.membershipChanger::isWanted);
   }
 
   private boolean allHaveAnswered(Stream<String> names, long round, FollowerProgress newcomer) {

@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import dev.fermata.replication.FollowerProgress.InFlightAppend;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Append;
 import dev.fermata.replication.schema.Entry;
@@ -168,6 +169,9 @@ final class AppendSender {
     int bytes = append.getSerializedSize();
     follower.appendSentAt = host.now();
     var envelope = leadership.envelopeFor(follower).setAppend(append);
+    if (changesMembers(append) && host.enforces(Rule.CHANGES_CARRY_FENCES)) {
+      envelope.setFences(log.fences());
+    }
     if (append.getEntriesCount() > 0 && bytes > host.settings.batchBytes() / LARGE_SHARE) {
       follower.inFlightAppend =
           new InFlightAppend(
@@ -177,5 +181,14 @@ final class AppendSender {
               host.now() + bytes / BYTES_PER_MILLI);
     }
     leadership.send(follower, envelope, bytes > BULK_BYTES);
+  }
+
+  private static boolean changesMembers(Append append) {
+    for (Entry entry : append.getEntriesList()) {
+      if (entry.hasMembers()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

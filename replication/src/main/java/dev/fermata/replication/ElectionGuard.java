@@ -279,6 +279,9 @@ final class ElectionGuard {
     } else {
       grantingNonVoters.add(voter);
     }
+    if (host.enforces(Rule.FENCED_VOTES_ARE_DISCARDED)) {
+      granted.entrySet().removeIf(it -> guard.incarnations.isFenced(it.getKey(), it.getValue()));
+    }
     if (isProvenMajority() || (isUnanimous() && !isMostlyLost())) {
       new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
     }

@@ -74,6 +74,9 @@ final class Guard implements Engine.Listener {
     /** See {@link Log#setNewGroup}. */
     boolean isNewGroup();
 
+    /** See {@link Log#allowAdmissionsByMajority}. */
+    boolean mayAdmitByMajority();
+
     /** See {@link Log#holdLoneVoter}; empty if there is no hold. */
     String awaitedIfAlone();
 
@@ -197,6 +200,14 @@ final class Guard implements Engine.Listener {
     if (leading != null) {
       leading.tick();
     }
+  }
+
+  /**
+   * Whether an admission can do without silent members. With fewer than five voters, a majority
+   * without the newcomer is all the others in any case.
+   */
+  boolean admitsByMajority() {
+    return engine.voters().size() >= 5 && owner.mayAdmitByMajority();
   }
 
   boolean isHeldAsLoneVoter() {

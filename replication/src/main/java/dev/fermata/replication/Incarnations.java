@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * gives a replica a higher incarnation, and each member stores a fence for each node: the lowest
  * incarnation that still counts. Fences only rise, so any two sets of them can be merged.
  *
- * <p>Invariant: before an incarnation counts, every member that could form a quorum with an older
- * incarnation has stored the fence durably. {@link Admissions} and {@link ElectionGuard} enforce
+ * <p>Invariant: before an incarnation counts, every quorum that an older incarnation could be in has
+ * a member that has stored the fence durably. {@link Admissions} and {@link ElectionGuard} enforce
  * this. An older incarnation that learns of the fence marks its disk as lost, and is then refilled
  * like any other.
  */
@@ -82,7 +82,7 @@ final class Incarnations {
 
   /** Returns whether a message comes from a fenced incarnation, and if so tells the sender. */
   boolean refuses(String from, Envelope envelope) {
-    if (!isSuperseded(from, envelope.getIncarnation(), envelope.getStanding())) {
+    if (!isFenced(from, envelope)) {
       return false;
     }
     host.count(ReplicaEvent.OLD_INCARNATION_REFUSED);
@@ -100,6 +100,11 @@ final class Incarnations {
     // leave the replica below that fence.
     post.sendWhenDurable(from, notice.setFences(log.fences()));
     return true;
+  }
+
+  /** Whether a message comes from an incarnation that is below its node's fence. */
+  boolean isFenced(String from, Envelope envelope) {
+    return isSuperseded(from, envelope.getIncarnation(), envelope.getStanding());
   }
 
   /**

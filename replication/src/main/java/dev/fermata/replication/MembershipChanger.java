@@ -85,6 +85,11 @@ final class MembershipChanger {
     }
   }
 
+  /** Whether a member is to stay, as far as this leader has been told. */
+  boolean isWanted(String member) {
+    return target.isEmpty() || target.contains(member);
+  }
+
   boolean isIdle() {
     return transferTarget == null && target.isEmpty();
   }
@@ -173,9 +178,17 @@ final class MembershipChanger {
 
   private Optional<Step> promote() {
     return learners().stream()
-        .filter(learner -> isFit(learner) && mayGrow())
+        .filter(learner -> (isFit(learner) || mayVoteAtOnce(learner)) && mayGrow())
         .findFirst()
         .map(learner -> new Step(learner, ADD_OR_PROMOTE_TO_FOLLOWER));
+  }
+
+  /**
+   * Whether a learner need not catch up first, as when a dropped voter returns on a proven disk. A
+   * group of two needs two votes either way, and with a third voter it survives a loss.
+   */
+  private boolean mayVoteAtOnce(String learner) {
+    return engine.voters().size() == 2 && leadership.follower(learner).isSound(host);
   }
 
   /**
@@ -203,14 +216,12 @@ final class MembershipChanger {
   }
 
   /**
-   * Removes a voter after its replacement has been promoted. A voter that is down must be removed
-   * earlier, because no admission succeeds without its answer. That waits until some replica is
-   * ready for admission and all remaining voters are up.
+   * Removes a voter after its replacement has been promoted. One that is down and in the way is
+   * removed earlier, while all remaining voters are up.
    */
   private Optional<Step> dropVoter() {
     boolean replaced = engine.voters().containsAll(target);
-    boolean inTheWay =
-        someVoterWaits() || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
+    boolean inTheWay = isSilentVoterInTheWay();
     return engine.voters().stream()
         .filter(voter -> !target.contains(voter) && !voter.equals(host.self))
         .filter(voter -> replaced || (inTheWay && isLongGone(voter) && allWhoStayAreUp()))
@@ -218,6 +229,18 @@ final class MembershipChanger {
         .filter(voter -> replaced || othersHaveJustAnswered(voter))
         .findFirst()
         .map(voter -> new Step(voter, REMOVE_MEMBER));
+  }
+
+  /**
+   * Where an admission hears everyone, a silent voter blocks a replica that is ready for it.
+   * Elsewhere it blocks nothing, and is kept until five are left without it, in case it returns.
+   */
+  private boolean isSilentVoterInTheWay() {
+    if (guard.admitsByMajority()) {
+      return engine.voters().size() > 5;
+    }
+    return someVoterWaits()
+        || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
   }
 
   private Optional<Step> dropAbsentVoter() {

@@ -70,6 +70,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private boolean deletingOldState;
   private boolean loadingEntries;
   private boolean newGroup;
+  private boolean mayAdmitByMajority;
   private String awaitedIfAlone = "";
   private boolean givesHeadStart;
   private long campaignsWithoutStateAt;
@@ -94,12 +95,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     startedAt = host.now();
     campaignsWithoutStateAt =
         startedAt + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.raft().leaderTimeoutMillis;
-    sender = new CopySender(host, group);
     repair = new StateRepair(host, group);
     admission = new CopyAdmission(host, group);
     flushes = new FlushSchedule(host);
     committed = applier.position();
     log = recovery.replay(this::replay, this::onDurable);
+    sender = new CopySender(host, group, log::fences);
     applier.store.onFailedRead(this::resume);
     unapplied = new UnappliedEntries(host, applier, log, this::resume);
     lastCommandAtMillis = host.loop.millis();
@@ -135,6 +136,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       if (admission.runsOutOfRoom()) {
         abandonCopy();
       } else {
+        guard.incarnations.mergeFences(envelope);
         receiver.onChunk(envelope.getChunk());
       }
     } else if (envelope.hasDiff()) {
@@ -302,6 +304,15 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public boolean isNewGroup() {
     return newGroup;
+  }
+
+  void allowAdmissionsByMajority(boolean allowed) {
+    mayAdmitByMajority = allowed;
+  }
+
+  @Override
+  public boolean mayAdmitByMajority() {
+    return mayAdmitByMajority;
   }
 
   void holdLoneVoter(String awaited) {

@@ -30,8 +30,9 @@ final class WaitReason {
     }
     String doubt = doubt(guard.log.standing(), damage);
     if (leader != null) {
-      return "%s; catching up with %s, which must also hear from every other member"
-          .formatted(doubt, leader);
+      boolean byMajority = guard.admitsByMajority() && engine.isVoter();
+      return "%s; catching up with %s, which must also hear from %s"
+          .formatted(doubt, leader, byMajority ? "a proven majority" : "every other member");
     }
     if (guard.isHeldAsLoneVoter()) {
       return "%s, from before the group moved; waiting to hear from %s, or for 'fermata unsafe-trust-disk'"

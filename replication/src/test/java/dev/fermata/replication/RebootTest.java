@@ -43,6 +43,21 @@ class RebootTest {
   }
 
   @Test
+  void fourOfFiveGoOnThroughOnePowerCutAtATime() {
+    s = new Script(5, Settings.TINY);
+    s.e.stop(MemoryDisk::crash);
+    for (String name : Script.names("DCBAD")) {
+      s.server(name).restart(MemoryDisk::cutPower);
+      assertThat(s.writeOn("ABCD")).as("a write after %s's power cut", name).isTrue();
+    }
+
+    s.a.stop(MemoryDisk::wipe);
+    s.b.stop(MemoryDisk::wipe);
+    s.e.start(false);
+    assertThat(s.writeOn("CDE")).as("a write with the voter that was away").isTrue();
+  }
+
+  @Test
   void aStopWithAllUpKeepsTheMark() {
     s.stopCleanly(s.b);
     s.a.stop(MemoryDisk::crash);
@@ -96,6 +111,25 @@ class RebootTest {
 
     s.b.replaceMachine(Image.EMPTY);
     s.expectWhole("ABC");
+  }
+
+  /** C's copy takes six seconds. */
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B"})
+  void aDroppedVoterOnAProvenDiskIsTakenBackBeforeItHasCaughtUp(String lost) {
+    s.c.stop(MemoryDisk::crash);
+    s.dropAbsent(s.a, s.c);
+    for (int key = 100; key < 200; key++) {
+      s.a.hashMachine.write(key, 4000);
+    }
+    s.runFor(3000);
+    s.keepMovingTo("ABC");
+    s.c.start(false);
+    s.runFor(300);
+
+    s.server(lost).stop(MemoryDisk::wipe);
+    s.runFor(10_000);
+    assertThat(s.writeOn("ABC")).isTrue();
   }
 
   @Test

@@ -61,9 +61,31 @@ class ReplacementTest {
     assertThat(s.failures).isEmpty();
   }
 
+  /** Whenever two others are lost, E's return or its replacement leaves a majority. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void fiveVotersSurviveTwoLossesAtEachStepOfAReplacement(int steps) {
+    var s = new Script(5, Settings.TINY);
+    s.e.stop(MemoryDisk::crash);
+    s.runFor(10_000);
+    s.f.open(false);
+    s.keepMovingTo("ABCDF");
+    for (int i = 0; i < steps; i++) {
+      long changes = s.figure("MEMBERS_CHANGED");
+      assertThat(s.runUntil(() -> s.figure("MEMBERS_CHANGED") > changes, 30_000)).isTrue();
+    }
+
+    s.c.stop(MemoryDisk::wipe);
+    s.d.stop(MemoryDisk::wipe);
+    s.e.start(false);
+    assertThat(s.writeOn("ABEF")).isTrue();
+    assertThat(s.failures).isEmpty();
+  }
+
   @Test
   void fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed() {
     var s = new Script(5, Settings.TINY);
+    s.admitOnlyWithEveryone();
     s.e.stop(MemoryDisk::wipe);
     s.f.open(false);
     s.keepWriting(10);

@@ -11,14 +11,24 @@ import dev.fermata.replication.schema.TokenStep;
 import java.util.ArrayList;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** For each rule, a history that goes wrong without it. Random faults rarely find some of them. */
 class RulesTest {
-  private record Scenario(int size, Consumer<Script> script, String harm) {
+  private record Scenario(int size, Consumer<Script> script, String harm, UnaryOperator<Settings> build) {
+    Scenario(int size, Consumer<Script> script, String harm) {
+      this(size, script, harm, UnaryOperator.identity());
+    }
+
+    /** The same on a build from before another rule, which would prevent the harm too. */
+    Scenario before(Rule later) {
+      return new Scenario(size, script, harm, settings -> settings.without(later));
+    }
+
     Set<String> play(Settings settings) {
-      var world = new Script(size, settings);
+      var world = new Script(size, build.apply(settings));
       script.accept(world);
       return world.failures;
     }
@@ -38,7 +48,7 @@ class RulesTest {
       case REFUSE_OLD_INCARNATIONS ->
           new Scenario(3, RulesTest::laggardMeetsOldMachine, "lost write");
       case FENCES_REACH_LATER_MEMBERS ->
-          new Scenario(3, RulesTest::laterMemberMeetsOldMachine, "lost write");
+          new Scenario(3, RulesTest::laterMemberMeetsOldMachine, "lost write").before(Rule.CHANGES_CARRY_FENCES);
       case CANDIDATE_TAKES_AN_INCARNATION ->
           new Scenario(3, RulesTest::copyIsElectedAndOriginalReturns, "lost write");
       case EVEN_UNANIMITY_HEARS_LEAVERS ->
@@ -65,7 +75,11 @@ class RulesTest {
           new Scenario(3, RulesTest::deposedLeaderMeetsOldDisk, "lost write");
       case UNPROVEN_DOES_NOT_CONFIRM ->
           new Scenario(3, RulesTest::deposedLeaderMeetsOldDisk, "stale read");
-      case ADMISSION_HEARS_EVERYONE -> new Scenario(5, RulesTest::forgottenVote, "stale read");
+      case ADMISSION_HEARS_EVERYONE ->
+          new Scenario(5, RulesTest::forgottenVoteDuringAnUpgrade, "stale read").before(Rule.FENCED_VOTES_ARE_DISCARDED);
+      case FENCED_VOTES_ARE_DISCARDED -> new Scenario(5, RulesTest::forgottenVote, "stale read");
+      case CHANGES_CARRY_FENCES ->
+          new Scenario(5, RulesTest::oldMachineHearsThatTheGroupShrank, "lost write");
       case VOTE_ONCE -> new Scenario(3, RulesTest::winnerForgetsItsTerm, "term led twice");
       case NEW_TERM_AFTER_ROLLBACK, SKIP_TO_COMMIT_INDEX ->
           new Scenario(3, RulesTest::wipeInIdleGroup, "never whole again");
@@ -371,6 +385,38 @@ class RulesTest {
       s.e.hashMachine.read();
     }
     s.runFor(100);
+  }
+
+  private static void forgottenVoteDuringAnUpgrade(Script s) {
+    s.admitOnlyWithEveryone();
+    forgottenVote(s);
+  }
+
+  /**
+   * E misses that D changes machines, and that the group shrinks to A, D and E. The appends that
+   * shrink it also reach D's old machine, which is then left alone with E.
+   */
+  private static void oldMachineHearsThatTheGroupShrank(Script s) {
+    s.connect("ABCD");
+    MemoryDisk old = s.d.replaceMachine(s.d.disk.image());
+    s.runFor(2000);
+    var appends = new ArrayList<Runnable>();
+    s.links =
+        (from, to, sent) -> {
+          if (to == s.d && sent.getAppend().getEntriesCount() > 0) {
+            appends.add(s.delivery);
+          }
+          return from != s.e && to != s.e;
+        };
+    s.a.hashMachine.log.moveTo(Script.names("ADE"));
+    s.runFor(2000);
+    s.connect("AD");
+    s.write(s.a);
+    s.connect("DE");
+    s.runFor(10);
+    s.d.moveTo(old);
+    appends.forEach(Runnable::run);
+    s.writeOn("DE");
   }
 
   private static void winnerForgetsItsTerm(Script s) {

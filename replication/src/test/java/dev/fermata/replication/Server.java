@@ -65,7 +65,7 @@ final class Server {
 
   void open(boolean bootstrap) {
     holdsGroup = true;
-    replicas.open(
+    var opened = replicas.open(
         GROUP,
         world.initialMembers,
         world.bootstrapVersion,
@@ -73,6 +73,7 @@ final class Server {
         BytesValue.parser(),
         (Log<BytesValue, Long> log, Store store) ->
             hashMachine = new HashMachine(world, log, store));
+    opened.allowAdmissionsByMajority(world.admitsByMajority);
   }
 
   void retire() {

@@ -118,6 +118,9 @@ public final class Formats {
   /** Any workflow's checkpoints have the third edition's shapes, and may be compressed. */
   public static final int LARGE_CHECKPOINTS = 8;
 
+  /** Candidates discard fenced votes, so a group of five admits replicas without hearing all. */
+  public static final int ADMISSIONS_BY_MAJORITY = 8;
+
   public static final int NEWEST = 8;
 
   private Formats() {}

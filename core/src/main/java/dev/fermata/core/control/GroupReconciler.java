@@ -121,6 +121,7 @@ public final class GroupReconciler {
     downtime.tick(router.view(), info.getReplicasList());
     // A shard that resharding adds is new until its parent has found its copy complete.
     log.setNewGroup(Groups.shardOfGroup(group) >= Groups.shardCount(router.view()));
+    log.allowAdmissionsByMajority(Formats.isOn(Formats.ADMISSIONS_BY_MAJORITY, router.view()));
     var now = term;
     if (now == null) {
       var leader = stopping ? log.leader() : null;

@@ -64,10 +64,20 @@ public enum Rule {
   /** An unproven follower cannot confirm a leader, since it may have forgotten a later term. */
   UNPROVEN_DOES_NOT_CONFIRM,
   /**
-   * An admission needs an answer from every member, since the replica's forgotten vote may count in
-   * an election that a proven majority has not seen.
+   * An admission needs an answer from every member while some may run an older build. That would
+   * count the replica's forgotten vote in an election that a proven majority has not seen.
    */
   ADMISSION_HEARS_EVERYONE,
+  /**
+   * A candidate discards a vote once a later one shows that its incarnation is fenced, since the
+   * candidate may have missed that admission.
+   */
+  FENCED_VOTES_ARE_DISCARDED,
+  /**
+   * Fences travel with each change of members and each copy. An old machine could otherwise learn
+   * of a group so small that it has a majority with one voter that missed its fence.
+   */
+  CHANGES_CARRY_FENCES,
   /**
    * A vote is repeated only to the same start of a candidate. MicroRaft repeats it to the same
    * name, which may by now be a rolled-back disk.

@@ -4,14 +4,17 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Chunk;
 import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Fences;
 import dev.fermata.replication.schema.Fetch;
 import dev.fermata.replication.schema.StateHead;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Serves a replica's saved state to others, one chunk for each request, from a frozen view. */
 public final class CopySender {
@@ -42,11 +45,13 @@ public final class CopySender {
 
   private final Host host;
   private final int group;
+  private final Supplier<Fences> fences;
   private final Map<String, Copy> copies = new LinkedHashMap<>();
 
-  public CopySender(Host host, int group) {
+  public CopySender(Host host, int group, Supplier<Fences> fences) {
     this.host = host;
     this.group = group;
+    this.fences = fences;
   }
 
   public void onFetch(String receiver, Fetch fetch) {
@@ -105,7 +110,11 @@ public final class CopySender {
       copy.view.close();
       return 0;
     }
-    host.send(receiver, group, chunk, true);
+    var envelope = chunk.toBuilder();
+    if (host.enforces(Rule.CHANGES_CARRY_FENCES)) {
+      envelope.setFences(fences.get());
+    }
+    host.send(receiver, group, envelope.build(), true);
     return chunk.getChunk().size();
   }
 

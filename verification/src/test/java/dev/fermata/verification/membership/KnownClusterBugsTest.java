@@ -39,21 +39,6 @@ class KnownClusterBugsTest {
       List.of(Query.newBuilder().setPattern(Patterns.any(Limits.channel("notes", "k"))).build());
 
   @Test
-  @KnownBug(number = 60, failsWith = UNREADABLE)
-  void fourOfFiveReplicasServeAfterOnePowerCutAtATime() {
-    var fleet = Fleet.founded(1, 5, 1, 5);
-    put(fleet, "saved");
-    fleet.kill("n5");
-    fleet.scheduler.runFor(40_000);
-    cutPower(fleet, "n4");
-    fleet.scheduler.runFor(30_000);
-    put(fleet, "between");
-
-    cutPower(fleet, "n3");
-    assertReadable(fleet, "n1");
-  }
-
-  @Test
   @KnownBug(number = 61, failsWith = UNREADABLE)
   void aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed() {
     var fleet = Fleet.founded(1, 3, 1, 3);
@@ -229,12 +214,6 @@ class KnownClusterBugsTest {
         usual.shard(),
         usual.workflow(),
         usual.request());
-  }
-
-  private static void cutPower(Fleet fleet, String node) {
-    fleet.kill(node);
-    fleet.machines.get(node).disk.cutPower();
-    fleet.start(node);
   }
 
   private static void put(Fleet fleet, String id) {
