@@ -1,21 +1,45 @@
 # 62. Each shard keeps its majority, and nothing can be read
 
-## How it shows
+## How it showed
 
-Three of seven nodes are lost, and each shard loses at most one replica. They are three of the control group's five, and no read or commit is answered.
+Three of seven nodes were lost, and each shard lost at most one replica. They were three of the control group's five, and no read or commit was answered.
 
 ## Cause
 
-Every read and commit takes its position from a majority of the control group, which has at most five members however large the cluster is.
+Every read and commit takes its position from a majority of the control group. Its voters were put on the lightest nodes, whatever shards those had.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+Its voters are now placed so that each majority of them includes a majority of some shard (`ControlPlacement`). While every shard keeps its majority, so does the control group.
+
+- With five replicas, they are the nodes of one shard.
+- With three, they are the nodes of one shard and two of another. Any three of those five include two of one shard.
+- If no other shard has two further nodes, as with a single shard, the control group has three voters.
+
+A placement that has this property already is left alone, as most are in a small cluster with many shards. When a shard is rebuilt or drained, the control group follows it.
+A shard is not moved away from it for the sake of load, since the two might chase each other.
+
+| Other options | Why they lost |
+| --- | --- |
+| Read without a position from the counter | A read must be ordered after every commit that was acknowledged anywhere. It would have to ask all shards, in a second protocol, and nothing could commit. |
+| More voters in a larger cluster | Some minority of each shard would still be their majority, and every position asks every voter. |
+
+## What is left
+
+The property can lapse between a shard's move and the control group's, or while a node that the control group would move to is down.
+The planner restores it by itself. A second loss in that time can still stop the cluster, until one of the nodes is back.
+
+The control group is no harder to lose than before: three nodes of five still stop everything. But one shard has then lost its majority too.
 
 ## Test
 
-`KnownClusterBugsTest.aShardThatKeepsItsMajorityCanBeReadWithoutMostOfTheControlGroup`, which is expected to fail.
+`MinoritiesTest.theControlGroupSurvivesTheLossOfAMinorityOfEachShard`, and `PlacementTest.theControlGroupSurvivesWhateverEveryShardSurvives` for 144 clusters as they grow, lose a node and drain one.
 
-## Suggested fix
+## Cost
 
-None is known that keeps one serial order, and it has not been shown that there is none.
+In a cluster with more nodes than replicas, the control group no longer has idle nodes to itself. Its voters also lead shards, so positions may be slower at that size. That was not measured.
+A cluster may move its control group once after the upgrade, and once more after some rebuilds.
+
+## Review
+
+Not yet attacked.

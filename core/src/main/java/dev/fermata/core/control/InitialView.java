@@ -23,8 +23,12 @@ public final class InitialView {
     var layout = new ReplicaLayout(draft);
     // Shards come first, so that they fall on the same sets of nodes again and again. A node then
     // replicates with two others, and its shards share their writes.
-    IntStream.range(0, shards).forEach(shard -> place(layout, Groups.ofShard(shard)));
-    place(layout, Groups.CONTROL);
+    IntStream.range(0, shards)
+        .map(Groups::ofShard)
+        .forEach(group -> layout.want(group, lightest(layout, group)));
+    var control = new ControlPlacement(draft, layout);
+    var voters = lightest(layout, Groups.CONTROL);
+    layout.want(Groups.CONTROL, control.isCovered(voters) ? voters : control.best().orElseThrow());
     LeaderBalancer.spread(draft);
 
     var initial = draft.build().toBuilder();
@@ -34,11 +38,11 @@ public final class InitialView {
     return initial.build();
   }
 
-  private static void place(ReplicaLayout layout, int group) {
+  private static List<String> lightest(ReplicaLayout layout, int group) {
     var voters = new ArrayList<String>();
     while (voters.size() < layout.size(group)) {
       voters.add(layout.bestBeside(group, voters, _ -> true).orElseThrow());
     }
-    layout.want(group, voters);
+    return voters;
   }
 }

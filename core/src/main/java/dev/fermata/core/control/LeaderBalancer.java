@@ -33,8 +33,14 @@ final class LeaderBalancer {
   private final Map<String, Bin> nodes = new HashMap<>();
   private final Map<LaneId, Bin> lanes = new HashMap<>();
 
+  /** Whether each node that has shards can lead as many as the others. */
+  private final boolean divideEvenly;
+
   private LeaderBalancer(ViewBuilder draft) {
     this.draft = draft;
+    var shards = draft.groups().subList(1, draft.groups().size());
+    long holders = shards.stream().flatMap(it -> it.getWantedList().stream()).distinct().count();
+    this.divideEvenly = shards.size() % Math.max(1, holders) == 0;
   }
 
   static void spread(ViewBuilder draft) {
@@ -123,8 +129,7 @@ final class LeaderBalancer {
    * shards if they divide evenly. Otherwise it is one of the nodes that lead fewer.
    */
   private boolean isLastAmongEquals(String node) {
-    boolean even = (draft.groups().size() - 1) % Math.max(1, draft.nodesThatTakeReplicas()) == 0;
-    return node(node).groups.contains(Groups.CONTROL) != even;
+    return node(node).groups.contains(Groups.CONTROL) != divideEvenly;
   }
 
   private boolean canLead(String node) {

@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /**
  * Plans moves of replicas: first off nodes that are lost or draining, then towards distinct zones
- * and an even load. Each move copies a shard, so only a few run at a time.
+ * and an even load. The control group follows the shards: see {@link ControlPlacement}. Each move copies a shard, so only a few run at a time.
  */
 final class RebalancePlanner {
   /** Tells which nodes have saved which versions of the view. */
@@ -24,6 +24,7 @@ final class RebalancePlanner {
   private final ViewBuilder draft;
   private final SavedViews savedViews;
   private final ReplicaLayout layout;
+  private final ControlPlacement control;
   private final List<GroupInfo> beforePlanning;
   private final int maxMoves;
 
@@ -31,6 +32,7 @@ final class RebalancePlanner {
     this.draft = draft;
     this.savedViews = savedViews;
     this.layout = new ReplicaLayout(draft);
+    this.control = new ControlPlacement(draft, layout);
     this.beforePlanning = List.copyOf(draft.groups());
     this.maxMoves = MOVES_AT_ONCE + draft.nodesThatTakeReplicas() / NODES_FOR_EACH_FURTHER_MOVE;
   }
@@ -42,7 +44,10 @@ final class RebalancePlanner {
       if (!draft.group(group).getMoving()
           && !draft.isPending(group)
           && hasMajority(draft.group(group))) {
-        improve(group);
+        var better = group == Groups.CONTROL ? improvedControlGroup() : improved(group);
+        if (better.isPresent()) {
+          layout.want(group, better.get());
+        }
       }
     }
     LeaderBalancer.spread(draft);
@@ -90,21 +95,19 @@ final class RebalancePlanner {
     }
     for (var voter : info.getWantedList()) {
       if (draft.node(voter).getLost()) {
-        spareFor(group, voter).ifPresent(spare -> replace(group, voter, spare));
+        spareFor(group, voter).ifPresent(spare -> layout.want(group, replaced(group, voter, spare)));
       }
     }
     if (draft.group(group).getWantedList().stream()
         .anyMatch(voter -> draft.node(voter).getLost())) {
-      shrink(group);
+      shrunk(group).ifPresent(voters -> layout.want(group, voters));
     }
   }
 
-  private void shrink(int group) {
+  private Optional<List<String>> shrunk(int group) {
     var voters = byNeedToLeave(group);
     var staying = voters.subList(Math.max(0, voters.size() - layout.size(group)), voters.size());
-    if (staying.size() < voters.size() && areUp(staying)) {
-      layout.want(group, staying);
-    }
+    return Optional.of(staying).filter(it -> it.size() < voters.size() && areUp(it));
   }
 
   private List<String> byNeedToLeave(int group) {
@@ -113,21 +116,42 @@ final class RebalancePlanner {
         .toList();
   }
 
-  private void improve(int group) {
+  /** Better voters for a group, if there are any that it can move to now. */
+  private Optional<List<String>> improved(int group) {
     var voters = draft.group(group).getWantedList();
-    if (voters.size() > layout.size(group)) {
-      shrink(group);
-    } else if (voters.size() < layout.size(group)) {
-      grow(group);
-    } else {
-      for (var voter : byNeedToLeave(group)) {
-        var spare = spareFor(group, voter).filter(node -> isBetter(group, node, voter));
-        if (spare.isPresent()) {
-          replace(group, voter, spare.get());
-          return;
-        }
+    if (voters.size() != layout.size(group)) {
+      return voters.size() > layout.size(group) ? shrunk(group) : grown(group);
+    }
+    for (var voter : byNeedToLeave(group)) {
+      var spare = spareFor(group, voter).filter(node -> isBetter(group, node, voter));
+      if (spare.isPresent()) {
+        return Optional.of(replaced(group, voter, spare.get()));
       }
     }
+    return Optional.empty();
+  }
+
+  /** The control group moves only to voters that are covered, unless some voter has to leave. */
+  private Optional<List<String>> improvedControlGroup() {
+    var now = draft.group(Groups.CONTROL).getWantedList();
+    var usual = improved(Groups.CONTROL);
+    if (usual.map(control::isCovered).orElseGet(() -> control.isCovered(now))) {
+      return usual;
+    }
+    var staying = now.stream().filter(node -> ViewBuilder.takesReplicas(draft.node(node))).toList();
+    boolean mustMove = staying.size() < now.size() || now.size() > layout.size(Groups.CONTROL);
+    return control
+        .best()
+        .filter(best -> areUp(staying) && areUp(best))
+        .filter(best -> best.stream().allMatch(node -> mayJoin(Groups.CONTROL, node)))
+        .filter(best -> mustMove || !control.isCovered(now) || isSafer(best, now))
+        .or(() -> mustMove ? usual : Optional.empty());
+  }
+
+  private boolean isSafer(List<String> voters, List<String> than) {
+    return voters.size() == than.size()
+        ? control.crowding(voters) < control.crowding(than)
+        : voters.size() > than.size();
   }
 
   private int needToLeave(String voter) {
@@ -136,16 +160,16 @@ final class RebalancePlanner {
   }
 
   /** Adds all missing voters or none, since an even number of voters is no safer than one fewer. */
-  private void grow(int group) {
+  private Optional<List<String>> grown(int group) {
     var voters = new ArrayList<>(draft.group(group).getWantedList());
     while (voters.size() < layout.size(group)) {
       var spare = layout.bestBeside(group, voters, node -> mayJoin(group, node));
       if (spare.isEmpty() || !areUp(voters)) {
-        return;
+        return Optional.empty();
       }
       voters.add(spare.get());
     }
-    layout.want(group, voters);
+    return Optional.of(voters);
   }
 
   private boolean isBetter(int group, String spare, String voter) {
@@ -157,8 +181,17 @@ final class RebalancePlanner {
       return true;
     }
     int lessCrowded = layout.crowding(voter, others) - layout.crowding(spare, others);
-    boolean improves = group != Groups.CONTROL && layout.improves(group, voter, spare);
+    boolean improves =
+        group != Groups.CONTROL && layout.improves(group, voter, spare) && !startsAChase(group, voter, spare);
     return draft.node(voter).getUp() && (lessCrowded > 0 || (lessCrowded == 0 && improves));
+  }
+
+  /**
+   * Whether a move for the sake of load would make the control group follow. That brings its load
+   * along, so the shard might move on for ever.
+   */
+  private boolean startsAChase(int group, String voter, String spare) {
+    return layout.isFilled(spare) && control.isUncoveredBy(group, replaced(group, voter, spare));
   }
 
   private Optional<String> spareFor(int group, String voter) {
@@ -175,10 +208,10 @@ final class RebalancePlanner {
     return info.getReplicasList().contains(node) || savedViews.hasSaved(node, info.getSince());
   }
 
-  private void replace(int group, String voter, String spare) {
+  private List<String> replaced(int group, String voter, String spare) {
     var voters = new ArrayList<>(without(group, voter));
     voters.add(spare);
-    layout.want(group, voters);
+    return voters;
   }
 
   private List<String> without(int group, String voter) {

@@ -86,6 +86,10 @@ final class ReplicaLayout {
     return shards(from) <= shards(to) && shards(to) < full;
   }
 
+  boolean isFilled(String node) {
+    return shards(node) >= full;
+  }
+
   private int shards(String node) {
     return shardCounts.getOrDefault(node, 0);
   }

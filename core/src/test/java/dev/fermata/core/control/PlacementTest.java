@@ -161,7 +161,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     var leaders = shards.stream().map(GroupInfo::getPreferredLeader).toList();
     assertThat(shards)
         .allSatisfy(shard -> assertThat(leaders).containsAll(shard.getReplicasList()));
-    assertThat(leaders).doesNotContainAnyElementsOf(view.getGroups(0).getReplicasList());
+    assertControlGroupIsCovered();
   }
 
   @Test
@@ -197,6 +197,46 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     rebalance();
     assertThat(view.getGroupsList()).allSatisfy(group -> assertThat(zones(group)).hasSize(3));
     assertEven();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 3", "5, 0", "5, 5"})
+  void theControlGroupSurvivesWhateverEveryShardSurvives(int replicas, int zones) {
+    for (int nodes : List.of(5, 6, 7, 9, 12, 40)) {
+      for (int shards : List.of(1, 2, 3, 4, 8, 64)) {
+        bootstrap(nodes, zones, shards, replicas);
+        assertControlGroupIsCovered();
+        assertThat(edit(draft -> new RebalancePlanner(draft, this).plan())).isFalse();
+
+        edit(draft -> IntStream.range(nodes, nodes + 4).forEach(i -> draft.enter("n" + i, node(i, zones), true)));
+        rebalance();
+        assertControlGroupIsCovered();
+
+        lose(view.getGroups(0).getWanted(0));
+        rebalance();
+        assertControlGroupIsCovered();
+
+        var drained = view.getGroups(0).getWanted(1);
+        edit(draft -> assertThat(draft.drain(drain(drained))).isNull());
+        rebalance();
+        assertControlGroupIsCovered();
+        assertThat(Views.groupsOn(view, drained)).isEmpty();
+      }
+    }
+  }
+
+  private void assertControlGroupIsCovered() {
+    var control = view.getGroups(0).getReplicasList();
+    var shards = view.getGroupsList().stream().skip(1).map(GroupInfo::getReplicasList).toList();
+    for (int bits = 0; bits < 1 << control.size(); bits++) {
+      int chosen = bits;
+      var lost = control.stream().filter(it -> (chosen >> control.indexOf(it) & 1) == 1).toList();
+      if (2 * lost.size() > control.size()) {
+        assertThat(shards)
+            .as("some shard loses its majority with %s of %s", lost, control)
+            .anyMatch(shard -> 2 * shard.stream().filter(lost::contains).count() > shard.size());
+      }
+    }
   }
 
   @Test
@@ -365,7 +405,9 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     } else {
       assertFilled();
     }
-    assertThat(leads.getMax()).as("leads").isEqualTo((int) Math.ceil(leads.getAverage()));
+    long nodesInUse =
+        view.getGroupsList().stream().flatMap(it -> it.getReplicasList().stream()).distinct().count();
+    assertThat((long) leads.getMax()).as("leads").isEqualTo(Math.ceilDiv(leads.getSum(), nodesInUse));
   }
 
   /**

@@ -20,7 +20,6 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.verification.known.KnownBug;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,21 +49,6 @@ class KnownClusterBugsTest {
     fleet.kill("n2");
     fleet.start("n3");
     assertReadable(fleet, "n1");
-  }
-
-  @Test
-  @KnownBug(number = 62, failsWith = UNREADABLE)
-  void aShardThatKeepsItsMajorityCanBeReadWithoutMostOfTheControlGroup() {
-    var fleet = Fleet.founded(1, 7, 1, 3);
-    put(fleet, "saved");
-    var shard = fleet.view().getGroups(Groups.ofShard(0)).getReplicasList();
-    var control = new ArrayList<>(fleet.view().getGroups(Groups.CONTROL).getReplicasList());
-    control.sort((a, b) -> Boolean.compare(shard.contains(a), shard.contains(b)));
-    var lost = control.subList(0, control.size() / 2 + 1);
-    assertThat(lost).filteredOn(shard::contains).hasSizeLessThan(2);
-
-    lost.forEach(fleet::kill);
-    assertReadable(fleet, fleet.witness());
   }
 
   /** Routes are forgotten after 4 s here, in place of 20 s, which is less than a poll waits. */

@@ -1,17 +1,21 @@
 package dev.fermata.verification.membership;
 
+import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -117,6 +121,29 @@ class MinoritiesTest {
 
     fleet.start("n3");
     assertServes();
+  }
+
+  /** As many of the control group's voters are lost as leaves every shard its majority. */
+  @ParameterizedTest
+  @CsvSource({"7, 1, 3", "7, 2, 3", "4, 1, 3", "12, 4, 3", "9, 1, 5"})
+  void theControlGroupSurvivesTheLossOfAMinorityOfEachShard(int nodes, int shards, int replicas) {
+    fleet = Fleet.founded(1, nodes, shards, replicas);
+    put();
+    var groups = fleet.view().getGroupsList().stream().map(GroupInfo::getReplicasList).toList();
+    var control = groups.getFirst();
+    var lost =
+        IntStream.range(0, 1 << control.size())
+            .mapToObj(bits -> control.stream().filter(it -> (bits >> control.indexOf(it) & 1) == 1).toList())
+            .filter(some -> groups.stream().skip(1).allMatch(shard -> isMinority(some, shard)))
+            .max(comparingInt(List::size))
+            .orElseThrow();
+
+    lost.forEach(fleet::wipe);
+    assertServes();
+  }
+
+  private static boolean isMinority(List<String> lost, List<String> replicas) {
+    return 2 * replicas.stream().filter(lost::contains).count() < replicas.size();
   }
 
   private void found(int nodes, int replicas) {
