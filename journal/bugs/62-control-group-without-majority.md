@@ -27,7 +27,9 @@ A shard is not moved away from it for the sake of load, since the two might chas
 ## What is left
 
 The property can lapse between a shard's move and the control group's, or while a node that the control group would move to is down.
-The planner restores it by itself. A second loss in that time can still stop the cluster, until one of the nodes is back.
+The planner restores it by itself. A second loss in that time can still stop the cluster, until one of the nodes is back
+(`KnownClusterBugsTest.aShardThatHasMovedCanBeReadBeforeTheControlGroupHasFollowed`, expected to fail). To close it, a shard would have to keep
+its old voter beside the new one until the control group has moved. That was not tried.
 
 The control group is no harder to lose than before: three nodes of five still stop everything. But one shard has then lost its majority too.
 

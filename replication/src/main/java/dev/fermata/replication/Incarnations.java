@@ -18,10 +18,10 @@ import org.slf4j.LoggerFactory;
  * gives a replica a higher incarnation, and each member stores a fence for each node: the lowest
  * incarnation that still counts. Fences only rise, so any two sets of them can be merged.
  *
- * <p>Invariant: before an incarnation counts, every quorum that an older incarnation could be in has
- * a member that has stored the fence durably. {@link Admissions} and {@link ElectionGuard} enforce
- * this. An older incarnation that learns of the fence marks its disk as lost, and is then refilled
- * like any other.
+ * <p>Invariant: before an incarnation counts, every quorum that an older incarnation could be in
+ * has a member that has stored the fence durably. {@link Admissions} and {@link ElectionGuard}
+ * enforce this. An older incarnation that learns of the fence marks its disk as lost, and is then
+ * refilled like any other.
  */
 final class Incarnations {
   private static final Logger LOG = LoggerFactory.getLogger(Incarnations.class);

@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** For each rule, a history that goes wrong without it. Random faults rarely find some of them. */
 class RulesTest {
-  private record Scenario(int size, Consumer<Script> script, String harm, UnaryOperator<Settings> build) {
+  private record Scenario(
+      int size, Consumer<Script> script, String harm, UnaryOperator<Settings> build) {
     Scenario(int size, Consumer<Script> script, String harm) {
       this(size, script, harm, UnaryOperator.identity());
     }
@@ -48,7 +49,8 @@ class RulesTest {
       case REFUSE_OLD_INCARNATIONS ->
           new Scenario(3, RulesTest::laggardMeetsOldMachine, "lost write");
       case FENCES_REACH_LATER_MEMBERS ->
-          new Scenario(3, RulesTest::laterMemberMeetsOldMachine, "lost write").before(Rule.CHANGES_CARRY_FENCES);
+          new Scenario(3, RulesTest::laterMemberMeetsOldMachine, "lost write")
+              .before(Rule.CHANGES_CARRY_FENCES);
       case CANDIDATE_TAKES_AN_INCARNATION ->
           new Scenario(3, RulesTest::copyIsElectedAndOriginalReturns, "lost write");
       case EVEN_UNANIMITY_HEARS_LEAVERS ->
@@ -76,7 +78,8 @@ class RulesTest {
       case UNPROVEN_DOES_NOT_CONFIRM ->
           new Scenario(3, RulesTest::deposedLeaderMeetsOldDisk, "stale read");
       case ADMISSION_HEARS_EVERYONE ->
-          new Scenario(5, RulesTest::forgottenVoteDuringAnUpgrade, "stale read").before(Rule.FENCED_VOTES_ARE_DISCARDED);
+          new Scenario(5, RulesTest::forgottenVoteDuringAnUpgrade, "stale read")
+              .before(Rule.FENCED_VOTES_ARE_DISCARDED);
       case FENCED_VOTES_ARE_DISCARDED -> new Scenario(5, RulesTest::forgottenVote, "stale read");
       case CHANGES_CARRY_FENCES ->
           new Scenario(5, RulesTest::oldMachineHearsThatTheGroupShrank, "lost write");

@@ -10,7 +10,8 @@ import java.util.Optional;
 
 /**
  * Plans moves of replicas: first off nodes that are lost or draining, then towards distinct zones
- * and an even load. The control group follows the shards: see {@link ControlPlacement}. Each move copies a shard, so only a few run at a time.
+ * and an even load. The control group follows the shards: see {@link ControlPlacement}. Each move
+ * copies a shard, so only a few run at a time.
  */
 final class RebalancePlanner {
   /** Tells which nodes have saved which versions of the view. */
@@ -95,7 +96,8 @@ final class RebalancePlanner {
     }
     for (var voter : info.getWantedList()) {
       if (draft.node(voter).getLost()) {
-        spareFor(group, voter).ifPresent(spare -> layout.want(group, replaced(group, voter, spare)));
+        spareFor(group, voter)
+            .ifPresent(spare -> layout.want(group, replaced(group, voter, spare)));
       }
     }
     if (draft.group(group).getWantedList().stream()
@@ -182,7 +184,9 @@ final class RebalancePlanner {
     }
     int lessCrowded = layout.crowding(voter, others) - layout.crowding(spare, others);
     boolean improves =
-        group != Groups.CONTROL && layout.improves(group, voter, spare) && !startsAChase(group, voter, spare);
+        group != Groups.CONTROL
+            && layout.improves(group, voter, spare)
+            && !startsAChase(group, voter, spare);
     return draft.node(voter).getUp() && (lessCrowded > 0 || (lessCrowded == 0 && improves));
   }
 

@@ -208,7 +208,10 @@ class PlacementTest implements RebalancePlanner.SavedViews {
         assertControlGroupIsCovered();
         assertThat(edit(draft -> new RebalancePlanner(draft, this).plan())).isFalse();
 
-        edit(draft -> IntStream.range(nodes, nodes + 4).forEach(i -> draft.enter("n" + i, node(i, zones), true)));
+        edit(
+            draft ->
+                IntStream.range(nodes, nodes + 4)
+                    .forEach(i -> draft.enter("n" + i, node(i, zones), true)));
         rebalance();
         assertControlGroupIsCovered();
 
@@ -406,8 +409,13 @@ class PlacementTest implements RebalancePlanner.SavedViews {
       assertFilled();
     }
     long nodesInUse =
-        view.getGroupsList().stream().flatMap(it -> it.getReplicasList().stream()).distinct().count();
-    assertThat((long) leads.getMax()).as("leads").isEqualTo(Math.ceilDiv(leads.getSum(), nodesInUse));
+        view.getGroupsList().stream()
+            .flatMap(it -> it.getReplicasList().stream())
+            .distinct()
+            .count();
+    assertThat((long) leads.getMax())
+        .as("leads")
+        .isEqualTo(Math.ceilDiv(leads.getSum(), nodesInUse));
   }
 
   /**

@@ -51,6 +51,27 @@ class KnownClusterBugsTest {
     assertReadable(fleet, "n1");
   }
 
+  @Test
+  @KnownBug(number = 62, failsWith = UNREADABLE)
+  void aShardThatHasMovedCanBeReadBeforeTheControlGroupHasFollowed() {
+    var fleet = Fleet.founded(1, 3, 1, 3);
+    put(fleet, "saved");
+    fleet.dropped =
+        (to, packet) ->
+            to.equals("n4") && packet.hasReplication() && packet.getGroup() == Groups.CONTROL;
+    fleet.add("n4");
+    fleet.awaitThat("n4 has joined", () -> Views.node(fleet.view(), "n4").isPresent());
+    fleet.drain("n3");
+    fleet.awaitThat(
+        "the shard has left n3",
+        () -> !fleet.view().getGroups(Groups.ofShard(0)).getReplicasList().contains("n3"));
+
+    fleet.kill("n2");
+    fleet.kill("n3");
+    fleet.dropped = (_, _) -> false;
+    assertReadable(fleet, "n1");
+  }
+
   /** Routes are forgotten after 4 s here, in place of 20 s, which is less than a poll waits. */
   @Test
   void anIdlePollOfTheFeedReturnsBehindABrokenLink() {

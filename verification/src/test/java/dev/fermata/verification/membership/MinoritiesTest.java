@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A minority of a shard's replicas is lost. The cluster goes on by itself wherever that is safe, and
- * elsewhere the documented cure brings back every acknowledged put. See journal/limits.
+ * A minority of a shard's replicas is lost. The cluster goes on by itself wherever that is safe,
+ * and elsewhere the documented cure brings back every acknowledged put. See journal/limits.
  */
 class MinoritiesTest {
   private static final List<Query> NOTES =
@@ -133,7 +133,9 @@ class MinoritiesTest {
     var control = groups.getFirst();
     var lost =
         IntStream.range(0, 1 << control.size())
-            .mapToObj(bits -> control.stream().filter(it -> (bits >> control.indexOf(it) & 1) == 1).toList())
+            .mapToObj(
+                bits ->
+                    control.stream().filter(it -> (bits >> control.indexOf(it) & 1) == 1).toList())
             .filter(some -> groups.stream().skip(1).allMatch(shard -> isMinority(some, shard)))
             .max(comparingInt(List::size))
             .orElseThrow();
