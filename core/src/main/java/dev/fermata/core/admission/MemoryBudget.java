@@ -12,8 +12,14 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class MemoryBudget {
   /** What memory is held for. The rest of the heap is for requests, logs and garbage. */
   public enum Use {
-    /** Workers' idle executions. They are charged their garbage too, so they hold much less. */
+    /**
+     * Workers' idle executions. They are charged their garbage too, so they hold much less. What
+     * the active ones use is taken from this share.
+     */
     IDLE_RUNS(4),
+
+    /** Workers' other runs, charged in the same way. They may overdraw it. */
+    ACTIVE_RUNS(8),
     /** The claims that shards' leaders watch. */
     WATCHES(4),
     /** The workflows that the replicas of homes have cached. */
@@ -26,7 +32,13 @@ public final class MemoryBudget {
     ANSWERS_BEING_READ(64),
     /** Answers that are on their way to their homes' logs. */
     UNLOGGED_ANSWERS(64),
-    /** The entries of workflows that wait in the store for room. */
+    /** The large requests of calls that are being sent. */
+    REQUESTS_IN_FLIGHT(32),
+
+    /** The entries of workflows that homes have assigned to workers. They may overdraw it. */
+    ASSIGNED_WORKFLOWS(32),
+
+    /** The entries of workflows that wait in the store for room. They may overdraw it. */
     DEFERRED_WORKFLOWS(32);
 
     private final int heapDivisor;
@@ -61,6 +73,16 @@ public final class MemoryBudget {
     /** Whether the node's holders have together used up the share. */
     public boolean isSpent() {
       return used.get(use.ordinal()) >= share(use);
+    }
+
+    /** How much of the share is left. */
+    public long free() {
+      return Math.max(0, share(use) - used(use));
+    }
+
+    /** Whether they have used twice the share. The second half is for work that was let in. */
+    public boolean isOverdrawn() {
+      return used.get(use.ordinal()) / 2 >= share(use);
     }
 
     public boolean isHalfSpent() {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The coordinator's replicated state: a home's commit attempts, oldest first, from when each is
  * logged until every shard has settled it. Most are gone before the replica saves, and never reach
- * the store.
+ * the store. Of one that has reached it, only an outline stays in memory, so that no backlog has to
+ * fit the heap.
  */
 public final class Attempts {
   private static final byte TABLE = 0x60;
@@ -39,7 +40,7 @@ public final class Attempts {
         new byte[] {TABLE + 1},
         (_, value) -> {
           var attempt = Stored.parse(Attempt.parser(), value);
-          attempts.put(attempt.getId(), attempt);
+          attempts.put(attempt.getId(), outlineOf(attempt).build());
           return stored.add(attempt.getId());
         });
   }
@@ -58,10 +59,7 @@ public final class Attempts {
     if (open == null || open.getDecided()) {
       return null;
     }
-    var decided =
-        Attempt.newBuilder().setId(open.getId()).setContender(open.getContender()).setDecided(true);
-    open.getPartsList()
-        .forEach(part -> decided.addParts(Part.newBuilder().setShard(part.getShard())));
+    var decided = outlineOf(open).setDecided(true);
     if (decision.hasPosition()) {
       decided.setPosition(decision.getPosition());
     }
@@ -87,7 +85,9 @@ public final class Attempts {
 
   public void save() {
     for (var id : changed) {
-      store.put(key(id), Objects.requireNonNull(attempts.get(id)).toByteArray());
+      var attempt = Objects.requireNonNull(attempts.get(id));
+      store.put(key(id), attempt.toByteArray());
+      attempts.put(id, outlineOf(attempt).build());
     }
     stored.addAll(changed);
     changed.clear();
@@ -113,8 +113,25 @@ public final class Attempts {
     return attempts.containsKey(id);
   }
 
+  /** Each attempt, or its outline. */
   Collection<Attempt> all() {
     return attempts.values();
+  }
+
+  /** An attempt with its claims and deltas, unless it is decided. */
+  Attempt whole(AttemptId id) {
+    return changed.contains(id)
+        ? Objects.requireNonNull(attempts.get(id))
+        : Stored.parse(Attempt.parser(), Objects.requireNonNull(store.get(key(id))));
+  }
+
+  /** An attempt whose parts name only their shards. */
+  static Attempt.Builder outlineOf(Attempt attempt) {
+    var outline = attempt.toBuilder().clearParts();
+    attempt
+        .getPartsList()
+        .forEach(part -> outline.addParts(Part.newBuilder().setShard(part.getShard())));
+    return outline;
   }
 
   private static byte[] key(AttemptId id) {

@@ -1,5 +1,8 @@
 package dev.fermata.core.commit;
 
+import java.util.ArrayList;
+import dev.fermata.core.schema.Conflict;
+import dev.fermata.core.schema.Verdict;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.MemoryBudget;
@@ -62,9 +65,15 @@ public final class Coordinator {
   private static final int PART_BYTES = 2 << 10;
 
   /** How much may be open at a shard when memory is spent, so that healthy shards go on. */
-  private static final int RESERVED_BYTES = 256 << 10;
+  private static final int MAX_RESERVED_BYTES = 256 << 10;
+
+  /** On a small heap, the reserves at this many shards make one more share. */
+  private static final int RESERVES_IN_A_SHARE = 256;
+
+  private static final int MAX_ABORTS_IN_A_TICK = 256;
 
   private final MemoryBudget.Account memory;
+  private final long reservedBytes;
   private final Map<Integer, Long> bytesByShard = new HashMap<>();
   private final int home;
   private final long term;
@@ -82,6 +91,9 @@ public final class Coordinator {
    * removed when visited.
    */
   private final Queue<OpenCommit> ticking = new ArrayDeque<>();
+
+  /** The inherited attempts for which there is no memory. Each is aborted, and made again later. */
+  private final Queue<OpenCommit> unaffordable = new ArrayDeque<>();
 
   /** The number of open attempts of each workflow. */
   private final Map<String, Integer> workflows = new HashMap<>();
@@ -113,6 +125,8 @@ public final class Coordinator {
       MemoryBudget budget,
       Consumer<HomeCommand> propose) {
     this.memory = budget.open(MemoryBudget.Use.ATTEMPTS);
+    this.reservedBytes =
+        Math.clamp(budget.share(MemoryBudget.Use.ATTEMPTS) / RESERVES_IN_A_SHARE, 1, MAX_RESERVED_BYTES);
     this.home = home;
     this.term = term;
     this.attempts = attempts;
@@ -122,15 +136,39 @@ public final class Coordinator {
     this.propose = propose;
   }
 
-  /** Resumes the attempts that earlier leaders left open. */
+  /** Resumes the attempts that earlier leaders left open, as far as they fit in memory. */
   public void inherit() {
-    attempts.all().forEach(attempt -> track(attempt, 0));
-    for (var open : openCommits.values()) {
+    var resumed = new ArrayList<OpenCommit>();
+    for (var attempt : attempts.all()) {
+      if (attempt.getDecided()) {
+        resumed.add(track(attempt, 0));
+      } else if (attempt.getPartsList().stream().allMatch(part -> hasRoomAt(part.getShard()))) {
+        resumed.add(track(attempts.whole(attempt.getId()), 0));
+      } else {
+        unaffordable.add(track(Attempts.outlineOf(attempt).build(), 0));
+      }
+    }
+    for (var open : resumed) {
       if (open.attempt.getDecided()) {
         decided(open.attempt);
       } else {
         startPreparing(open, true);
       }
+    }
+  }
+
+  private void abortUnaffordable() {
+    for (int left = Math.min(unaffordable.size(), MAX_ABORTS_IN_A_TICK); left > 0; left--) {
+      var attempt = unaffordable.remove().attempt;
+      var conflict =
+          Conflict.newBuilder()
+              .setShard(attempt.getParts(0).getShard())
+              .setVerdict(Verdict.UNREACHABLE);
+      var abort =
+          Decide.newBuilder()
+              .setDecision(Decision.newBuilder().setAttempt(attempt.getId()))
+              .setConflict(conflict);
+      propose.accept(HomeCommand.newBuilder().setDecide(abort).build());
     }
   }
 
@@ -147,7 +185,7 @@ public final class Coordinator {
 
   /** Whether there is memory for another attempt with a part at this shard. */
   public boolean hasRoomAt(int shard) {
-    return !memory.isSpent() || bytesByShard.getOrDefault(shard, 0L) < RESERVED_BYTES;
+    return !memory.isSpent() || bytesByShard.getOrDefault(shard, 0L) < reservedBytes;
   }
 
   /** How long the last attempt took from its beginning until its decision could be proposed. */
@@ -211,6 +249,7 @@ public final class Coordinator {
   }
 
   public void tick(long now) {
+    abortUnaffordable();
     for (int left = Math.min(ticking.size(), MAX_PREPARES_IN_A_TICK); left > 0; left--) {
       var open = ticking.remove();
       if (open.prepare != null) {

@@ -1,5 +1,8 @@
 package dev.fermata.core.snapshot;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.RestoredPositions;
@@ -98,6 +101,23 @@ final class ShardRequests {
           task.run();
         };
     cancellations.put(number, loop.after(loop.timings().rpc().retryPauseMillis, resume)::cancel);
+  }
+
+  /** Adds a request that was sent in another way to those that can be cancelled. */
+  void track(PendingRequest pending) {
+    cancellations.put(nextNumber++, pending::cancel);
+  }
+
+  /** Wraps the callback of a request that cannot be withdrawn, so that a cancel lets go of it. */
+  <T> Consumer<T> unlessCancelled(Consumer<T> callback) {
+    long number = nextNumber++;
+    var held = new ArrayList<>(List.of(callback));
+    cancellations.put(number, held::clear);
+    return value -> {
+      if (cancellations.remove(number) != null) {
+        held.getFirst().accept(value);
+      }
+    };
   }
 
   void cancelAll() {

@@ -64,34 +64,41 @@ public final class Snapshots {
    * Finds which of the claims are false at a new position. Waits for as long as that takes.
    *
    * @param tooCostly is called instead if a shard refuses to count what they match
+   * @return a task that cancels the check
    */
-  public void check(
+  public Runnable check(
       List<Claim> claims, BiConsumer<Position, List<Claim>> stale, Runnable tooCostly) {
+    var shards = new ShardRequests(router, loop);
+    check(shards, claims, stale, tooCostly);
+    return shards::cancelAll;
+  }
+
+  private void check(
+      ShardRequests shards,
+      List<Claim> claims,
+      BiConsumer<Position, List<Claim>> stale,
+      Runnable tooCostly) {
+    Runnable again = () -> check(shards, claims, stale, tooCostly);
     sequencer.next(
-        position ->
-            new ClaimCheck(
-                    new ShardRequests(router, loop),
-                    position,
-                    claims,
-                    stale,
-                    tooCostly,
-                    () -> check(claims, stale, tooCostly))
-                .start());
+        shards.unlessCancelled(
+            position -> new ClaimCheck(shards, position, claims, stale, tooCostly, again).start()));
   }
 
   /**
    * Finds which of the claims are false, for a caller that does not need the position. Claims on a
    * single shard are first checked without fetching one: if they are true whichever of the shard's
    * holds commit, they are true at the latest position.
+   *
+   * @return a task that cancels the check
    */
-  public void verify(List<Claim> claims, Consumer<List<Claim>> stale, Runnable tooCostly) {
-    Runnable atPosition = () -> check(claims, (_, found) -> stale.accept(found), tooCostly);
+  public Runnable verify(List<Claim> claims, Consumer<List<Claim>> stale, Runnable tooCostly) {
     var shards = new ShardRequests(router, loop);
+    Runnable atPosition = () -> check(shards, claims, (_, found) -> stale.accept(found), tooCostly);
     if (claims.stream().map(claim -> shards.of(claim.getPattern())).distinct().count() != 1) {
       atPosition.run();
-      return;
+      return shards::cancelAll;
     }
-    router.askSpace(
+    shards.track(router.askSpace(
         shards.of(claims.getFirst().getPattern()),
         SpaceRequest.newBuilder().setCheck(Check.newBuilder().addAllClaims(claims)),
         0,
@@ -104,7 +111,8 @@ public final class Snapshots {
           } else {
             stale.accept(checked.getStaleList().stream().map(claims::get).toList());
           }
-        });
+        }));
+    return shards::cancelAll;
   }
 
   /**

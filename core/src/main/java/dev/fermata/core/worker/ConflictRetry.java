@@ -1,5 +1,6 @@
 package dev.fermata.core.worker;
 
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
@@ -140,6 +141,9 @@ final class ConflictRetry {
 
   private void giveUpReservations() {
     for (var part : reservations.values()) {
+      if (router.isLeaderless(Groups.ofShard(part.getShard()))) {
+        continue; // The next leader has no reservations, and such requests would pile up.
+      }
       var done = Reservation.newBuilder().setContender(contender).setPart(part).setDone(true);
       router.askSpace(part.getShard(), SpaceRequest.newBuilder().setReservation(done), 0, _ -> {});
     }

@@ -37,6 +37,15 @@ final class Inbox {
     return early != null && newest.getRevision() == 0 ? early : newest;
   }
 
+  /** The bytes of the input and the answers that it holds. */
+  long bytes() {
+    long bytes = first().getStart().getInput().size();
+    for (var answer : answers) {
+      bytes += answer.getBody().size();
+    }
+    return bytes;
+  }
+
   List<Answer> takeAnswers() {
     if (answers.isEmpty()) {
       return List.of();

@@ -86,6 +86,17 @@ final class Run {
   /** What the worker has charged for it while it is idle. */
   long chargedBytes;
 
+  /** What it needed before it had to give way. It is charged that until it first appends. */
+  long expectedBytes;
+
+  /** When it was last let in, or last stopped being idle. */
+  long activeSince;
+
+  /** Whether it has appended since then. */
+  boolean hasProgressed;
+
+  private long awaitingSince;
+
   /** The bytes of the history, the answers and the tuples that the execution was given. */
   private long givenBytes;
 
@@ -95,7 +106,11 @@ final class Run {
 
   private PendingAppend pendingAppend = new PendingAppend();
   private @Nullable ExecutionHandle execution;
-  private Runnable cancelSnapshotRead = () -> {};
+
+  /** Cancels the last snapshot read, check or load, which would keep the run on the heap. */
+  private Runnable cancelRequest = () -> {};
+
+  private boolean appending;
   private boolean takesNotes;
   private String trace = "";
   private long revision;
@@ -131,13 +146,40 @@ final class Run {
     permit.close();
     conflictRetry.leave();
     spaceReads.stop();
-    cancelSnapshotRead.run();
+    cancelRequest.run();
     drop();
   }
 
   /** About the most memory that the run may hold. */
   long heldBytes() {
     return COPIES * givenBytes + supervision.allocatedBytes();
+  }
+
+  /** The same while it is not idle. */
+  long activeBytes() {
+    boolean hasNothing = execution == null && permit.isQueuedAsLarge();
+    return inbox.bytes() + (hasNothing ? 0 : Math.max(expectedBytes, heldBytes()));
+  }
+
+  /** Whether it has waited since this time for an answer from a shard or from the control group. */
+  boolean isStalledSince(long millis) {
+    return activity == Activity.AWAITING && awaitingSince <= millis && !permit.isQueuedAsLarge();
+  }
+
+  /** Whether it waits in a shard's queue of contenders, or has its turn there. */
+  boolean isContending() {
+    return conflictRetry.hasReservation();
+  }
+
+  /** Whether dropping it now would free little, or would waste an append. */
+  boolean isWorthKeeping() {
+    return appending || permit.isQueuedAsLarge();
+  }
+
+  /** What must be remembered to run the workflow again. */
+  ActiveRuns.Waiting asWaiting() {
+    return new ActiveRuns.Waiting(
+        id, inbox.newest().getRevision(), inbox.takeReadAgain() || mustRecheck, activeBytes());
   }
 
   void advance() {
@@ -254,7 +296,7 @@ final class Run {
     if (find.hasSnapshot()) {
       permit.release(); // An old snapshot may take long to read.
       Runnable tooOld = () -> giveUp(Endings.SNAPSHOT_TOO_OLD);
-      cancelSnapshotRead =
+      cancelRequest =
           worker.snapshots.find(
               find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooOld)));
       return;
@@ -420,7 +462,7 @@ final class Run {
   /** Checks every claim against one snapshot, and rewinds if any is false. */
   private void verify(ExecutionHandle execution, Runnable ifTrue) {
     Consumer<Runnable> resume = then(Runnable::run);
-    worker.snapshots.verify(
+    cancelRequest = worker.snapshots.verify(
         execution.claims(),
         stale -> resume.accept(() -> judge(execution, stale, ifTrue)),
         () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
@@ -429,7 +471,7 @@ final class Run {
   /** Like {@link #verify}, for an ending that needs the snapshot's position. */
   private void check(ExecutionHandle execution, Consumer<Position> ifTrue) {
     Consumer<Runnable> resume = then(Runnable::run);
-    worker.snapshots.check(
+    cancelRequest = worker.snapshots.check(
         execution.claims(),
         (position, stale) ->
             resume.accept(() -> judge(execution, stale, () -> ifTrue.accept(position))),
@@ -497,6 +539,7 @@ final class Run {
     var append = pendingAppend.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
     pendingAppend = new PendingAppend();
     worker.appending(this);
+    appending = true;
     Consumer<Appended> goOn =
         then(
             appended -> {
@@ -525,8 +568,11 @@ final class Run {
   }
 
   private void onAppended(Append append, Appended appended) {
+    appending = false;
     if (appended.getAccepted()) {
       startNonce = 0;
+      expectedBytes = 0;
+      hasProgressed = true;
     }
     if (!appended.getAccepted()) {
       drop();
@@ -557,10 +603,10 @@ final class Run {
 
   private void loadPage(Load.Builder load, long heardOf, Loaded.Builder soFar) {
     var asked = soFar.hasNext() ? load.clone().setCursor(soFar.getNext()) : load;
-    worker.router.askHome(
+    cancelRequest = worker.router.askHome(
         id,
         HomeRequest.newBuilder().setLoad(asked),
-        then(response -> onPage(load, heardOf, soFar, response.getLoaded())));
+        then(response -> onPage(load, heardOf, soFar, response.getLoaded())))::cancel;
   }
 
   private void onPage(Load.Builder load, long heardOf, Loaded.Builder soFar, Loaded page) {
@@ -662,6 +708,7 @@ final class Run {
   private <T> Consumer<T> then(Consumer<T> action) {
     if (activity == Activity.READY) {
       activity = Activity.AWAITING;
+      awaitingSince = worker.loop.millis();
     }
     return value -> {
       if (activity == Activity.STOPPED) {
@@ -695,6 +742,7 @@ final class Run {
       LOG.error("{}: the interpreter failed", id, e);
       giveUp(Endings.ofBug(e));
     }
+    worker.stepped(this);
   }
 
   private void giveUp(Ending ending) {

@@ -24,6 +24,7 @@ final class RunPermit {
   private @Nullable Permit held;
   private @Nullable Permit heldForCommit;
   private boolean queued;
+  private boolean queuedAsLarge;
   private boolean countsAsLarge;
   private boolean closed;
 
@@ -67,11 +68,13 @@ final class RunPermit {
   void acquireLarge(LaneScheduler scheduler, int commitBytes, Runnable then) {
     release();
     countsAsLarge = true;
+    queuedAsLarge = true;
     scheduler.submit(
         Priority.START,
         Flows.LARGE,
         commitBytes,
         permit -> {
+          queuedAsLarge = false;
           heldForCommit = permit;
           if (closed) {
             release();
@@ -79,6 +82,10 @@ final class RunPermit {
             then.run();
           }
         });
+  }
+
+  boolean isQueuedAsLarge() {
+    return queuedAsLarge;
   }
 
   void close() {

@@ -22,7 +22,8 @@ import java.util.function.Consumer;
 
 /**
  * Runs workflows on one lane. It schedules each {@link Run}, parks those that have waited for a
- * while, and evicts idle ones.
+ * while, and evicts idle ones. While memory is short, new workflows wait for room, and runs that
+ * are stuck give way. Dropping a run is as safe as losing the worker.
  */
 public final class Worker {
 
@@ -56,6 +57,8 @@ public final class Worker {
 
   private final MemoryBudget.Account idleMemory;
 
+  private final ActiveRuns active;
+  private boolean admissionIsDue;
   private boolean yieldedRunIsDue;
   private boolean leaving;
 
@@ -72,6 +75,7 @@ public final class Worker {
     this.loop = loop;
     this.scheduler = scheduler;
     this.idleMemory = scheduler.memory().open(MemoryBudget.Use.IDLE_RUNS);
+    this.active = new ActiveRuns(scheduler.memory());
     this.caller = new Caller(router, loop, callTransport, scheduler.memory());
     this.programLoader = programLoader;
     this.supervisor = supervisor;
@@ -90,15 +94,76 @@ public final class Worker {
     } else if (wake.getDueCount() > 0) {
       caller.claim(id, wake.getDueList());
     } else if (wake.getEnded()) {
+      active.dequeue(id);
       var run = runs.get(id);
       if (run != null) {
         forget(run);
       }
+    } else if (runs.containsKey(id) || active.admitsAnother()) {
+      wake(runs.computeIfAbsent(id, _ -> new Run(id, this)), wake);
     } else {
-      var run = runs.computeIfAbsent(id, _ -> new Run(id, this));
-      run.inbox.add(wake);
-      leaveIdle(run);
-      run.permit.acquire(scheduler, wake, () -> resume(run));
+      // A start that came ahead of the log may never get its revision.
+      long revision = wake.getStartNonce() == 0 ? wake.getRevision() : 0;
+      int bytes = wake.getSerializedSize();
+      active.enqueue(new ActiveRuns.Waiting(id, revision, wake.getReadAgain(), bytes));
+    }
+  }
+
+  private void wake(Run run, Wake wake) {
+    run.inbox.add(wake);
+    activate(run);
+    var _ = active.charge(run);
+    run.permit.acquire(scheduler, wake, () -> resume(run));
+  }
+
+  private void admitSoon() {
+    if (!admissionIsDue && active.hasWaiting()) {
+      admissionIsDue = true;
+      loop.soon(this::admit);
+    }
+  }
+
+  private void admit() {
+    admissionIsDue = false;
+    for (var next = active.admitNext(); next != null && !leaving; next = active.admitNext()) {
+      var run = runs.computeIfAbsent(next.workflow(), id -> new Run(id, this));
+      run.expectedBytes = next.bytes();
+      wake(run, next.wake());
+    }
+  }
+
+  /** Charges a run what its last step has added. */
+  void stepped(Run run) {
+    if (active.contains(run)
+        && active.charge(run)
+        && active.mustGiveWay(run)
+        && !run.isWorthKeeping()) {
+      requeue(run);
+    }
+  }
+
+  private void requeue(Run run) {
+    active.enqueue(run.asWaiting());
+    forget(run);
+  }
+
+  /**
+   * Frees half of the active runs' memory, youngest first, so that the older half ends undisturbed.
+   * A run that is stuck is left to its home, which wakes it again with a backoff.
+   */
+  private void makeRoom() {
+    long longAgo = loop.millis() - loop.timings().workflow().giveWayAfterMillis;
+    for (var run : active.thatMayGiveWay()) {
+      if (!active.isHalfSpent()) {
+        return;
+      }
+      if (run.isStalledSince(longAgo) && run.isContending()) {
+        requeue(run);
+      } else if (run.isStalledSince(longAgo)) {
+        forget(run);
+      } else if (run.hasProgressed && run.activeSince <= longAgo && active.hasWaiting()) {
+        requeue(run);
+      }
     }
   }
 
@@ -131,7 +196,7 @@ public final class Worker {
   }
 
   void schedule(Run run) {
-    leaveIdle(run);
+    activate(run);
     var before = run.scheduling;
     if (before == Run.Scheduling.QUEUED) {
       return;
@@ -146,7 +211,12 @@ public final class Worker {
   }
 
   void parkLater(Run run) {
-    unparked.putIfAbsent(run, loop.millis());
+    if (active.hasWaiting()) {
+      run.parkNow = true;
+      schedule(run);
+    } else {
+      unparked.putIfAbsent(run, loop.millis());
+    }
   }
 
   void appending(Run run) {
@@ -155,10 +225,25 @@ public final class Worker {
 
   void markIdle(Run run) {
     leaveIdle(run);
+    leaveActive(run);
     idle.put(run, loop.millis());
     run.chargedBytes = run.heldBytes();
     idleMemory.add(run.chargedBytes);
     shrinkIdle();
+  }
+
+  private void activate(Run run) {
+    if (!active.contains(run) && runs.get(run.id) == run) {
+      leaveIdle(run);
+      run.activeSince = loop.millis();
+      run.hasProgressed = false;
+      var _ = active.charge(run);
+    }
+  }
+
+  private void leaveActive(Run run) {
+    active.remove(run);
+    admitSoon();
   }
 
   private void leaveIdle(Run run) {
@@ -169,7 +254,9 @@ public final class Worker {
 
   /** The newest stays, so that a workflow larger than the budget is not replayed at each step. */
   private void shrinkIdle() {
-    while (idle.size() > 1 && idleMemory.isSpent()) {
+    var memory = scheduler.memory();
+    long room = memory.share(MemoryBudget.Use.IDLE_RUNS) - memory.used(MemoryBudget.Use.ACTIVE_RUNS);
+    while (idle.size() > 1 && memory.used(MemoryBudget.Use.IDLE_RUNS) >= room) {
       forget(idle.firstEntry().getKey());
     }
   }
@@ -178,6 +265,7 @@ public final class Worker {
     runs.remove(run.id, run);
     unparked.remove(run);
     leaveIdle(run);
+    leaveActive(run);
     run.stop();
   }
 
@@ -194,7 +282,11 @@ public final class Worker {
   }
 
   private void tick() {
-    while (isOlder(unparked, loop.timings().workflow().parkAfterMillis)) {
+    if (active.isSpent()) {
+      makeRoom();
+    }
+    admitSoon();
+    while (isOlder(unparked, active.isSpent() ? 0 : loop.timings().workflow().parkAfterMillis)) {
       var run = unparked.pollFirstEntry().getKey();
       run.parkNow = true;
       schedule(run);

@@ -1,5 +1,7 @@
 package dev.fermata.testkit.calls;
 
+import java.util.List;
+import dev.fermata.api.Operation;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
@@ -16,6 +18,8 @@ public final class Hoarding {
 
   private static final Channels<Doc> DOCS = Channels.named("docs", Doc.class);
   private static final Channels<Doc> APPROVALS = Channels.named("approvals", Doc.class);
+
+  private static final Operation<Doc, Doc> STORE = Operation.of("archive", "store", Doc.class);
 
   private Hoarding() {}
 
@@ -60,6 +64,23 @@ public final class Hoarding {
       flow.startAfterCommit("part", new Doc("x".repeat(filing.bytes())));
     }
     return "split";
+  }
+
+  /** Sleeps until it is due, and counts the documents at a key. */
+  @Workflow
+  public static long audit(Flow flow, Report report) {
+    flow.sleep(Duration.between(flow.now(), Instant.ofEpochMilli(report.dueMillis())));
+    return flow.count(DOCS.at(report.text()));
+  }
+
+  /** Sends five requests side by side. */
+  @Workflow
+  public static String upload(Flow flow, Filing filing) {
+    flow.forkEach(
+            List.of(1, 2, 3, 4, 5),
+            (branch, i) -> branch.call(STORE.keyed(), new Doc(i + "x".repeat(filing.bytes()))))
+        .join();
+    return "uploaded";
   }
 
   @Workflow

@@ -1,5 +1,9 @@
 package dev.fermata.testkit.calls;
 
+import java.util.function.LongSupplier;
+import dev.fermata.core.schema.Census;
+import dev.fermata.core.cluster.ClusterOverview;
+import dev.fermata.core.port.CallTransport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -155,6 +159,137 @@ class MemoryBudgetTest {
     assertThat(parts).doesNotHaveDuplicates().hasSize(4 * COUNT);
   }
 
+  @Test
+  void runsThatWaitForAShardThatIsDownGiveWay() {
+    allocatedInAStep = BYTES;
+    var ids = startAudits(100);
+
+    assertThat(mostInMemoryFor(Duration.ofSeconds(120))).isLessThan(40);
+    assertThat(cluster.lane().router().openRequests(Groups.ofShard(1))).isLessThan(15);
+    var healthy = namesOn(0).skip(100).findFirst().orElseThrow();
+    start(healthy, "file", filing(healthy, 1));
+    assertThat(cluster.result(healthy)).isEqualTo("filed");
+
+    cluster.failOver();
+    assertThat(results(ids)).containsOnly("0");
+  }
+
+  @Test
+  void aHomeLeavesRunnableWorkflowsInTheStoreWhenEvenTheirIdsDoNotFit() {
+    var ids = startAudits(600);
+    var healthy = namesOn(0).skip(600).findFirst().orElseThrow();
+    start(healthy, "due", report(wallMillis() + 60_000, "x"));
+    assertThat(results(List.of(healthy))).containsOnly("1");
+    assertThat(census(0).getActive()).isBetween(1, 300);
+
+    cluster.failOver();
+    assertThat(results(ids)).containsOnly("0");
+  }
+
+  @Test
+  void aNewLeaderResumesOnlyTheAttemptsThatFitAndMakesTheOthersAgain() {
+    var noLimit = cluster.lane().scheduler().memory().open(Use.ATTEMPTS);
+    noLimit.add(-1L << 40); // As before there was a budget.
+    var key = namesOn(1).findFirst().orElseThrow();
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    var ids = namesOn(0).limit(COUNT).toList();
+    ids.forEach(id -> start(id, "file", filing(key, 30_000)));
+    cluster.pass(Duration.ofSeconds(5));
+    noLimit.close();
+    assertThat(used(Use.ATTEMPTS)).isGreaterThan(COUNT * 30_000L);
+
+    cluster.failOver();
+    assertThat(mostFor(Duration.ofSeconds(1), () -> used(Use.ATTEMPTS)))
+        .isLessThan(COUNT * 10_000L);
+    assertThat(results(ids)).containsOnly("filed");
+    start("audit", "audit", report(wallMillis() + 100, key));
+    assertThat(cluster.result("audit")).isEqualTo(String.valueOf(COUNT));
+  }
+
+  @Test
+  void largeRequestsAreSentAFewAtATime() {
+    serveArchive(5_000);
+    var ids = namesOn(0).limit(10).toList();
+    ids.forEach(id -> start(id, "upload", filing("", BYTES)));
+
+    assertThat(results(ids)).containsOnly("uploaded");
+    assertThat(cluster.maxInFlight).isLessThan(25);
+    assertThat(cluster.arrivals).hasSize(50).allMatch(it -> it.post().body().size() > BYTES);
+  }
+
+  /** So it is for the calls that rewinds have cut off, however many they are. */
+  @Test
+  void theRequestsOfOpenCallsStayInTheStoreWhenTheirWorkflowIsLoaded() {
+    serveArchive(1_000_000);
+    start("w", "upload", filing("", BYTES));
+    cluster.pass(Duration.ofSeconds(120));
+    cluster.failOver();
+    cluster.pass(Duration.ofSeconds(120));
+
+    long before = cluster.readBytes;
+    cluster.status("w");
+    assertThat(cluster.readBytes - before).isBetween(1L, (long) BYTES);
+  }
+
+  private void serveArchive(long latencyMillis) {
+    var services = Map.of("archive", "http://archive");
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(JAR, services, then));
+    cluster.latencyMillis = latencyMillis;
+    cluster.service =
+        _ -> new CallTransport.Responded(200, ByteString.copyFromUtf8("{\"text\":\"\"}"));
+  }
+
+  /** Starts workflows on shard 0 that will soon read from shard 1, which is taken down. */
+  private List<String> startAudits(int count) {
+    var input = report(wallMillis() + 50_000, namesOn(1).findFirst().orElseThrow());
+    var ids = namesOn(0).limit(count).toList();
+    for (var id : ids) {
+      start(id, "audit", input);
+      cluster.pass(Duration.ofMillis(50));
+    }
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    return ids;
+  }
+
+  /** Waits for all at once, since this cluster keeps an outcome only briefly. */
+  private List<String> results(List<String> ids) {
+    var results = new ArrayList<String>();
+    for (var id : ids) {
+      cluster
+          .lane()
+          .clientService()
+          .status(
+              id,
+              600_000,
+              outcome -> {
+                var ending = ((Outcome.Done<Status>) outcome).value().getEnding();
+                results.add(ending.getResult().toStringUtf8().replace("\"", ""));
+              });
+    }
+    assertThat(cluster.scheduler.runUntil(() -> results.size() == ids.size(), 700_000)).isTrue();
+    return results;
+  }
+
+  private Census census(int shard) {
+    ClusterOverview overview = cluster.scheduler.await(10_000, cluster.lane().admin()::cluster);
+    return overview.shards().get(shard).census();
+  }
+
+  private static String report(long dueMillis, String text) {
+    return "{\"dueMillis\":" + dueMillis + ",\"text\":\"" + text + "\"}";
+  }
+
+  private long mostFor(Duration time, LongSupplier measure) {
+    long[] most = {0};
+    cluster.scheduler.runUntil(
+        () -> {
+          most[0] = Math.max(most[0], measure.getAsLong());
+          return false;
+        },
+        time.toMillis());
+    return most[0];
+  }
+
   private long startSleepers(int bytes) {
     long due = wallMillis() + 200_000;
     var input = "{\"dueMillis\":" + due + ",\"text\":\"" + "x".repeat(bytes) + "\"}";
@@ -163,14 +298,7 @@ class MemoryBudgetTest {
   }
 
   private int mostInMemoryFor(Duration time) {
-    int[] most = {0};
-    cluster.scheduler.runUntil(
-        () -> {
-          most[0] = Math.max(most[0], cluster.lane().workflowsInMemory());
-          return false;
-        },
-        time.toMillis());
-    return most[0];
+    return (int) mostFor(time, cluster.lane()::workflowsInMemory);
   }
 
   private long wallMillis() {

@@ -59,6 +59,9 @@ final class ScriptedCluster {
   /** Keys that were fetched or visited. */
   long reads;
 
+  /** The bytes of the values that were fetched. */
+  long readBytes;
+
   private final List<SoloLogs> logs = new ArrayList<>();
   private final MemoryNode node;
   private int inFlight;
@@ -277,7 +280,9 @@ final class ScriptedCluster {
       @Override
       public byte @Nullable [] get(byte[] key) {
         reads++;
-        return real.get(key);
+        var value = real.get(key);
+        readBytes += value == null ? 0 : value.length;
+        return value;
       }
 
       @Override

@@ -1,5 +1,8 @@
 package dev.fermata.verification.simulation;
 
+import java.util.Set;
+import java.util.EnumSet;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Census;
@@ -17,6 +20,8 @@ import java.util.List;
 final class FinalStateCheck {
   private static final long TIMEOUT_MILLIS = 120_000;
   private static final long ROUND_MILLIS = 250;
+  private static final Set<MemoryBudget.Use> OF_RUNS =
+      EnumSet.of(MemoryBudget.Use.IDLE_RUNS, MemoryBudget.Use.ACTIVE_RUNS);
 
   private final World world;
   private final SimulatedCluster fleet;
@@ -91,6 +96,12 @@ final class FinalStateCheck {
         }
         if (lane.scheduler().waiting() > 0) {
           left.add("%s has %d tasks queued".formatted(computer, lane.scheduler().waiting()));
+        }
+        for (var use : MemoryBudget.Use.values()) {
+          long bytes = lane.scheduler().memory().used(use);
+          if (bytes < 0 || (bytes > 0 && (thorough || !OF_RUNS.contains(use)))) {
+            left.add("%s has charged %d bytes for %s".formatted(computer, bytes, use));
+          }
         }
         if (thorough && lane.workflowsInMemory() > 0) {
           left.add("%s still holds %d workflows".formatted(computer, lane.workflowsInMemory()));

@@ -1,5 +1,7 @@
 package dev.fermata.core.home.leader;
 
+import java.util.function.IntSupplier;
+import dev.fermata.core.admission.MemoryBudget;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.home.state.CallQueue;
 import dev.fermata.core.home.state.CallQueue.Section;
@@ -53,6 +55,9 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
    */
   private static final int MAX_OFFERS = 32;
 
+  /** Smaller requests are limited only by their number. */
+  private static final int MIN_CHARGED_BYTES = 2 << 10;
+
   private static final int MAX_LOG_LINES_A_SECOND = 10;
 
   /**
@@ -69,6 +74,12 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     final ServiceHealth health = new ServiceHealth(loop.timings().workflow(), loop.millis());
     final MostRetried mostRetried = new MostRetried();
     final Map<ByteString, Offer> offers = new HashMap<>();
+
+    /** The sizes of the large requests that are being sent. */
+    final Map<ByteString, Integer> charged = new HashMap<>();
+
+    /** The next requests are expected to be as large. */
+    int lastRequestBytes;
 
     /**
      * For each section, a lower bound on the due times. Scans begin there, to skip deleted keys.
@@ -108,7 +119,26 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     }
 
     long room() {
-      return limitOf(name) - inFlight() - admitted - offers.size();
+      long room = limitOf(name) - inFlight() - admitted - offers.size();
+      if (lastRequestBytes < MIN_CHARGED_BYTES) {
+        return charged.isEmpty() || !memory.isSpent() ? room : Math.min(room, 0);
+      }
+      long affordable = memory.free() / lastRequestBytes + (charged.isEmpty() ? 1 : 0);
+      return Math.min(room, affordable - admitted - offers.size());
+    }
+
+    void charge(ByteString call, int bytes) {
+      lastRequestBytes = bytes;
+      if (bytes >= MIN_CHARGED_BYTES && charged.putIfAbsent(call, bytes) == null) {
+        memory.add(bytes);
+      }
+    }
+
+    void refund(ByteString call) {
+      var bytes = charged.isEmpty() ? null : charged.remove(call);
+      if (bytes != null) {
+        memory.add(-bytes);
+      }
     }
 
     boolean hasQueued() {
@@ -126,6 +156,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private final Router router;
   private final Loop loop;
   private final Monitor monitor;
+  private final MemoryBudget.Account memory;
   private final int shard;
   private final Map<String, Service> services = new LinkedHashMap<>();
   private boolean dispatchIsDue;
@@ -138,7 +169,9 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
       HomeLog homeLog,
       Router router,
       Loop loop,
+      MemoryBudget budget,
       Monitor monitor) {
+    this.memory = budget.open(MemoryBudget.Use.REQUESTS_IN_FLIGHT);
     this.shard = shard;
     this.queue = queue;
     this.workerPool = workerPool;
@@ -252,6 +285,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   @Override
   public void close() {
     closed = true;
+    memory.close();
     queue.listen(CallQueue.Listener.NONE);
   }
 
@@ -268,8 +302,14 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   @Override
+  public void sending(String name, ByteString call, IntSupplier requestBytes) {
+    service(name).charge(call, requestBytes.getAsInt());
+  }
+
+  @Override
   public void removed(String name, ByteString call) {
     var service = service(name);
+    service.refund(call);
     service.mostRetried.remove(call);
     if (!service.offers.isEmpty()) {
       service.offers.remove(call);

@@ -77,6 +77,14 @@ final class DeferredWorkflows {
     return !memory.isEmpty() && memory.isSpent();
   }
 
+  boolean isOverdrawn() {
+    return !memory.isEmpty() && memory.isOverdrawn();
+  }
+
+  boolean contains(String workflow) {
+    return entries.containsKey(workflow);
+  }
+
   /** Removes some of the oldest of each queue that has room, and hands them over. */
   void release(IntPredicate hasRoom, Consumer<Entry> wake) {
     queues.forEach(

@@ -1,5 +1,9 @@
 package dev.fermata.core.home.leader;
 
+import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.WorkflowState;
@@ -19,7 +23,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   private final Loop loop;
   private final Slices slices;
   private final Consumer<WorkflowState> readAgain;
+  private final BooleanSupplier isFull;
   private final Map<Integer, WatchStream> streams = new TreeMap<>();
 
   /** The waits whose other claims are not watched yet, by workflow and oldest first. */
@@ -65,6 +69,9 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   /** For each shard that waits for a long scan to end. */
   private final Map<Integer, UrgentWatches> urgent = new TreeMap<>();
 
+  /** The polls for fired watches that wait until more workflows can be woken. */
+  private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
+
   private int knownShards;
 
   Watches(
@@ -75,12 +82,26 @@ final class Watches implements LeaderTask, WatchStream.Listener {
       Loop loop,
       Slices slices,
       Consumer<WorkflowState> readAgain) {
+    this(home, term, workflows, router, loop, slices, readAgain, () -> false);
+  }
+
+  /** No more fired watches are fetched while {@code isFull} says that no workflow can be woken. */
+  Watches(
+      int home,
+      long term,
+      WorkflowTable workflows,
+      Router router,
+      Loop loop,
+      Slices slices,
+      Consumer<WorkflowState> readAgain,
+      BooleanSupplier isFull) {
     this.identity = Subscribe.newBuilder().setHome(home).setTerm(term);
     this.workflows = workflows;
     this.router = router;
     this.loop = loop;
     this.slices = slices;
     this.readAgain = readAgain;
+    this.isFull = isFull;
   }
 
   /** Begins to send the waits that earlier leaders have left. */
@@ -121,6 +142,9 @@ final class Watches implements LeaderTask, WatchStream.Listener {
 
   @Override
   public void tick() {
+    while (!awaitingRoom.isEmpty() && !isFull.getAsBoolean()) {
+      awaitingRoom.remove().run();
+    }
     long due = loop.millis() - loop.timings().workflow().watchClaimsAfterMillis;
     while (!recent.isEmpty() && recent.firstEntry().getValue().since <= due) {
       watchesOf(recent.pollFirstEntry().getValue().it, true).forEach(this::send);
@@ -151,7 +175,9 @@ final class Watches implements LeaderTask, WatchStream.Listener {
         readAgain.accept(workflow);
       }
     }
-    if (watches.size() < WatchStream.BATCH) {
+    if (!watches.isEmpty() && isFull.getAsBoolean()) {
+      awaitingRoom.add(next);
+    } else if (watches.size() < WatchStream.BATCH) {
       next.run();
     } else {
       slices.next(next);

@@ -31,8 +31,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A large workflow is woken only when there is memory for its history. Until then it is one of
  * the {@link DeferredWorkflows}, as is one whose attempt to commit has found no room.
+ * When there is no room even for its entry, a workflow is left to the {@link Overflow}.
  */
 final class WorkflowScheduler implements LeaderTask {
+  /** About what an assignment costs here, and at a worker that has no room to run it. */
+  private static final int ASSIGNMENT_BYTES = 1 << 10;
+
+  /** One tick reads workflows from the store until they make this much. */
+  private static final int MAX_READ_BYTES = 8 << 20;
+
 
   private static final class Assignment {
     final String worker;
@@ -48,6 +55,10 @@ final class WorkflowScheduler implements LeaderTask {
 
     boolean woken;
     boolean readAgain;
+
+    /** Whether its worker is suspected, or may have missed a wake. */
+    boolean lost;
+
     long revision;
     long activeAt;
     long timeoutMillis;
@@ -74,6 +85,10 @@ final class WorkflowScheduler implements LeaderTask {
   private final MemoryBudget.Account memory;
   private final IntPredicate hasRoomToCommit;
 
+  private final MemoryBudget.Account entryMemory;
+  private final Overflow overflow;
+  private long readBytes;
+  private boolean owesReminders;
   private long ticks;
 
   WorkflowScheduler(
@@ -85,6 +100,8 @@ final class WorkflowScheduler implements LeaderTask {
       IntPredicate hasRoomToCommit) {
     this.deferred = new DeferredWorkflows(budget);
     this.memory = budget.open(MemoryBudget.Use.WOKEN_WORKFLOWS);
+    this.entryMemory = budget.open(MemoryBudget.Use.ASSIGNED_WORKFLOWS);
+    this.overflow = new Overflow(workflows);
     this.hasRoomToCommit = hasRoomToCommit;
     this.workflows = workflows;
     this.workerPool = workerPool;
@@ -144,7 +161,9 @@ final class WorkflowScheduler implements LeaderTask {
   void deferCommit(Append append, int shard) {
     var id = append.getWorkflow();
     var old = remove(id);
-    if (old != null) {
+    if (old != null && !old.readAgain && deferred.isOverdrawn()) {
+      overflow.add();
+    } else if (old != null) {
       deferred.add(
           new DeferredWorkflows.Entry(id, shard, append.getSerializedSize(), old.readAgain));
     }
@@ -158,22 +177,50 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   boolean isBacklogged() {
-    return deferred.isFull();
+    return deferred.isFull() || (!entryMemory.isEmpty() && entryMemory.isSpent());
+  }
+
+  /** Whether there is no room to note one more runnable workflow. */
+  boolean isOverdrawn() {
+    return deferred.isOverdrawn() || (!entryMemory.isEmpty() && entryMemory.isOverdrawn());
   }
 
   @Override
   public void close() {
     deferred.close();
     memory.close();
+    entryMemory.close();
   }
 
   private void wakeOrDefer(WorkflowState workflow, boolean readAgain) {
-    if (mustWait(workflow)) {
+    // The index does not show that a watch has fired, so the watches wait for room themselves.
+    if (!readAgain && isOverdrawn() && !hasEntry(workflow.id())) {
+      overflow.add();
+    } else if (mustWait(workflow)) {
       deferred.add(
           new DeferredWorkflows.Entry(workflow.id(), TO_RUN, largeBytes(workflow), readAgain));
     } else {
       wake(workflow, readAgain);
     }
+  }
+
+  private boolean hasEntry(String id) {
+    return assignments.containsKey(id) || deferred.contains(id);
+  }
+
+  /** Takes in a workflow that may have been left out, and returns whether more may follow now. */
+  private boolean takeIn(String id) {
+    var workflow = hasEntry(id) ? null : read(id);
+    if (workflow != null && workflow.isRunnable()) {
+      wakeOrDefer(workflow, false);
+    }
+    return !isOverdrawn() && readBytes < MAX_READ_BYTES;
+  }
+
+  private @Nullable WorkflowState read(String id) {
+    var workflow = workflows.find(id);
+    readBytes += ASSIGNMENT_BYTES + (workflow == null ? 0 : workflow.historyBytes());
+    return workflow;
   }
 
   private void wake(WorkflowState workflow, boolean readAgain) {
@@ -211,6 +258,7 @@ final class WorkflowScheduler implements LeaderTask {
     var assignment = assignments.remove(id);
     if (assignment != null) {
       charge(assignment, 0);
+      entryMemory.add(-ASSIGNMENT_BYTES);
     }
     return assignment;
   }
@@ -252,6 +300,10 @@ final class WorkflowScheduler implements LeaderTask {
   public void tick() {
     workerPool.tick();
     deferred.release(this::hasRoom, entry -> wakeIfNeeded(entry.workflow(), entry.readAgain()));
+    readBytes = 0;
+    if (!overflow.isEmpty() && !isOverdrawn()) {
+      overflow.visitSome(this::takeIn);
+    }
     var suspected = new HashSet<String>();
     workers.forEach(
         (worker, lostLinks) -> {
@@ -260,7 +312,7 @@ final class WorkflowScheduler implements LeaderTask {
           }
         });
     boolean remind = ++ticks % loop.timings().workflow().remindSweepTicks == 0;
-    if (remind || !suspected.isEmpty()) {
+    if (remind || owesReminders || !suspected.isEmpty()) {
       workers.keySet().removeAll(suspected);
       reassign(suspected);
     }
@@ -274,24 +326,35 @@ final class WorkflowScheduler implements LeaderTask {
     var stuck = new LinkedHashMap<String, Assignment>();
     assignments.forEach(
         (id, assignment) -> {
-          if (suspected.contains(assignment.worker)
+          assignment.lost |= suspected.contains(assignment.worker);
+          if (assignment.lost
               || now - assignment.activeAt > assignment.timeoutMillis) {
             stuck.put(id, assignment);
           }
         });
-    stuck.forEach((id, old) -> remind(id, old, suspected.contains(old.worker)));
+    readBytes = 0;
+    owesReminders = false;
+    for (var entry : stuck.entrySet()) {
+      if (readBytes >= MAX_READ_BYTES) {
+        owesReminders = true;
+        return;
+      }
+      remind(entry.getKey(), entry.getValue());
+    }
   }
 
-  private void remind(String id, Assignment old, boolean suspected) {
+  private void remind(String id, Assignment old) {
     remove(id);
-    var workflow = workflows.find(id);
+    var workflow = read(id);
     if (workflow != null && workflow.hasEnded()) {
       unassign(workflow);
+    } else if (!overflow.isEmpty() && !old.readAgain && isBacklogged()) {
+      overflow.add(); // It is stuck, so those that were left out get a turn.
     } else {
       wakeIfNeeded(id, old.readAgain);
     }
     var renewed = assignments.get(id);
-    if (renewed != null && !suspected) {
+    if (renewed != null && !old.lost) {
       renewed.timeoutMillis =
           Math.min(2 * old.timeoutMillis, loop.timings().workflow().maxRemindMillis);
     }
@@ -315,6 +378,7 @@ final class WorkflowScheduler implements LeaderTask {
       assignment.readAgain = deferred.remove(id);
       assignment.activeAt = loop.millis();
       assignments.put(id, assignment);
+      entryMemory.add(ASSIGNMENT_BYTES);
       workers.computeIfAbsent(assignment.worker, pinger::lostLinks);
     }
     return assignment;

@@ -42,8 +42,7 @@ final class CallPages {
   }
 
   /**
-   * Reads every call with its request. A large answer's body is not read; {@link #answerBody} does
-   * that.
+   * Reads every call, without large bodies. {@link #request} and {@link #answerBody} read those.
    */
   List<Call> read(WorkflowRecord record) {
     var calls = new ArrayList<>(record.getCallsList());
@@ -57,13 +56,13 @@ final class CallPages {
     for (int number = 0; number < calls.size(); number++) {
       var call = calls.get(number);
       storedAnswers.set(number, call.getSeparateAnswerBytes() > 0);
-      if (call.getSeparateRequest()) {
-        storedRequests.set(number);
-        var intent = call.getIntent().toBuilder().setRequest(get(Table.REQUESTS, number));
-        calls.set(number, call.toBuilder().setIntent(intent).build());
-      }
+      storedRequests.set(number, call.getSeparateRequest());
     }
     return calls;
+  }
+
+  ByteString request(int number) {
+    return get(Table.REQUESTS, number);
   }
 
   ByteString answerBody(int number) {
@@ -77,6 +76,10 @@ final class CallPages {
   /** Whether the record that was last written or read holds the whole table. */
   boolean isInRecord() {
     return storedPages == 0 && storedRequests.isEmpty() && storedAnswers.isEmpty();
+  }
+
+  boolean isPaged() {
+    return storedPages > 0;
   }
 
   void changed(int number) {
@@ -122,6 +125,9 @@ final class CallPages {
    * only once.
    */
   private void separateRequest(int number, Call.Builder call) {
+    if (call.getSeparateRequest()) {
+      return;
+    }
     var request = call.getIntent().getRequest();
     if (isLarge(request)) {
       if (!storedRequests.get(number)) {

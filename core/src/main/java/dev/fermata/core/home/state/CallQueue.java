@@ -1,5 +1,6 @@
 package dev.fermata.core.home.state;
 
+import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
@@ -60,6 +61,9 @@ public final class CallQueue {
 
     /** Follows {@link #added} for a call whose attempt has just failed. */
     default void willRetry(String service, Retry retry) {}
+
+    /** A call has been given to a sender. {@link #removed} follows when that attempt is over. */
+    default void sending(String service, ByteString call, IntSupplier requestBytes) {}
 
     default void removed(String service, ByteString call) {}
 

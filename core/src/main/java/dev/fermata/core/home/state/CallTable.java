@@ -108,6 +108,7 @@ public final class CallTable {
   }
 
   private static final int BYTES_OF_A_CALL = 32;
+  private static final int BYTES_OF_AN_ENTRY = 512;
 
   /** How far apart the generations of a reopened call's deliveries begin. */
   private static final int GENERATIONS_APART = 1 << 12;
@@ -135,6 +136,9 @@ public final class CallTable {
     for (var call : pages.read(record)) {
       var entry = Entry.fromStored(numbered.size(), call);
       entry.delivery = Delivery.read(queue, workflow, call, record.getStatus().hasEnding());
+      if (call.getSeparateRequest()) {
+        releaseRequest(entry);
+      }
       numbered.add(entry);
       entries.put(entry.call, entry);
       (entry.answer != null ? answered : entry.isDetached() ? detached : open).add(entry);
@@ -565,6 +569,11 @@ public final class CallTable {
     return pages.isInRecord() ? 0 : answerBytes + (long) BYTES_OF_A_CALL * numbered.size();
   }
 
+  /** The approximate bytes that the entries of a table with several pages take in memory. */
+  long entryBytes() {
+    return pages.isPaged() ? (long) BYTES_OF_AN_ENTRY * numbered.size() : 0;
+  }
+
   long answerBytes() {
     return answerBytes;
   }
@@ -608,10 +617,13 @@ public final class CallTable {
 
   /**
    * Returns the entry's stored form. A large answer's body is then in the store, so it is dropped
-   * from memory if a worker has seen it.
+   * from memory if a worker has seen it. So is a large request.
    */
   private Call.Builder toStoredReleasingBody(Entry entry) {
     var stored = entry.toStored();
+    if (CallPages.isLarge(stored.getIntent().getRequest())) {
+      releaseRequest(entry);
+    }
     if (entry.answer != null && CallPages.isLarge(entry.answer.getBody())) {
       entry.storedBytes = entry.answer.getBody().size();
       if (entry.seen) {
@@ -619,6 +631,10 @@ public final class CallTable {
       }
     }
     return stored;
+  }
+
+  private void releaseRequest(Entry entry) {
+    entry.delivery().releaseRequest(() -> pages.request(entry.number));
   }
 
   private Answer answerOf(Entry entry) {

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.state;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Retry;
 import dev.fermata.core.home.state.CallQueue.Section;
@@ -47,6 +48,9 @@ final class Delivery {
    * fields once they are not needed.
    */
   private Intent intent;
+
+  /** Reads the request, if that is large and has been left to the store. */
+  private @Nullable Supplier<ByteString> storedRequest;
 
   private final boolean detached;
   private Stage stage = Stage.CLOSED;
@@ -106,7 +110,7 @@ final class Delivery {
 
   void write(Call.Builder stored) {
     if (hasIntent()) {
-      stored.setIntent(intent.toBuilder().clearCall());
+      stored.setIntent(intent.toBuilder().clearCall()).setSeparateRequest(storedRequest != null);
     }
     if (owner != null) {
       stored.setOwner(owner).setNonce(nonce);
@@ -127,7 +131,15 @@ final class Delivery {
   }
 
   Intent intent() {
-    return intent;
+    return storedRequest == null
+        ? intent
+        : intent.toBuilder().setRequest(storedRequest.get()).build();
+  }
+
+  /** Drops the request from memory. From now on it is read from the store for each send. */
+  void releaseRequest(Supplier<ByteString> stored) {
+    storedRequest = stored;
+    intent = intent.toBuilder().clearRequest().build();
   }
 
   boolean hasIntent() {
@@ -174,6 +186,7 @@ final class Delivery {
     enter(Stage.SENDING, due);
     owner = sender;
     nonce = request;
+    queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
   }
 
   void waitUntil(long time) {
@@ -241,6 +254,7 @@ final class Delivery {
     }
     owner = newOwner;
     nonce = request;
+    queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
     return null;
   }
 
@@ -252,6 +266,7 @@ final class Delivery {
     leaveQueue();
     enter(Stage.ACCEPTED, 0);
     if (!detached) {
+      storedRequest = null;
       intent = intent.toBuilder().clearRequest().clearHttp().build();
     }
   }
@@ -359,6 +374,7 @@ final class Delivery {
    * attempts to report, or if a late 202 may still need a cancellation notice.
    */
   private void forgetIntent(boolean mayYetBeAccepted) {
+    storedRequest = null;
     if (mayYetBeAccepted && !intent.getOnCancel().isEmpty()) {
       intent = intent.toBuilder().clearRequest().clearHttp().build();
     } else if (failedAttempts > 0) {

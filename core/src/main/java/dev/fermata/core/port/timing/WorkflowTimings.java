@@ -26,6 +26,9 @@ public final class WorkflowTimings extends TimingGroup {
    */
   public final long remindSweepTicks = vary(10);
 
+  /** While memory is short, a run that has been active for this long may have to give way. */
+  public final long giveWayAfterMillis = vary(2_000);
+
   /** How long a worker caches a continuation that its home can rebuild. */
   public final long evictAfterMillis = vary(30_000);
 

@@ -98,8 +98,18 @@ public record ClusterShape(
     return (shards + workers + maxLanes) % 3 == 0;
   }
 
-  /** In most runs, a handful of requests fill a lane and a handful of tuples a slice. */
+  /** In most runs, a handful of requests fill a lane and a handful of tuples a slice. In those, a handful of workflows often fill the heap too. */
   public Budgets budgets() {
+    var budgets = laneBudgets();
+    return switch (budgets.equals(Budgets.DEFAULT) ? 0 : (shards + workers + replicas / 2) % 4) {
+      case 1 -> budgets.withHeapBytes(64 << 10);
+      case 2 -> budgets.withHeapBytes(256 << 10);
+      case 3 -> budgets.withHeapBytes(2 << 20);
+      default -> budgets;
+    };
+  }
+
+  private Budgets laneBudgets() {
     return switch ((shards + stores + maxLanes) % 3) {
       case 0 -> new Budgets(1, 4, 16, 4 << 10, 2, 256, 1 << 10);
       case 1 -> new Budgets(4, 8, 64, 16 << 10, 16, 2 << 10, 16 << 10);

@@ -1,0 +1,123 @@
+package dev.fermata.core.worker;
+
+import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.schema.Wake;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges a worker's runs that are not idle to the node's memory, and queues the workflows for
+ * which there is no room. Those are only an id here, and are later loaded from their homes, which
+ * bound their number.
+ *
+ * <p>Invariant: the oldest run is never asked to give way, and one more may always run beside it.
+ * So neither a lack of memory nor one run that is stuck can stop a lane.
+ */
+final class ActiveRuns {
+  /** Runs are charged in multiples of this, which also covers their fixed parts. */
+  private static final int UNIT_BYTES = 16 << 10;
+
+  /**
+   * A workflow that waits for room.
+   *
+   * @param revision the highest that its home's log is known to have had
+   * @param bytes what it needed when it last ran, if that is known
+   */
+  record Waiting(String workflow, long revision, boolean readAgain, long bytes) {
+    Wake wake() {
+      return Wake.newBuilder()
+          .setWorkflow(workflow)
+          .setRevision(revision)
+          .setReadAgain(readAgain)
+          .build();
+    }
+
+    private Waiting and(Waiting later) {
+      return new Waiting(
+          workflow,
+          Math.max(revision, later.revision),
+          readAgain || later.readAgain,
+          Math.max(bytes, later.bytes));
+    }
+  }
+
+  private final MemoryBudget.Account memory;
+
+  /** What each run is charged, oldest first. */
+  private final SequencedMap<Run, Long> charges = new LinkedHashMap<>();
+
+  private final SequencedMap<String, Waiting> waiting = new LinkedHashMap<>();
+
+  ActiveRuns(MemoryBudget budget) {
+    memory = budget.open(MemoryBudget.Use.ACTIVE_RUNS);
+  }
+
+  boolean contains(Run run) {
+    return charges.containsKey(run);
+  }
+
+  /** Charges a run what it holds now, and returns whether that has grown. */
+  boolean charge(Run run) {
+    long bytes = (1 + run.activeBytes() / UNIT_BYTES) * UNIT_BYTES;
+    var before = charges.put(run, bytes);
+    long more = bytes - (before == null ? 0 : before);
+    if (more != 0) {
+      memory.add(more);
+    }
+    return more > 0;
+  }
+
+  void remove(Run run) {
+    var bytes = charges.remove(run);
+    if (bytes != null) {
+      memory.add(-bytes);
+    }
+  }
+
+  boolean isSpent() {
+    return memory.isSpent();
+  }
+
+  boolean isHalfSpent() {
+    return memory.isHalfSpent();
+  }
+
+  /** Whether the runs that were let in have grown so much that this one must give way at once. */
+  boolean mustGiveWay(Run run) {
+    return memory.isOverdrawn() && charges.size() > 2 && charges.firstEntry().getKey() != run;
+  }
+
+  /** All runs but the oldest, youngest first. */
+  List<Run> thatMayGiveWay() {
+    return charges.sequencedKeySet().stream().skip(1).toList().reversed();
+  }
+
+  /** Whether a workflow that has no run may have one now. */
+  boolean admitsAnother() {
+    return waiting.isEmpty() && hasRoom();
+  }
+
+  /** A workflow that waits already keeps its place. */
+  void enqueue(Waiting workflow) {
+    waiting.merge(workflow.workflow, workflow, Waiting::and);
+  }
+
+  void dequeue(String workflow) {
+    waiting.remove(workflow);
+  }
+
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  /** Removes the workflow that has waited longest, if there is room for it. */
+  @Nullable Waiting admitNext() {
+    return hasWaiting() && hasRoom() ? waiting.pollFirstEntry().getValue() : null;
+  }
+
+  private boolean hasRoom() {
+    return charges.size() < 2 || !memory.isSpent();
+  }
+}
