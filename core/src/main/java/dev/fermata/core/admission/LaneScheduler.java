@@ -33,6 +33,12 @@ public final class LaneScheduler {
    */
   private static final int TASKS_IN_A_BATCH = 8;
 
+  /**
+   * A queue up to this length is no flood, as in CoDel. On a slow lane, each of its tasks would
+   * otherwise be refused for waiting a single turn.
+   */
+  private static final int SHORT_QUEUE = 4 * TASKS_IN_A_BATCH;
+
   /** The approximate memory of a waiting request, besides its message. */
   private static final int TASK_BYTES = 1_024;
 
@@ -332,7 +338,7 @@ public final class LaneScheduler {
     boolean expired = now >= task.refusable.deadlineMillis();
     if (!expired
         && (priority.isAcceptedWork()
-            || now - task.arrivedAtMillis <= maxWaitMillis(priority, now))) {
+            || now - task.arrivedAtMillis <= maxWaitMillis(queue, now))) {
       return false;
     }
     var cause = expired ? Cause.DEADLINE : Cause.QUEUE_DELAY;
@@ -352,8 +358,9 @@ public final class LaneScheduler {
    * queue would build up again at each short gap in the overload. Reads always get the full wait:
    * their clients retry until answered, so a quicker refusal would only cause more retries.
    */
-  private long maxWaitMillis(Priority priority, long now) {
-    return priority == Priority.START
+  private long maxWaitMillis(FairQueue queue, long now) {
+    var priority = queue.priority;
+    return priority == Priority.START && queue.size() > SHORT_QUEUE
         ? Math.clamp(
             (now - lastRefusedStartAt) / 2, timings.floodedWaitMillis, priority.maxWaitMillis)
         : priority.maxWaitMillis;

@@ -60,7 +60,12 @@ final class ClientRequest<T> {
     if (over) {
       task.run();
     } else {
-      atEnd = task;
+      var earlier = atEnd;
+      atEnd =
+          () -> {
+            earlier.run();
+            task.run();
+          };
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.fermata.core.frontend;
 
+import java.util.Map;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -57,6 +59,7 @@ public final class ClientService {
   private final RequestTimings timings;
   private final LaneScheduler scheduler;
   private final PendingBytes pending;
+  private final Map<Integer, StartWindow> windows = new HashMap<>();
   private final BiConsumer<ByteString, Consumer<Program>> programLoader;
   private final Supervisor supervisor;
   private final Snapshots snapshots;
@@ -373,6 +376,26 @@ public final class ClientService {
       InputCheck check,
       Start.Builder start,
       Consumer<Status> started) {
+    int home = router.shardOf(start.getWorkflow());
+    var window = windows.computeIfAbsent(home, _ -> new StartWindow(loop, scheduler));
+    // A large start has a queue of its own, and a trigger's may wait for another shard.
+    if (Flows.isLarge(start.getInput().size()) || start.hasStarter()) {
+      submit(clientRequest, check, start, window.bypass(), started);
+    } else {
+      window.enter(clientRequest, place -> submit(clientRequest, check, start, place, started));
+    }
+  }
+
+  private void submit(
+      ClientRequest<Status> clientRequest,
+      InputCheck check,
+      Start.Builder start,
+      StartWindow.Place place,
+      Consumer<Status> started) {
+    if (place.hasWaited()) {
+      checkAndSend(clientRequest, check, start, place, started); // It has had its turn in a queue.
+      return;
+    }
     // Release the permit at once, since the home's lane applies its own admission control.
     scheduler.submit(
         Priority.START,
@@ -381,15 +404,19 @@ public final class ClientService {
         start.getInput().size(),
         permit -> {
           permit.release();
-          checkAndSend(clientRequest, check, start, started);
+          checkAndSend(clientRequest, check, start, place, started);
         },
-        _ -> clientRequest.refuseForOverload());
+        _ -> {
+          place.refused();
+          clientRequest.refuseForOverload();
+        });
   }
 
   private void checkAndSend(
       ClientRequest<Status> clientRequest,
       InputCheck check,
       Start.Builder start,
+      StartWindow.Place place,
       Consumer<Status> started) {
     var problem = check.problemWith(start);
     if (problem.isPresent()) {
@@ -398,7 +425,14 @@ public final class ClientService {
     }
     clientRequest.ask(
         HomeRequest.newBuilder().setStart(start),
-        response -> onStatus(clientRequest, start.getWorkflow(), response, started));
+        response -> {
+          if (response.getRefusal() == HomeResponse.Refusal.OVERLOADED) {
+            place.refused();
+          } else {
+            place.accepted();
+          }
+          onStatus(clientRequest, start.getWorkflow(), response, started);
+        });
   }
 
   /** A start that the latest deploy refuses may repeat one that an earlier deploy accepted. */

@@ -32,6 +32,9 @@ public final class AdmissionTimings extends TimingGroup {
   /** The longest that a start waits in a queue that does not drain. */
   public final long floodedWaitMillis = vary(100);
 
+  /** How long a lane limits its starts to a home after one was last refused or had to wait. */
+  public final long congestionMillis = vary(2_000);
+
   public AdmissionTimings(Variation variation) {
     super(variation);
   }
