@@ -1,5 +1,7 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.rpc.Callback;
+import java.util.function.BooleanSupplier;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
@@ -50,7 +52,7 @@ public final class Positions implements Sequencer {
   private static final int MAX_GATHERED_FOR_OTHERS = 10_000;
 
   /** Wants consecutive ticks, and is given the last of them and the voter that took them. */
-  private record Asker(int ticks, ObjIntConsumer<Position> then) {}
+  private record Asker(int ticks, ObjIntConsumer<Position> then, BooleanSupplier isCancelled) {}
 
   private final Router router;
   private final ProxyChooser proxies;
@@ -80,6 +82,9 @@ public final class Positions implements Sequencer {
   @Override
   public void next(Consumer<Position> then) {
     gathering.add(askerForOne(then));
+    if (Callback.isTimeToSweep(gathering.size())) {
+      gathering.removeIf(asker -> asker.isCancelled.getAsBoolean());
+    }
     sendSoon();
   }
 
@@ -107,7 +112,7 @@ public final class Positions implements Sequencer {
             (last, voter) -> {
               var offer = Offer.newBuilder().setChosen(true).setReached(last).setVoter(voter);
               router.send(node, answer.setOffer(offer).build());
-            }));
+            }, () -> false));
     if (inFlight.isEmpty()) {
       sendSoon();
     }
@@ -124,7 +129,7 @@ public final class Positions implements Sequencer {
                   + tick.getCounter() * CounterQuorum.MAX_VOTERS
                   + slotOf(voter);
           then.accept(Position.newBuilder().setTerm(term).setCounter(counter).build());
-        });
+        }, () -> Callback.isCancelled(then));
   }
 
   /**

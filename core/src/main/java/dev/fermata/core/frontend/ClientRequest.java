@@ -1,5 +1,6 @@
 package dev.fermata.core.frontend;
 
+import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -67,6 +68,13 @@ final class ClientRequest<T> {
             task.run();
           };
     }
+  }
+
+  /** Wraps a step that must not keep the request's body on the heap once the request is over. */
+  <V> Consumer<V> whileOpen(Consumer<V> step) {
+    var callback = new Callback<>(step);
+    atEnd(callback::cancel);
+    return callback;
   }
 
   void done(T value) {

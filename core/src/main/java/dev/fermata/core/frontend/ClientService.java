@@ -144,13 +144,13 @@ public final class ClientService {
           if (pending.hold(Priority.START, router.shardOf(id), bytes, clientRequest)) {
             load(
                 start.getType(),
-                why -> refuseUnlessRepeat(clientRequest, start, why),
-                program ->
+                clientRequest.whileOpen(why -> refuseUnlessRepeat(clientRequest, start, why)),
+                clientRequest.whileOpen(program ->
                     submit(
                         clientRequest,
                         it -> supervisor.problemWith(program, it),
                         start.setProgram(program.hash()),
-                        clientRequest::done));
+                        clientRequest::done)));
           }
         });
   }

@@ -1,5 +1,6 @@
 package dev.fermata.core.program;
 
+import dev.fermata.core.rpc.Callback;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
@@ -40,7 +41,11 @@ public final class ProgramLoader {
       return;
     }
     boolean first = !waiting.containsKey(hash);
-    waiting.computeIfAbsent(hash, _ -> new ArrayList<>()).add(then);
+    var callers = waiting.computeIfAbsent(hash, _ -> new ArrayList<>());
+    callers.add(then);
+    if (Callback.isTimeToSweep(callers.size())) {
+      callers.removeIf(Callback::isCancelled);
+    }
     if (first) {
       fetch(hash);
     }

@@ -1,7 +1,6 @@
 package dev.fermata.core.snapshot;
 
-import java.util.ArrayList;
-import java.util.List;
+import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
@@ -110,14 +109,9 @@ final class ShardRequests {
 
   /** Wraps the callback of a request that cannot be withdrawn, so that a cancel lets go of it. */
   <T> Consumer<T> unlessCancelled(Consumer<T> callback) {
-    long number = nextNumber++;
-    var held = new ArrayList<>(List.of(callback));
-    cancellations.put(number, held::clear);
-    return value -> {
-      if (cancellations.remove(number) != null) {
-        held.getFirst().accept(value);
-      }
-    };
+    var cancellable = new Callback<>(callback);
+    cancellations.put(nextNumber++, cancellable::cancel);
+    return cancellable;
   }
 
   void cancelAll() {

@@ -69,6 +69,10 @@ final class ActiveRuns {
     return more > 0;
   }
 
+  void chargeOther(long bytes) {
+    memory.add(bytes);
+  }
+
   void remove(Run run) {
     var bytes = charges.remove(run);
     if (bytes != null) {

@@ -1,5 +1,7 @@
 package dev.fermata.core.worker;
 
+import dev.fermata.core.rpc.Callback;
+import dev.fermata.core.workflow.Program;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Flows;
@@ -95,6 +97,9 @@ final class Run {
   /** Whether it has appended since then. */
   boolean hasProgressed;
 
+  /** The size of its append that is not answered yet, or 0. */
+  int appendingBytes;
+
   private long awaitingSince;
 
   /** The bytes of the history, the answers and the tuples that the execution was given. */
@@ -107,10 +112,9 @@ final class Run {
   private PendingAppend pendingAppend = new PendingAppend();
   private @Nullable ExecutionHandle execution;
 
-  /** Cancels the last snapshot read, check or load, which would keep the run on the heap. */
+  /** Cancels the last snapshot read, check or load of a history or program, which would keep the run on the heap. */
   private Runnable cancelRequest = () -> {};
 
-  private boolean appending;
   private boolean takesNotes;
   private String trace = "";
   private long revision;
@@ -142,6 +146,9 @@ final class Run {
   }
 
   void stop() {
+    if (activity != Activity.STOPPED && appendingBytes > 0) {
+      worker.chargeOrphan(appendingBytes);
+    }
     activity = Activity.STOPPED;
     permit.close();
     conflictRetry.leave();
@@ -173,7 +180,7 @@ final class Run {
 
   /** Whether dropping it now would free little, or would waste an append. */
   boolean isWorthKeeping() {
-    return appending || permit.isQueuedAsLarge();
+    return appendingBytes > 0 || permit.isQueuedAsLarge();
   }
 
   /** What must be remembered to run the workflow again. */
@@ -539,7 +546,7 @@ final class Run {
     var append = pendingAppend.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
     pendingAppend = new PendingAppend();
     worker.appending(this);
-    appending = true;
+    appendingBytes = append.getSerializedSize();
     Consumer<Appended> goOn =
         then(
             appended -> {
@@ -552,6 +559,10 @@ final class Run {
         append,
         trace,
         appended -> {
+          if (activity == Activity.STOPPED) {
+            worker.chargeOrphan(-appendingBytes);
+          }
+          appendingBytes = 0;
           // Log even if the run has stopped. When an append ends or pauses the workflow, the home's
           // order to forget the run arrives before this response.
           if (appended.getAccepted()) {
@@ -568,7 +579,6 @@ final class Run {
   }
 
   private void onAppended(Append append, Appended appended) {
-    appending = false;
     if (appended.getAccepted()) {
       startNonce = 0;
       expectedBytes = 0;
@@ -665,8 +675,7 @@ final class Run {
           LOG.warn("{}: the checkpoint at event {} is damaged, so it is skipped", id, at, damage);
           load((load == null ? Load.newBuilder() : load).setCheckpointBefore(at));
         };
-    worker.programLoader.accept(
-        history.getStart().getProgram(),
+    var opening = new Callback<Program>(
         then(
             program ->
                 skippingDamage(
@@ -679,6 +688,8 @@ final class Run {
                         pendingAppend.resumed(execution.replayed());
                       }
                     })));
+    cancelRequest = opening::cancel;
+    worker.programLoader.accept(history.getStart().getProgram(), opening);
   }
 
   /**

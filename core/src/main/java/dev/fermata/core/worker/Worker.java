@@ -142,6 +142,11 @@ public final class Worker {
     }
   }
 
+  /** Charges or returns an append that outlives its run, since it cannot be cancelled. */
+  void chargeOrphan(long bytes) {
+    active.chargeOther(bytes);
+  }
+
   private void requeue(Run run) {
     active.enqueue(run.asWaiting());
     forget(run);
