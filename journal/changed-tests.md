@@ -144,3 +144,5 @@ version was never committed, the one that stands was judged against the design a
 | `ReplacementTest.fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed`, and the replication simulation (bug 60; no check was changed) | The first runs as before format 8, since only then does a group of five pass through four voters. The simulation runs as with format 8. | Not yet checked. |
 | `KnownClusterBugsTest.aShardThatKeepsItsMajorityCanBeReadWithoutMostOfTheControlGroup` ([bug 62](bugs/62-control-group-without-majority.md)) | It lost a majority of the control group that was a minority of the shard, and no such nodes exist now. Its successor in `MinoritiesTest` loses as many voters as leaves each shard its majority, in five layouts, and also demands a commit. | Not yet checked. |
 | `PlacementTest`, with nodes to spare (bug 62) | It demanded that no voter of the control group leads a shard, which was the bug. It now demands the new placement. The most leads on one node are now compared with the average over the nodes that have a replica, since the control group no longer has a node to itself. | Not yet checked. |
+| The simulation's `ClusterShape` and `FinalStateCheck` ([memory](bugs/memory-beyond-the-budget.md); no test had failed) | Three quarters of the runs with small budgets now have a small heap too, and every run must return all its charges. | **Stricter.** Awaits a second reader. |
+| `ColdStartTest`, `MemoryBudgetTest` and `ScriptedCluster` ([bug 73](bugs/73-cold-cluster-stays-overloaded.md); no check was changed) | The first is moved from `KnownClusterBugsTest`, without its mark. A helper of the second is more general, and the third counts bytes. | Awaits a second reader. |

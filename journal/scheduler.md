@@ -82,7 +82,7 @@ sent again for up to a second. Our first guess was that a read crowded itself ou
 **Child starts starved.** Each client's start is a flow, and all children of a type are one. On nodes of one core, a node had accepted 50,891 parents and ended 51,761 workflows, so almost no child had run.
 Promised and refusable flows now take turns.
 
-**Transactions can still keep a cluster overloaded after a cold start. This is not fixed.** All retries for one home meet on its lane. In the worst run that lane refused 30,000 starts a second, and did not recover in 66 s.
+**Transactions can still keep a cluster overloaded after a cold start.** It was [fixed later](bugs/73-cold-cluster-stays-overloaded.md). All retries for one home meet on its lane. In the worst run that lane refused 30,000 starts a second, and did not recover in 66 s.
 We made two attempts, on three virtual machines of 4 cores, with transfers among 20 accounts. Both are in [experiments/admission](experiments/admission).
 
 | | A second | Seconds from a cold start until nothing is refused; all nodes freeze at 42 |

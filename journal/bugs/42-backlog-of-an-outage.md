@@ -12,7 +12,7 @@ A committing workflow's parts stay in `Attempts` and `Coordinator`, and a restar
 
 Open attempts are charged to the node's `MemoryBudget`. When their share is spent, a home refuses the append of an attempt for a shard at which it already has 256 KiB open. The workflow leaves its worker, and only its id stays in memory (`DeferredWorkflows`) until that shard has room. Healthy shards go on. When the ids fill their share too, starts get 429. What a restart loads is bounded, since the refused attempts were never logged.
 
-Left: workflows that wait to *read* from the shard stay on their worker, and are not charged. A backlog that an earlier version has logged is still loaded whole.
+This left the workflows that wait to *read* from the shard, and a backlog that an earlier version has logged. [Both were fixed later](memory-beyond-the-budget.md).
 
 ## Test
 

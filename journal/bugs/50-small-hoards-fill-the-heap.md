@@ -12,7 +12,7 @@ When the heap is low, `Worker` drops only idle runs of over 1 MiB. It keeps 10,0
 
 An idle execution is charged to the node's `MemoryBudget`, with all that it was given and has allocated. When a quarter of the heap is charged, each worker drops its oldest. They are only a cache.
 
-Left: an execution that is not idle yet, since it waits for a read or has not been parked, is not charged.
+Executions that are not idle [were charged later](memory-beyond-the-budget.md).
 
 ## Test
 

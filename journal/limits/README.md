@@ -17,7 +17,7 @@ the README's [known issues](../../README.md#known-issues), with a test that is e
 | [T9](T09-repeats-on-request.md) | `#believe-refusals` and `--allow-repeats` repeat calls | The operator's choice. |
 | [T10](T10-ack-after-a-lost-majority.md) | An ack can come just after a shard has lost its majority | No promise is broken, and no fix is possible. |
 | T11 | A program that holds something unsavable is replayed from zero | See [bug 63](../bugs/63-replay-from-zero.md). |
-| T12 | Clients that never back off can keep a cold cluster overloaded | See [bug 73](../bugs/73-cold-cluster-stays-overloaded.md). |
+| T12 | Clients that never back off can keep a cold cluster overloaded | Fixed: see [bug 73](../bugs/73-cold-cluster-stays-overloaded.md). |
 | [T13](T13-cuts-beyond-one-relay.md) | Commits wait across a cut that one relay cannot mend | No promise is broken. |
 | [T14](T14-ids-after-the-retention.md) | After `--outcome-retention` an id runs again | Fixed for the cluster's own starts. For a client's, no fix is possible within a retention. Known issue 80. |
 | [T15](T15-ending-below-a-backup.md) | A workflow that changed no tuple comes back from a backup as running | Fixed, but for read-only workflows, where no fix is possible. Known issue 81. |

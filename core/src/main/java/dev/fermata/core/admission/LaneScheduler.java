@@ -337,8 +337,7 @@ public final class LaneScheduler {
     var priority = queue.priority;
     boolean expired = now >= task.refusable.deadlineMillis();
     if (!expired
-        && (priority.isAcceptedWork()
-            || now - task.arrivedAtMillis <= maxWaitMillis(queue, now))) {
+        && (priority.isAcceptedWork() || now - task.arrivedAtMillis <= maxWaitMillis(queue, now))) {
       return false;
     }
     var cause = expired ? Cause.DEADLINE : Cause.QUEUE_DELAY;

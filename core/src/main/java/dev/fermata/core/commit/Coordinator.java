@@ -1,8 +1,5 @@
 package dev.fermata.core.commit;
 
-import java.util.ArrayList;
-import dev.fermata.core.schema.Conflict;
-import dev.fermata.core.schema.Verdict;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.MemoryBudget;
@@ -12,13 +9,16 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Decide;
 import dev.fermata.core.schema.Decision;
 import dev.fermata.core.schema.Decisions;
 import dev.fermata.core.schema.Forget;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Inquiry;
+import dev.fermata.core.schema.Verdict;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -126,7 +126,8 @@ public final class Coordinator {
       Consumer<HomeCommand> propose) {
     this.memory = budget.open(MemoryBudget.Use.ATTEMPTS);
     this.reservedBytes =
-        Math.clamp(budget.share(MemoryBudget.Use.ATTEMPTS) / RESERVES_IN_A_SHARE, 1, MAX_RESERVED_BYTES);
+        Math.clamp(
+            budget.share(MemoryBudget.Use.ATTEMPTS) / RESERVES_IN_A_SHARE, 1, MAX_RESERVED_BYTES);
     this.home = home;
     this.term = term;
     this.attempts = attempts;

@@ -1,10 +1,9 @@
 package dev.fermata.core.control;
 
-import dev.fermata.core.rpc.Callback;
-import java.util.function.BooleanSupplier;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.rpc.Router;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +112,8 @@ public final class Positions implements Sequencer {
             (last, voter) -> {
               var offer = Offer.newBuilder().setChosen(true).setReached(last).setVoter(voter);
               router.send(node, answer.setOffer(offer).build());
-            }, () -> false));
+            },
+            () -> false));
     if (inFlight.isEmpty()) {
       sendSoon();
     }
@@ -129,7 +130,8 @@ public final class Positions implements Sequencer {
                   + tick.getCounter() * CounterQuorum.MAX_VOTERS
                   + slotOf(voter);
           then.accept(Position.newBuilder().setTerm(term).setCounter(counter).build());
-        }, () -> Callback.isCancelled(then));
+        },
+        () -> Callback.isCancelled(then));
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.fermata.core.frontend;
 
-import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.PendingRequest;

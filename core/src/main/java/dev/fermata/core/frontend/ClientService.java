@@ -1,7 +1,5 @@
 package dev.fermata.core.frontend;
 
-import java.util.Map;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -34,7 +32,9 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -145,12 +145,13 @@ public final class ClientService {
             load(
                 start.getType(),
                 clientRequest.whileOpen(why -> refuseUnlessRepeat(clientRequest, start, why)),
-                clientRequest.whileOpen(program ->
-                    submit(
-                        clientRequest,
-                        it -> supervisor.problemWith(program, it),
-                        start.setProgram(program.hash()),
-                        clientRequest::done)));
+                clientRequest.whileOpen(
+                    program ->
+                        submit(
+                            clientRequest,
+                            it -> supervisor.problemWith(program, it),
+                            start.setProgram(program.hash()),
+                            clientRequest::done)));
           }
         });
   }

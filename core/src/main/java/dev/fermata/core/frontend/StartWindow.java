@@ -1,12 +1,12 @@
 package dev.fermata.core.frontend;
 
-import java.util.function.Consumer;
 import dev.fermata.core.admission.Cause;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 
 /**
  * A congestion window for the starts that one lane sends to one home. It has no limit until a start

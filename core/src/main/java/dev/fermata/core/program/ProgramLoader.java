@@ -1,9 +1,9 @@
 package dev.fermata.core.program;
 
-import dev.fermata.core.rpc.Callback;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.workflow.Program;

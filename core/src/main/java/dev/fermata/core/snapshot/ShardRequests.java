@@ -1,9 +1,9 @@
 package dev.fermata.core.snapshot;
 
-import dev.fermata.core.rpc.Callback;
-import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.rpc.ShardMap;

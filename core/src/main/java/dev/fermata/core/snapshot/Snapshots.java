@@ -98,20 +98,21 @@ public final class Snapshots {
       atPosition.run();
       return shards::cancelAll;
     }
-    shards.track(router.askSpace(
-        shards.of(claims.getFirst().getPattern()),
-        SpaceRequest.newBuilder().setCheck(Check.newBuilder().addAllClaims(claims)),
-        0,
-        response -> {
-          var checked = response.getChecked();
-          if (checked.getTooCostly()) {
-            tooCostly.run();
-          } else if (checked.getHeldUp()) {
-            atPosition.run();
-          } else {
-            stale.accept(checked.getStaleList().stream().map(claims::get).toList());
-          }
-        }));
+    shards.track(
+        router.askSpace(
+            shards.of(claims.getFirst().getPattern()),
+            SpaceRequest.newBuilder().setCheck(Check.newBuilder().addAllClaims(claims)),
+            0,
+            response -> {
+              var checked = response.getChecked();
+              if (checked.getTooCostly()) {
+                tooCostly.run();
+              } else if (checked.getHeldUp()) {
+                atPosition.run();
+              } else {
+                stale.accept(checked.getStaleList().stream().map(claims::get).toList());
+              }
+            }));
     return shards::cancelAll;
   }
 

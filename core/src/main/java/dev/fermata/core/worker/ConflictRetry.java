@@ -1,8 +1,8 @@
 package dev.fermata.core.worker;
 
-import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Conflict;

@@ -1,12 +1,11 @@
 package dev.fermata.core.worker;
 
-import dev.fermata.core.rpc.Callback;
-import dev.fermata.core.workflow.Program;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.control.Formats;
+import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
 import dev.fermata.core.schema.Append;
@@ -27,6 +26,7 @@ import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
+import dev.fermata.core.workflow.Program;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -112,7 +112,10 @@ final class Run {
   private PendingAppend pendingAppend = new PendingAppend();
   private @Nullable ExecutionHandle execution;
 
-  /** Cancels the last snapshot read, check or load of a history or program, which would keep the run on the heap. */
+  /**
+   * Cancels the last snapshot read, check or load of a history or program, which would keep the run
+   * on the heap.
+   */
   private Runnable cancelRequest = () -> {};
 
   private boolean takesNotes;
@@ -469,20 +472,22 @@ final class Run {
   /** Checks every claim against one snapshot, and rewinds if any is false. */
   private void verify(ExecutionHandle execution, Runnable ifTrue) {
     Consumer<Runnable> resume = then(Runnable::run);
-    cancelRequest = worker.snapshots.verify(
-        execution.claims(),
-        stale -> resume.accept(() -> judge(execution, stale, ifTrue)),
-        () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
+    cancelRequest =
+        worker.snapshots.verify(
+            execution.claims(),
+            stale -> resume.accept(() -> judge(execution, stale, ifTrue)),
+            () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
   }
 
   /** Like {@link #verify}, for an ending that needs the snapshot's position. */
   private void check(ExecutionHandle execution, Consumer<Position> ifTrue) {
     Consumer<Runnable> resume = then(Runnable::run);
-    cancelRequest = worker.snapshots.check(
-        execution.claims(),
-        (position, stale) ->
-            resume.accept(() -> judge(execution, stale, () -> ifTrue.accept(position))),
-        () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
+    cancelRequest =
+        worker.snapshots.check(
+            execution.claims(),
+            (position, stale) ->
+                resume.accept(() -> judge(execution, stale, () -> ifTrue.accept(position))),
+            () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
   }
 
   private void judge(ExecutionHandle execution, List<Claim> stale, Runnable ifTrue) {
@@ -613,10 +618,12 @@ final class Run {
 
   private void loadPage(Load.Builder load, long heardOf, Loaded.Builder soFar) {
     var asked = soFar.hasNext() ? load.clone().setCursor(soFar.getNext()) : load;
-    cancelRequest = worker.router.askHome(
-        id,
-        HomeRequest.newBuilder().setLoad(asked),
-        then(response -> onPage(load, heardOf, soFar, response.getLoaded())))::cancel;
+    cancelRequest =
+        worker.router.askHome(
+                id,
+                HomeRequest.newBuilder().setLoad(asked),
+                then(response -> onPage(load, heardOf, soFar, response.getLoaded())))
+            ::cancel;
   }
 
   private void onPage(Load.Builder load, long heardOf, Loaded.Builder soFar, Loaded page) {
@@ -675,19 +682,20 @@ final class Run {
           LOG.warn("{}: the checkpoint at event {} is damaged, so it is skipped", id, at, damage);
           load((load == null ? Load.newBuilder() : load).setCheckpointBefore(at));
         };
-    var opening = new Callback<Program>(
-        then(
-            program ->
-                skippingDamage(
-                    () -> {
-                      takesNotes = hasStableRewinds();
-                      execution =
-                          supervision.open(
-                              program, history.toBuilder().setTakesNotes(takesNotes).build());
-                      if (load != null) {
-                        pendingAppend.resumed(execution.replayed());
-                      }
-                    })));
+    var opening =
+        new Callback<Program>(
+            then(
+                program ->
+                    skippingDamage(
+                        () -> {
+                          takesNotes = hasStableRewinds();
+                          execution =
+                              supervision.open(
+                                  program, history.toBuilder().setTakesNotes(takesNotes).build());
+                          if (load != null) {
+                            pendingAppend.resumed(execution.replayed());
+                          }
+                        })));
     cancelRequest = opening::cancel;
     worker.programLoader.accept(history.getStart().getProgram(), opening);
   }

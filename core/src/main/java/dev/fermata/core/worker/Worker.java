@@ -260,7 +260,8 @@ public final class Worker {
   /** The newest stays, so that a workflow larger than the budget is not replayed at each step. */
   private void shrinkIdle() {
     var memory = scheduler.memory();
-    long room = memory.share(MemoryBudget.Use.IDLE_RUNS) - memory.used(MemoryBudget.Use.ACTIVE_RUNS);
+    long room =
+        memory.share(MemoryBudget.Use.IDLE_RUNS) - memory.used(MemoryBudget.Use.ACTIVE_RUNS);
     while (idle.size() > 1 && memory.used(MemoryBudget.Use.IDLE_RUNS) >= room) {
       forget(idle.firstEntry().getKey());
     }

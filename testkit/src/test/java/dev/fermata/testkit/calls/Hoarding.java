@@ -1,12 +1,12 @@
 package dev.fermata.testkit.calls;
 
-import java.util.List;
-import dev.fermata.api.Operation;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 
 /** Workflows that each hold much, in one way. */
 public final class Hoarding {

@@ -1,20 +1,19 @@
 package dev.fermata.testkit.calls;
 
-import java.util.function.LongSupplier;
-import dev.fermata.core.schema.Census;
-import dev.fermata.core.cluster.ClusterOverview;
-import dev.fermata.core.port.CallTransport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.admission.MemoryBudget.Use;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.cluster.ClusterOverview;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.sandbox.Usage;
+import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Status;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,7 +1,5 @@
 package dev.fermata.verification.simulation;
 
-import java.util.Set;
-import java.util.EnumSet;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.rpc.Groups;
@@ -11,7 +9,9 @@ import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.WatchedMachine;
 import dev.fermata.verification.simulation.world.World;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Checks, after the faults and the load have ended, that no work is left and all replicas are

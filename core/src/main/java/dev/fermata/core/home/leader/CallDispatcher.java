@@ -1,8 +1,7 @@
 package dev.fermata.core.home.leader;
 
-import java.util.function.IntSupplier;
-import dev.fermata.core.admission.MemoryBudget;
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.home.state.CallQueue;
 import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.home.state.WorkflowState;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

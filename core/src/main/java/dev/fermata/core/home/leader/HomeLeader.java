@@ -91,13 +91,24 @@ public final class HomeLeader implements Home.Listener {
             coordinator::hasRoomAt);
     slices = new Slices(loop, lane, shard);
     timers = new TimerQueue(home.workflows, homeLog, loop, slices, this::changed);
-    watches = new Watches(shard, term, home.workflows, router, loop, slices, scheduler::readAgain, scheduler::isOverdrawn);
+    watches =
+        new Watches(
+            shard,
+            term,
+            home.workflows,
+            router,
+            loop,
+            slices,
+            scheduler::readAgain,
+            scheduler::isOverdrawn);
     longPolls = new LongPolls(home.workflows, homeLog, loop);
     homeMetrics = new HomeMetrics(loop, monitor);
 
     answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler, router);
     var callQueue = home.workflows.callQueue();
-    dispatcher = new CallDispatcher(shard, callQueue, workerPool, homeLog, router, loop, lane.memory(), monitor);
+    dispatcher =
+        new CallDispatcher(
+            shard, callQueue, workerPool, homeLog, router, loop, lane.memory(), monitor);
     startGuard = new StartGuard(home.workflows, new Starters(router, triggerRuns), homeLog, loop);
     tasks =
         List.of(

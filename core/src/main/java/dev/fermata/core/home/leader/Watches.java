@@ -1,9 +1,5 @@
 package dev.fermata.core.home.leader;
 
-import java.util.function.Consumer;
-import java.util.function.BooleanSupplier;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.WorkflowState;
@@ -16,13 +12,17 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Subscribe;
 import dev.fermata.core.schema.Wait;
 import dev.fermata.core.schema.Watch;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Assigning a workflow to a second worker is always safe, since only one of the two can append.
  *
  * <p>A large workflow is woken only when there is memory for its history. Until then it is one of
- * the {@link DeferredWorkflows}, as is one whose attempt to commit has found no room.
- * When there is no room even for its entry, a workflow is left to the {@link Overflow}.
+ * the {@link DeferredWorkflows}, as is one whose attempt to commit has found no room. When there is
+ * no room even for its entry, a workflow is left to the {@link Overflow}.
  */
 final class WorkflowScheduler implements LeaderTask {
   /** About what an assignment costs here, and at a worker that has no room to run it. */
@@ -39,7 +39,6 @@ final class WorkflowScheduler implements LeaderTask {
 
   /** One tick reads workflows from the store until they make this much. */
   private static final int MAX_READ_BYTES = 8 << 20;
-
 
   private static final class Assignment {
     final String worker;
@@ -327,8 +326,7 @@ final class WorkflowScheduler implements LeaderTask {
     assignments.forEach(
         (id, assignment) -> {
           assignment.lost |= suspected.contains(assignment.worker);
-          if (assignment.lost
-              || now - assignment.activeAt > assignment.timeoutMillis) {
+          if (assignment.lost || now - assignment.activeAt > assignment.timeoutMillis) {
             stuck.put(id, assignment);
           }
         });

@@ -1,6 +1,5 @@
 package dev.fermata.core.home.state;
 
-import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
@@ -15,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /**

@@ -1,6 +1,5 @@
 package dev.fermata.core.home.state;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Retry;
 import dev.fermata.core.home.state.CallQueue.Section;
@@ -16,6 +15,7 @@ import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.tuple.Digests;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -573,7 +573,8 @@ public final class WorkflowState {
 
   /** About how many bytes this object holds beyond its record, as of its last read or write. */
   long loadedBytes() {
-    return Math.max(start().getInput().size(), largeFields.storedBytes() + calls.separateBytes()) + calls.entryBytes();
+    return Math.max(start().getInput().size(), largeFields.storedBytes() + calls.separateBytes())
+        + calls.entryBytes();
   }
 
   /** Keeps only what a repeated start or a question about its outcome needs. */

@@ -98,7 +98,10 @@ public record ClusterShape(
     return (shards + workers + maxLanes) % 3 == 0;
   }
 
-  /** In most runs, a handful of requests fill a lane and a handful of tuples a slice. In those, a handful of workflows often fill the heap too. */
+  /**
+   * In most runs, a handful of requests fill a lane and a handful of tuples a slice. In those, a
+   * handful of workflows often fill the heap too.
+   */
   public Budgets budgets() {
     var budgets = laneBudgets();
     return switch (budgets.equals(Budgets.DEFAULT) ? 0 : (shards + workers + replicas / 2) % 4) {
