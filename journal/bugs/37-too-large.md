@@ -18,7 +18,7 @@ A read-only workflow could also hold only 24 MiB of fetched tuples. It may now h
 
 ## Test
 
-`LargeAppendsTest`, and `EventPartsTest` for a takeover between two parts.
+`LargeAppendsTest`, and `EventPartsTest` for a takeover between two parts. `NearLimitsTest` takes each row of the table to 95%, with a checkpoint due and across a failover.
 
 ## Cost
 

@@ -42,8 +42,8 @@ final class Constants {
       Shape.built(
               Object.class,
               Kind.VALUE,
-              value -> Shape.Parts.of(innerNumbers.get(value)),
-              p -> inner.get(p.<Integer>get(0)))
+              value -> Shape.Parts.of(innerNumbers.get(value), inner.size()),
+              p -> inner(p.<Integer>get(0), p.<Integer>get(1)))
           .named("InnerConstant");
 
   Constants(Shapes shapes) {
@@ -166,6 +166,16 @@ final class Constants {
 
   @Nullable Integer numberOf(Object value) {
     return numbers.get(value);
+  }
+
+  /**
+   * A checkpoint's header counts only the other constants, so the count of these is checked here.
+   */
+  private Object inner(int number, int count) {
+    if (count != inner.size()) {
+      throw new IllegalArgumentException("its program had other constants");
+    }
+    return inner.get(number);
   }
 
   boolean isInner(Object value) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.ClassNames;
 import dev.fermata.continuations.library.FrozenMap;
 import dev.fermata.continuations.library.FrozenSet;
 import dev.fermata.continuations.library.Joiners;
@@ -162,6 +163,8 @@ final class ExactShapes {
       case FrozenMap<?, ?> map -> requireDistinct(map.keySet());
       case URI uri when !isSpelledByItsText(uri) ->
           throw new Shape.Unfit("Its text means another URI: make it with URI.create");
+      case Class<?> type when ClassNames.isNumbered(type) ->
+          throw new Shape.Unfit("Only this JVM knows it by its name: keep the name instead");
       case Throwable thrown when hasFieldsOfTheJdk(thrown.getClass()) ->
           throw new Shape.Unfit("It has fields that only the JDK can set: keep what it tells");
       default -> {}

@@ -27,7 +27,7 @@ public final class ClassNames {
     return isNumbered(type) ? null : type.getCanonicalName();
   }
 
-  static boolean isNumbered(Class<?> type) {
+  public static boolean isNumbered(Class<?> type) {
     return type.isArray()
         ? isNumbered(type.componentType())
         : type.isHidden() || Derived.isDerived(type);

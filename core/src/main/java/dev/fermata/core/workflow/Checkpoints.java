@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Retry;
+import dev.fermata.continuations.codec.DamagedCheckpointException;
 import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
 import dev.fermata.continuations.library.Edition;
@@ -64,6 +65,12 @@ final class Checkpoints implements HostObjects {
     return compress
         ? CheckpointCompression.compress(state)
         : UnsafeByteOperations.unsafeWrap(state);
+  }
+
+  /** Throws a {@link DamagedCheckpointException} if the program's objects cannot be rebuilt. */
+  static void tryRestoring(Interpreter interpreter, ByteString state) {
+    var bytes = CheckpointCompression.expand(state);
+    var _ = interpreter.program().code().restore(bytes, new Checkpoints(interpreter));
   }
 
   static void restore(Interpreter blank, ByteString state) {

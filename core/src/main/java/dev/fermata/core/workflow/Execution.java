@@ -43,6 +43,12 @@ public final class Execution {
   /** A workflow that gets no checkpoint in this many events is paused. */
   private static final int MAX_UNSAVED_EVENTS = 9 * CHECKPOINT_EVENTS;
 
+  /**
+   * In a journal this long, each checkpoint is restored once before it is kept. One that can be
+   * saved but not restored would replace a good one, and leave the replay without a bound.
+   */
+  private static final int TRIED_FROM_EVENTS = CHECKPOINT_EVENTS;
+
   /** How often the last attempts come. A prime, so that they meet different waits of a loop. */
   private static final int LAST_ATTEMPTS_EVENTS = 37;
 
@@ -456,8 +462,11 @@ public final class Execution {
         boundReplay(progress.getWarning(), false);
         return;
       }
+      if (journal.length() >= TRIED_FROM_EVENTS) {
+        Checkpoints.tryRestoring(interpreter, state);
+      }
       checkpoint = Checkpoint.newBuilder().setAt(journal.length()).setState(state).build();
-    } catch (UnsavableException | Halt e) {
+    } catch (UnsavableException | DamagedCheckpointException | Halt e) {
       progress.setWarning(String.valueOf(e.getMessage()));
       boundReplay(
           progress.getWarning(),

@@ -7,6 +7,7 @@ import dev.fermata.api.Retry;
 import dev.fermata.api.Workflow;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
@@ -57,6 +58,16 @@ final class Holders {
     }
     poll(flow);
     return noise.length;
+  }
+
+  /** A restore would need the view before it has filled the list. */
+  @Workflow
+  static int tangle(Flow flow, None none) {
+    var list = new ArrayList<Object[]>();
+    list.add(new Object[1]);
+    list.getFirst()[0] = list.subList(0, 1);
+    poll(flow);
+    return list.size();
   }
 
   @Workflow(readOnly = true)

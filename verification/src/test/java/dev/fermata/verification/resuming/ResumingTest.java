@@ -139,7 +139,7 @@ class ResumingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"hoardNoise", "report"})
+  @ValueSource(strings = {"hoardNoise", "report", "tangle"})
   void anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed(String type) {
     var cluster = running(type);
     var client = cluster.lane().clientService();
