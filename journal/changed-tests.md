@@ -146,3 +146,5 @@ version was never committed, the one that stands was judged against the design a
 | `PlacementTest`, with nodes to spare (bug 62) | It demanded that no voter of the control group leads a shard, which was the bug. It now demands the new placement. The most leads on one node are now compared with the average over the nodes that have a replica, since the control group no longer has a node to itself. | Not yet checked. |
 | The simulation's `ClusterShape` and `FinalStateCheck` ([memory](bugs/memory-beyond-the-budget.md); no test had failed) | Three quarters of the runs with small budgets now have a small heap too, and every run must return all its charges. | **Stricter.** Awaits a second reader. |
 | `ColdStartTest`, `MemoryBudgetTest` and `ScriptedCluster` ([bug 73](bugs/73-cold-cluster-stays-overloaded.md); no check was changed) | The first is moved from `KnownClusterBugsTest`, without its mark. A helper of the second is more general, and the third counts bytes. | Awaits a second reader. |
+| `LoneVoterTest`, the two cases in which a drained node or one without storage was not waited for ([bug 5](bugs/05-old-disk-of-a-lone-voter.md)) | They demanded a lead in a state that cannot be told from that of an old disk, which was the bug. Now the voter must name the node and wait, must lead once it is trusted, and must lead unattended once the node has left the view and the seeds. | Not yet checked. |
+| The simulation's `Operator` ([bug 5](bugs/05-old-disk-of-a-lone-voter.md); no check was changed) | It trusts the disk of a lone control voter, as the runbook says, if every node that the voter still waits for was switched off for good. A wait for any other node still fails the run. | Not yet checked. |

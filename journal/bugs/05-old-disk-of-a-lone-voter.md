@@ -14,12 +14,13 @@ An unproven replica may lead if every voter votes for it. By the old disk, n1 wa
 An unproven lone voter does not elect itself until `LoneVoterCheck` has released it:
 
 - A shard needs the current view from the control group. The control group needs an answer from every node in its seeds and its view, and the newest view that any of them has.
+- Drained nodes and nodes without storage are asked like all others. From format 8 the question also goes out as `member_gossip`, which can be relayed around a broken link.
 - If that view lists other replicas of the group, each must say how far the log is committed. A disk that ends before that counts as lost.
 - The disk also counts as lost if the view shows a finished move to this node that the disk did not expect, or, for the control group, a version that its log never made.
 
 A replica that is told to leave while its disk names no other voter sets its state and its log aside. [Bug 6](06-only-copy-deleted.md) lists all deletions.
 
-What is left cannot be told from a sound reboot: an old disk of a group that is still on that node alone, with no change of the view to show for it, and an old disk that knows no node that has heard of the move,
+What is left cannot be told from a sound reboot by anything that the node can read or ask, so no fix is possible while such a reboot is unattended: an old disk of a group that is still on that node alone, with no change of the view to show for it, and an old disk that knows no node that has heard of the move,
 such as one from a cluster of one with no seeds. In the second case its commits are set aside when it learns of the move.
 A crash in the tenth of a second between saving a view and judging the disk by it loses the evidence of a finished move.
 
@@ -30,7 +31,7 @@ A crash in the tenth of a second between saving a view and judging the disk by i
 ## Cost
 
 Availability, with one replica a shard only: if the control group has one voter and its node reboots, the cluster waits until every node that it knows of is up, or an operator trusts the disk.
-That includes a seed that is gone for good, unless the view has it as drained or without storage. A shard waits for the control group, without which it could commit nothing anyway. If it was moving, it also waits for the move's target, which may have taken over: if that is gone for good, an operator must trust the disk. No format or message changes.
+That includes a seed that is gone for good, a dead node that was never drained, and a drained one for `--rebuild-after` after its stop. A shard waits for the control group, without which it could commit nothing anyway. If it was moving, it also waits for the move's target, which may have taken over: if that is gone for good, an operator must trust the disk. One new kind of packet, in format 8. Before that format, or for a seed that is named otherwise than its node's address, a broken link still has to heal.
 
 ## Review
 
@@ -38,11 +39,9 @@ A second reviewer found two old disks that still led although the cluster could 
 Both are fixed, and tested. The same review found the wait for a move's dead target, which is kept for safety. Power cuts of both nodes within a move held.
 
 The simulation then found that a cluster waited for ever for a node that had been drained and stopped for good (seeds 635 and 1116), or for a worker that was gone or behind a broken link (1212, 1456 and 1546).
-No group moves to such nodes, so they are now waited for only a while. An old disk can therefore still lead if only such nodes, by its own view, have heard of the move, and they all stay silent.
+For a while such nodes were therefore presumed gone after some seconds. A further reviewer showed that this lost data: n2 is drained, and n1's disk is copied. The drain is undone, and all groups move to n2.
+n1 reboots on the copy while n2 is cut off, and both lead.
 
-A further reviewer ran that case. n2 is drained, and n1's disk is copied. The drain is undone, and all groups move to n2. n1 reboots on the copy while n2 is cut off.
-Within 10 s, both nodes lead every group. They still did ten minutes after the link was back: n1 never took n2's newer view. With the check as it was before the wait was limited, n1 led nothing, and then learned of the move.
-This is open. Not tried: to go on asking the nodes that were presumed gone, which could end the split, though not prevent it.
-
-Seed 2176 still fails. The lone voter asks for views by gossip, which is never relayed, so a broken link to a node with storage keeps it waiting until the link heals or an operator trusts the disk.
-`LoneVoterTest.aSoundDiskLeadsThoughOneOfItsLinksIsBroken` is expected to fail. Relaying that one question should cure it, and has not been tried.
+That presumption is removed. The disk, the seeds and the silence are the same in both cases, so the node must do the same in both, and only waiting is safe.
+The other way was to forbid the control group ever to move to a node that was once drained. It lost, because the operator would then add a new node, and the old disk would pass over the drained one that could have told it so.
+The broken links (also seed 2176) are cured by relaying the question. For machines that are gone, the simulation's operator now follows the runbook.

@@ -1,21 +1,28 @@
-# 71. A node that was never admitted is stranded
+# 71. A node that was never admitted was stranded
 
-## How it shows
+## How it showed
 
 Seed 9130921 at `ed741bd2`: a new node got a view from the cluster's only member, and their link broke before it was admitted. That member was drained, and the new node never joined. It holds no data. It has not shown on real nodes.
 
 ## Cause
 
-The new node asks only its seeds and the nodes of its view (`Membership`), and no other member has heard of it.
+The new node asked only its seeds and the nodes of its view (`Membership`), and no other member had heard of it.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+A member that is asked for its view by a node that the view does not list names that node to the other members, for ten minutes from when there are any (`Newcomers`). They send it gossip for as long again, which makes it fetch their view.
+Entering it in the view at once lost: a node that never comes back would then hold up upgrades, and the reboot of a lone voter.
+
+A node that none of its seeds could name to a lasting member, because they all stopped first, is in the place of one that was started with dead seeds. Nobody can know of it, and it needs a live seed.
 
 ## Test
 
-`KnownClusterBugsTest.aNewNodeJoinsThoughTheOnlyMemberThatItKnewHasLeft`, which is expected to fail.
+`NewcomerTest`, whose two cases of joining failed before the fix.
 
-## Suggested fix
+## Cost
 
-Record a node in the view before it is given one, so that other members seek it. Until then, restart it with a live seed.
+One new field of gossip, in format 8. Up to four small packets a second from the member that was asked, and one from each other member, while a new node is not admitted.
+
+## Review
+
+Not yet reviewed.

@@ -3,6 +3,8 @@ package dev.fermata.core.cluster;
 import static java.util.function.Predicate.not;
 
 import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.GroupInfo;
@@ -21,7 +23,8 @@ import java.util.stream.Stream;
  *
  * <ol>
  *   <li>The node gets the current view. For a shard it asks the control group. For the control
- *       group itself it asks every other node that it knows of, by its seeds or by a view.
+ *       group itself it asks every other node that it knows of, by its seeds or by a view. That
+ *       includes those that were drained or had no storage, since either may have changed.
  *   <li>If that view has moved the group away, the replica is retired as usual.
  *   <li>If it lists other replicas, the group is moving, and each says how far it has come.
  *   <li>If it shows something that this disk would have taken part in, the disk is old.
@@ -44,7 +47,6 @@ final class LoneVoterCheck {
   private final AdminJobs.Job<Boolean> job;
   private final Set<String> toldTheirView = new HashSet<>();
   private final Set<String> toldTheirIndex = new HashSet<>();
-  private final long awaitsAllUntil;
   private boolean refreshed;
   private long newestVersion;
   private long committedElsewhere;
@@ -57,7 +59,6 @@ final class LoneVoterCheck {
     this.group = group;
     this.log = log;
     var timings = jobs.router.timings().request();
-    awaitsAllUntil = jobs.loop.millis() + timings.bootstrapTimeoutMillis / 2;
     job = jobs.begin(timings.bootstrapTimeoutMillis, () -> false, _ -> {});
     job.listen(this::onAnswer);
     if (group != Groups.CONTROL) {
@@ -80,6 +81,7 @@ final class LoneVoterCheck {
       var gossip = packet.getGossip();
       toldTheirView.add(gossip.getAskedAs());
       if (gossip.getCluster().equals(nodeState.view().getCluster())) {
+        toldTheirView.add(gossip.getSender().getPeer()); // It may be a seed behind a broken link.
         newestVersion = Math.max(newestVersion, gossip.getVersion());
       }
     } else if (packet.getReport().getTerm() > 0) { // A replica that is not open has no term.
@@ -127,23 +129,16 @@ final class LoneVoterCheck {
     }
     var nodes = view.getNodesList().stream().map(NodeInfo::getId);
     var known = Stream.concat(nodes, nodeState.settings().seeds().stream());
-    var silent = silent(known.filter(name -> !isPresumedGone(name, view)), toldTheirView);
+    var silent = silent(known, toldTheirView);
     for (var name : silent) {
       var nothing = View.getDefaultInstance();
-      jobs.router.send(name, GossipWriter.ask(nodeState, name, jobs.lane, job.id, nothing));
+      var question = GossipWriter.ask(nodeState, name, jobs.lane, job.id, nothing);
+      jobs.router.send(name, question); // A node that has lost its view hears only this form.
+      if (Formats.isOn(Formats.MEMBER_GOSSIP, view) && Views.node(view, name).isPresent()) {
+        jobs.router.send(name, GossipWriter.relayable(question));
+      }
     }
     return silent.isEmpty() && view.getVersion() >= newestVersion;
-  }
-
-  /**
-   * No group moves to a node that is drained or has no storage, and it may be gone for good. So it
-   * is waited for only a while, in case it has changed since this disk's time, or has heard more.
-   */
-  private boolean isPresumedGone(String name, View view) {
-    return jobs.loop.millis() >= awaitsAllUntil
-        && view.getNodesList().stream()
-            .filter(node -> node.getDraining() || !node.getStorage())
-            .anyMatch(node -> node.getId().equals(name) || node.getPeer().equals(name));
   }
 
   private boolean haveOtherReplicasAnswered(View view) {

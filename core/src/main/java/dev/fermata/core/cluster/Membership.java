@@ -35,6 +35,7 @@ public final class Membership {
   private final ControlTimings timings;
   private final SeedDiscovery seeds;
   private final MovedMembers moved;
+  private final Newcomers newcomers;
 
   /**
    * The newest view that has arrived. It is ahead of {@link NodeState#view} while it is being
@@ -57,6 +58,7 @@ public final class Membership {
     this.timings = loop.timings().control();
     this.seeds = new SeedDiscovery(nodeState, loop.random());
     this.moved = new MovedMembers(nodeState.settings().self().getPeer());
+    this.newcomers = new Newcomers(nodeState, router, loop);
     this.silentTicks = timings.outOfTouchMemberTicks;
     this.newest = nodeState.view();
     loop.every(ControlTimings.MEMBER_TICK_MILLIS, this::tick);
@@ -82,6 +84,7 @@ public final class Membership {
       moved.clear();
     }
     moved.takeIntroduced().forEach(this::ask);
+    newcomers.tick();
     if (silentTicks >= timings.gossipMemberTicks) {
       askAnyPeer();
     } else {
@@ -185,7 +188,8 @@ public final class Membership {
     sendHeartbeat();
   }
 
-  public void onGossip(String node, Packet packet) {
+  /** Takes in gossip. A {@code relayable} question gets an answer of the same form. */
+  public void onGossip(String node, Packet packet, boolean relayable) {
     var gossip = packet.getGossip();
     offer(gossip.getView());
     moved.onGossip(gossip, nodeState.view());
@@ -197,8 +201,11 @@ public final class Membership {
     } else {
       var sought = Views.isBootstrapped(newest) ? List.<String>of() : nodeState.settings().seeds();
       var movedTo = moved.addresses(nodeState.view());
-      router.send(
-          node, GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought, movedTo));
+      var answer = GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought, movedTo);
+      router.send(node, relayable ? GossipWriter.relayable(answer) : answer);
+      if (isCompatible(gossip.getCluster(), nodeState.view())) {
+        newcomers.onQuestion(gossip, nodeState.view());
+      }
       if (gossip.getCluster().equals(newest.getCluster())
           && gossip.getVersion() > newest.getVersion()) {
         ask(node);

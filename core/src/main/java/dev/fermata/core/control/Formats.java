@@ -76,6 +76,12 @@ public final class Formats {
   /** Gossip passes on the new addresses of members. */
   public static final int MOVED_MEMBERS = 7;
 
+  /** Members may send each other gossip that can be relayed. */
+  public static final int MEMBER_GOSSIP = 8;
+
+  /** Gossip names the nodes that have been given a view, and are not in it yet. */
+  public static final int NEWCOMERS = 8;
+
   /** A contender may ask for a longer exclusive reservation. */
   public static final int LONG_TURNS = 7;
 
@@ -120,6 +126,7 @@ public final class Formats {
 
   /** Candidates discard fenced votes, so a group of five admits replicas without hearing all. */
   public static final int ADMISSIONS_BY_MAJORITY = 8;
+
 
   public static final int NEWEST = 8;
 

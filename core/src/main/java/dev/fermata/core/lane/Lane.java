@@ -297,7 +297,9 @@ public final class Lane implements Network.Receiver {
       case PROBE -> localReplicas.onProbe(node, packet);
       case IMAGE_REQUEST -> localReplicas.onImageRequest(node, packet);
       case REPORT, IMAGE_RESPONSE -> jobs.onAnswer(node, packet);
-      case GOSSIP -> onGossip(node, packet);
+      case GOSSIP -> onGossip(node, packet, false);
+      case MEMBER_GOSSIP ->
+ onGossip(node, packet.toBuilder().setGossip(packet.getMemberGossip()).build(), true);
       default -> {} // Ignores a newer version's packet.
     }
   }
@@ -318,12 +320,12 @@ public final class Lane implements Network.Receiver {
     }
   }
 
-  private void onGossip(String node, Packet packet) {
+  private void onGossip(String node, Packet packet, boolean relayable) {
     if (packet.getGossip().getAnswer()) {
       jobs.onAnswer(node, packet);
     }
     if (membership != null) {
-      membership.onGossip(node, packet);
+      membership.onGossip(node, packet, relayable);
     }
   }
 

@@ -106,27 +106,6 @@ class KnownClusterBugsTest {
   }
 
   @Test
-  @KnownBug(number = 71, failsWith = "the new node is admitted")
-  void aNewNodeJoinsThoughTheOnlyMemberThatItKnewHasLeft() {
-    var fleet = Fleet.founded(1, 1, 1, 1);
-    fleet.dropped = (_, packet) -> packet.getRequest().getControl().hasHeartbeat();
-    fleet.add(MemoryNode.info("n3"), Fleet.peers("n1"));
-    assertThat(fleet.scheduler.runUntil(() -> fleet.node("n3").view().getVersion() > 0, 10_000))
-        .isTrue();
-    fleet.holes.add(Set.of("n1", "n3"));
-    fleet.dropped = (_, _) -> false;
-
-    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
-    fleet.awaitThat("n2 has joined", () -> Views.node(fleet.view(), "n2").isPresent());
-    fleet.awaitThat("n1 is drained", () -> fleet.drain("n1").equals(new Outcome.Done<>(0)));
-    fleet.kill("n1");
-    fleet.scheduler.runFor(120_000);
-    assertThat(Views.node(fleet.node("n2").view(), "n3").filter(node -> node.getUp()))
-        .as("the new node is admitted")
-        .isPresent();
-  }
-
-  @Test
   void aPageOfTheFeedEndsWithTheCommitThatReachesItsLimit() {
     var fleet = Fleet.founded(1, 3, SHARDS, 3);
     for (int i = 0; i < 1_500; i++) {

@@ -8,7 +8,6 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
-import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -146,12 +145,10 @@ class LoneVoterTest {
   }
 
   @Test
-  void aNodeThatWasDrainedAndStoppedIsNotWaitedFor() {
-    foundOnN1(Fleet.peers("n1"));
-    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
-    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
-    drain("n1");
-    fleet.kill("n1");
+  void aDrainedNodeIsNotWaitedForOnceItHasLeftTheViewAndTheSeeds() {
+    drainN1ToN2AndStopIt();
+    fleet.awaitThat("n1 is forgotten", () -> fleet.view().getNodesCount() == 1);
+    fleet.machines.get("n2").seeds = Fleet.peers("n2");
 
     rebootOn("n2", copyOf("n2"));
     fleet.scheduler.runFor(60_000);
@@ -159,22 +156,41 @@ class LoneVoterTest {
     assertThat(groupsAt("n2")).extracting(ClusterOverview.Group::leader).containsOnly("n2");
   }
 
+  /** This disk looks just like an old one, whose drained peer has since taken over. */
   @Test
-  void norIsANodeWithoutStorage() {
-    foundOnN1(Fleet.peers("n1", "n2"));
-    fleet.add(MemoryNode.info("n2").toBuilder().setStorage(false).build(), Fleet.peers("n1"));
-    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
-    fleet.scheduler.runFor(1_000);
-    fleet.kill("n2");
+  void untilThenItIsNamedAndAnOperatorCanEndTheWait() {
+    drainN1ToN2AndStopIt();
 
-    rebootOn("n1", copyOf("n1"));
-    fleet.scheduler.runFor(60_000);
+    rebootOn("n2", copyOf("n2"));
+    expectNoLeadAt("n2");
+    assertThat(overviewAt("n2").sequencer().waiting().get("n2"))
+        .contains("waiting to hear from n1", "unsafe-trust-disk");
 
-    assertThat(groupsAt("n1")).extracting(ClusterOverview.Group::leader).containsOnly("n1");
+    fleet.await(fleet.admin("n2")::trustDisk);
+    fleet.awaitRest();
   }
 
   @Test
-  @KnownBug(number = 5, failsWith = "not to contain")
+  void anOldDiskLeadsNothingThoughItKnowsItsSuccessorAsWithoutStorage() {
+    foundOnN1(Fleet.peers("n1"));
+    fleet.add(MemoryNode.info("n2").toBuilder().setStorage(false).build(), Fleet.peers("n1"));
+    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
+    fleet.scheduler.runFor(2_000);
+    var old = copyOf("n1");
+    fleet.kill("n2");
+    fleet.machines.get("n2").info = MemoryNode.info("n2");
+    fleet.start("n2");
+    drain("n1");
+
+    fleet.cutOff.add("n2");
+    rebootOn("n1", old);
+    expectNoLeadAt("n1");
+
+    fleet.cutOff.clear();
+    fleet.awaitThat("n1 knows", () -> Views.groupsOn(fleet.node("n1").view(), "n1").isEmpty());
+  }
+
+  @Test
   void anOldDiskLeadsNothingThoughItKnowsItsSuccessorAsDrained() {
     foundOnN1(Fleet.peers("n1", "n2"));
     fleet.add("n2");
@@ -191,7 +207,6 @@ class LoneVoterTest {
   }
 
   @Test
-  @KnownBug(number = 5, failsWith = "the control group's leader")
   void aSoundDiskLeadsThoughOneOfItsLinksIsBroken() {
     List.of("n1", "n2").forEach(fleet::add);
     fleet.found("n1", 2, 1);
@@ -210,6 +225,23 @@ class LoneVoterTest {
   }
 
   @Test
+  void anOldDiskLearnsOfItsSuccessorBehindABrokenLink() {
+    foundOnN1(Fleet.peers("n1", "n2"));
+    fleet.add("n2");
+    fleet.add(MemoryNode.info("n3").toBuilder().setStorage(false).build(), Fleet.peers("n1"));
+    fleet.awaitThat("both have joined", () -> fleet.view().getNodesCount() == 3);
+    fleet.scheduler.runFor(2_000);
+    var old = copyOf("n1");
+    fleet.dropped = (to, packet) -> to.equals("n3") && !packet.hasRelay();
+    drain("n1");
+
+    fleet.holes.add(Set.of("n1", "n2"));
+    rebootOn("n1", old);
+    expectNoLeadAt("n1");
+    assertThat(Views.groupsOn(fleet.node("n1").view(), "n1")).isEmpty();
+  }
+
+  @Test
   void anOperatorCanEndTheWait() {
     foundOnN1(Fleet.peers("n1", "n2"));
     rebootOn("n1", copyOf("n1"));
@@ -222,6 +254,14 @@ class LoneVoterTest {
     fleet.add(MemoryNode.info("n1"), seeds);
     assertThat(fleet.found("n1", 2, 1)).isInstanceOf(Outcome.Done.class);
     fleet.awaitRest();
+  }
+
+  private void drainN1ToN2AndStopIt() {
+    foundOnN1(Fleet.peers("n1"));
+    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
+    fleet.awaitThat("n2 has joined", () -> fleet.view().getNodesCount() == 2);
+    drain("n1");
+    fleet.kill("n1");
   }
 
   private void drain(String node) {

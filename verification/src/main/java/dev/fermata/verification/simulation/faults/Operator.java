@@ -2,6 +2,7 @@ package dev.fermata.verification.simulation.faults;
 
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Log;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.world.Clients;
@@ -13,6 +14,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Adds, drains and replaces machines, and does what the runbook says once one is lost for good. */
 final class Operator {
@@ -21,6 +24,8 @@ final class Operator {
 
   /** How long the operator waits after the faults before trusting disks, if a machine was lost. */
   private static final long TRUST_AFTER_MILLIS = 30_000;
+
+  private static final Pattern AWAITED = Pattern.compile("waiting to hear from (.+), or for");
 
   private final SimulatedCluster fleet;
   private final Clients clients;
@@ -72,7 +77,33 @@ final class Operator {
     fleet.world.scheduler.after(TRUST_AFTER_MILLIS, this::trustDisksIfStuck);
   }
 
+  /**
+   * A control group of one voter waits, after a reboot, for every node that it knows of. Its disk is
+   * trusted only if all the nodes that it still names are gone for good.
+   */
+  private void trustALoneVoterThatAwaitsOnlyTheGone() {
+    for (var computer : fleet.all()) {
+      var reason = computer.replicaOf(Groups.CONTROL).map(it -> it.report().waitingFor());
+      var awaited = AWAITED.matcher(reason.orElse(""));
+      if (awaited.find()
+          && disks.hasItsData(computer)
+          && gone().containsAll(List.of(awaited.group(1).split(", ")))) {
+        fleet.world.trace(() -> "the operator vouches for the lone voter " + computer);
+        computer.runOnLane(lane -> lane.admin().trustDisk(_ -> {}));
+      }
+    }
+  }
+
+  /** The ids and addresses of the machines that were switched off for good. */
+  private List<String> gone() {
+    return Stream.concat(lost.stream(), draining.stream())
+        .filter(Computer::isRetired)
+        .flatMap(computer -> Stream.of(computer.id, computer.info.getPeer()))
+        .toList();
+  }
+
   private void trustDisksIfStuck() {
+    trustALoneVoterThatAwaitsOnlyTheGone();
     if (lost.stream().allMatch(gone -> Views.groupsOn(fleet.view(), gone.id).isEmpty())) {
       return;
     }

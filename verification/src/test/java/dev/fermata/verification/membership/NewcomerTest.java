@@ -1,0 +1,66 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.memory.MemoryNode;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A new node has been given a view by the cluster's only member, and then their link breaks. */
+class NewcomerTest {
+  private final Fleet fleet = Fleet.founded(1, 1, 1, 1);
+
+  NewcomerTest() {
+    fleet.dropped = (_, packet) -> packet.getRequest().getControl().hasHeartbeat();
+    fleet.add(MemoryNode.info("n3"), Fleet.peers("n1"));
+    assertThat(fleet.scheduler.runUntil(() -> fleet.node("n3").view().getVersion() > 0, 10_000))
+        .isTrue();
+    fleet.holes.add(Set.of("n1", "n3"));
+    fleet.dropped = (_, _) -> false;
+  }
+
+  @Test
+  void aNewNodeJoinsThoughTheOnlyMemberThatItKnewHasLeft() {
+    replaceN1();
+    expectAdmitted();
+  }
+
+  @Test
+  void itAlsoJoinsIfItIsCutOffUntilThatMemberHasLeft() {
+    fleet.cutOff.add("n3");
+    fleet.scheduler.runFor(60_000);
+    replaceN1();
+    fleet.scheduler.runFor(60_000);
+    fleet.cutOff.clear();
+    expectAdmitted();
+  }
+
+  @Test
+  void aNewNodeThatIsGoneIsNotSoughtForEver() {
+    fleet.kill("n3");
+    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
+    fleet.scheduler.runFor(1_500_000);
+
+    int[] sought = {0};
+    var address = MemoryNode.info("n3").getPeer();
+    fleet.observer = packet -> sought[0] += packet.getGossip().toString().contains(address) ? 1 : 0;
+    fleet.scheduler.runFor(10_000);
+    assertThat(sought[0]).isZero();
+  }
+
+  private void replaceN1() {
+    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
+    fleet.awaitThat("n2 has joined", () -> Views.node(fleet.view(), "n2").isPresent());
+    fleet.awaitThat("n1 is drained", () -> fleet.drain("n1").equals(new Outcome.Done<>(0)));
+    fleet.kill("n1");
+  }
+
+  private void expectAdmitted() {
+    fleet.scheduler.runFor(120_000);
+    assertThat(Views.node(fleet.node("n2").view(), "n3").filter(node -> node.getUp()))
+        .as("the new node is admitted")
+        .isPresent();
+  }
+}
