@@ -148,3 +148,5 @@ version was never committed, the one that stands was judged against the design a
 | `ColdStartTest`, `MemoryBudgetTest` and `ScriptedCluster` ([bug 73](bugs/73-cold-cluster-stays-overloaded.md); no check was changed) | The first is moved from `KnownClusterBugsTest`, without its mark. A helper of the second is more general, and the third counts bytes. | Awaits a second reader. |
 | `LoneVoterTest`, the two cases in which a drained node or one without storage was not waited for ([bug 5](bugs/05-old-disk-of-a-lone-voter.md)) | They demanded a lead in a state that cannot be told from that of an old disk, which was the bug. Now the voter must name the node and wait, must lead once it is trusted, and must lead unattended once the node has left the view and the seeds. | Not yet checked. |
 | The simulation's `Operator` ([bug 5](bugs/05-old-disk-of-a-lone-voter.md); no check was changed) | It trusts the disk of a lone control voter, as the runbook says, if every node that the voter still waits for was switched off for good. A wait for any other node still fails the run. | Not yet checked. |
+| `StateRepairTest.aLeaderWhoseReadFailsStepsDownAndIsRepaired` ([bug 66](bugs/66-damage-on-each-replica.md)) | It looked after 100 ms whether the replica led, by when it can be repaired and rightly elected again. The copy is now held back, and the replica must not lead at that time, nor for five more seconds. | Not yet checked. |
+| `DamagedFilesTest` and `KnownBugsIT` ([bug 53](bugs/53-damage-ends-the-node.md), [bug 66](bugs/66-damage-on-each-replica.md); neither had failed) | The first harms files in place, cuts a log within its records, and demands a report. The second is now `ReproductionsIT`, and its script must pass. | Not yet checked. |

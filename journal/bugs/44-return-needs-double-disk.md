@@ -35,3 +35,6 @@ A shard that has only its leader and such a replica left waits until somebody ma
 A second reviewer found that the first version trusted a majority that had *once* had the data. With one other replica wiped, the state was deleted while the leader had the only other copy,
 so one more lost disk would have left nothing to vouch for. The leader's word is now needed. `RoomTest.anOldStateIsKeptWhileOnlyTheLeaderHasANewerOne` failed before that.
 A crash between the deletion and the copy held. Nobody else has reviewed this repair. That word can be as old as a leader's timeout, and knows nothing of damage that no read has met.
+
+The new field of `Append`, and `lost_view` in [gossip](init-over-data.md), are sent whatever the format. A second reviewer read both against `ed741bd2`. Their numbers were unused, that build looks for unknown fields only in
+a shard's commands, and neither message is stored. A missing field means what that build always did. So a mixed cluster is safe.

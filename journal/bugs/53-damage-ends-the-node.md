@@ -13,12 +13,14 @@ Damage is told from a full disk by the words of the system's error, which the C 
 - A node sets `LC_MESSAGES` to `C` as it starts. Neither the JDK nor RocksDB passes on the error's number.
 - A bad sector in a manifest, in CURRENT, in the node's own records or in `slow-workflows` is damage, and so are the errors by which a file system reports its own.
 - A folder or a spare that has vanished is made again or skipped, and a spare of the same name is replaced.
+- A log whose folder has vanished makes it again. A log file that turns out to be damaged gets no more writes, and only then are replicas told to write their records again. They used to write them to the same file, even one that had been removed.
+- A folder in the place of a file is damage. `slow-workflows` is no longer mapped, since cutting it short made the next write fatal.
 
-A node whose whole `log` folder is removed while it runs still stops with 74, since it can no longer write. It starts again as one with a lost log.
+A log file that is missing or cut short at a start leaves no trace that storage could report. Its replicas find that out as they do for an old disk.
 
 ## Test
 
-`DamagedFilesTest` harms each kind of file in six ways before a start, and removes folders under an open store. `HostileEnvironmentIT` has a bad sector in German. Both failed before the fix.
+`DamagedFilesTest` harms each kind of file in seven ways, before a start and under an open store, and demands a report. It also removes folders under an open store. `HostileEnvironmentIT` has a bad sector in German. Both failed before the fix.
 
 ## Cost
 
@@ -26,4 +28,4 @@ The system's errors in a node's log are in English.
 
 ## Review
 
-A second reviewer put a folder in the place of a manifest. The node does not take that for damage: it refuses to start, and says "Is a directory". That was left as it is. No other case was run.
+A second reviewer put a folder in the place of a manifest. The node refused to start, and said "Is a directory". That is now damage too.

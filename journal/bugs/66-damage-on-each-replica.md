@@ -1,21 +1,34 @@
-# 66. Damage on each of three replicas stops a shard for good
+# 66. Damage on each of three replicas stopped a shard for good
 
-## How it shows
+## How it showed
 
-A different tuple is damaged on each replica. Once all three have been read, nothing on the shard can be read or committed. Damage on two replicas is repaired.
+A different tuple was damaged on each replica. Once all three had been read, nothing on the shard could be read or committed.
 
 ## Cause
 
-A repair copies everything from one peer, fails at that peer's damage, and begins again (`CopySender`, `Replica`).
+A repair copied everything from one peer, failed at that peer's damage, and began again. And a replica whose read had failed stood still, so the three states ended at three different indexes.
 
-## Open
+## Fix
 
-Not fixed, and no fix has been tried.
+- A source sends what it can read up to its damage, and keeps its frozen state (`CopySender`).
+- A repair has the other voters, and its own node, freeze their states at the same moment. It asks them for any chunk that does not come, and takes it only from a state at the same index (`CopyReceiver`).
+- A replica whose read has failed goes on from its last save, as after a restart. It keeps up by its leader's diffs, which need no reads, and leads only if nobody else has for some seconds.
+- A state that is being repaired is no longer compacted, since a compaction that meets damage makes all later writes fail. No write follows one that was lost.
+
+What is left: each key must be readable in some state at one common index. That fails if two replicas can no longer follow the log while the third is damaged too. Either compactions met their damage
+before any repair had found it, or they missed a diff and must read the damaged part to apply an entry. The sound value is then only in an older state, and nothing says whether it has changed since.
+Replaying the log over values from a newer state was ruled out: the replay could read a value from its own future, and then fail to write the very key that would show this.
+A cure needs the keys that each save wrote to be kept, or a checksum of each range in the state.
 
 ## Test
 
-`KnownBugsIT.aShardOutlivesDamageOnEachReplica`, which is expected to fail. It runs [damage_on_each_replica.py](../../verification/reproductions/damage_on_each_replica.py) on real nodes, and is reported as skipped if the bug does not show.
+`DamageEverywhereTest`, and `DamagedFilesTest.aDamagedStateTakesWritesWhileItWaitsForItsRepair`. Both failed before the fix. `ReproductionsIT` runs [damage_on_each_replica.py](../../verification/reproductions/damage_on_each_replica.py) on real nodes.
+`KnownClusterBugsTest.aShardOutlivesDamageOnEachReplicaThoughTwoNoLongerTakeWrites` shows what is left, and is expected to fail.
 
-## Suggested fix
+## Cost
 
-Let a copy go on from another source at the same index.
+A repair freezes three states in place of one, and gets two needless chunks every five seconds. Each damaged place in a source costs it 0.4 s. No message or format changes: an older source just stops at its damage.
+
+## Review
+
+Not yet reviewed.

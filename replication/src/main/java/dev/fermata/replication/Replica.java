@@ -137,11 +137,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         abandonCopy();
       } else {
         guard.incarnations.mergeFences(envelope);
-        receiver.onChunk(envelope.getChunk());
+        receiver.onChunk(from, envelope.getChunk());
       }
     } else if (envelope.hasDiff()) {
       unapplied.onDiff(envelope.getDiff());
-    } else if (envelope.hasTakeOver() && !canLead()) {
+    } else if (envelope.hasTakeOver() && !isFitToLead()) {
       // Ignored. The leader's transfer times out, and it goes on leading.
     } else if (!stopped && (envelope.getAppend().getEntriesCount() == 0 || !isCongested())) {
       guard.receive(from, envelope);
@@ -223,10 +223,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       flushes.requestFlush();
     }
     repair.check(applier.store);
-    if (leader() != null || canLead()) {
+    if (leader() != null || isFitToLead()) {
       postponeCampaignWithoutState();
     }
-    if (!canLead() && host.now() < campaignsWithoutStateAt) {
+    if (!isFitToLead() && host.now() < campaignsWithoutStateAt) {
       guard.elections.holdBack(2 * RaftTimings.TICK_MILLIS);
     }
     if (!repair.isNeeded()) {
@@ -240,7 +240,33 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (!sources.isEmpty() && mayBeginCopy(false)) {
       long atLeast = repair.lowestUsefulIndex(log.floor());
       var source = repair.nextSource(sources, leader());
-      receiver = new CopyReceiver(host, group, source, atLeast, this::install);
+      repair.stopCompacting();
+      var standIns = repair.standIns(sources, source);
+      receiver = new CopyReceiver(host, group, source, standIns, atLeast, this::install);
+    }
+    if (!sources.isEmpty() && leadership() == null && repair.beginsToReopen(applier.store)) {
+      StateStore failed = applier.store;
+      afterAllSaves(List.of(), () -> reopen(failed));
+    }
+  }
+
+  /** Saves wait for the log too, so none that has begun comes after these changes. */
+  private void afterAllSaves(List<Change> changes, Runnable then) {
+    log.whenDurable(() -> host.disk.writeState(changes, then));
+  }
+
+  /** Goes on from the last save with a new machine, as a restart of the process would. */
+  private void reopen(StateStore failed) {
+    if (stopped || applier.store != failed || batcher != null) {
+      return;
+    }
+    StateHead head = failed.savedHead();
+    if (head != null) {
+      applier = appliers.apply(head);
+      applier.store.succeed(failed);
+      applier.store.onFailedRead(this::resume);
+      unapplied = unapplied.reopenedFor(applier);
+      resume();
     }
   }
 
@@ -261,6 +287,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private boolean canLead() {
     return !applier.store.isUnreadable() && unapplied.last() == committed.index();
+  }
+
+  private boolean isFitToLead() {
+    return canLead() && !repair.hasReopened();
   }
 
   @Override
@@ -420,9 +450,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
     if (!stopped) {
       boolean behind = unapplied.last() < committed.index();
-      // A replica without a leader applies its entries now. It may be elected, and voting takes
-      // about as long as applying does.
-      unapplied.work(behind || leadership != null || leader() == null);
+      unapplied.work(leadership != null || appliesWithoutDiffs(behind));
       if (behind) {
         loadUnapplied();
       }
@@ -430,6 +458,19 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (leadership != null && !stopped) {
       lead(leadership);
     }
+  }
+
+  /**
+   * A replica without a leader applies its entries now. It may be elected, and voting takes about
+   * as long as applying does. But a damaged one waits for diffs if it can, since applying reads.
+   */
+  private boolean appliesWithoutDiffs(boolean behind) {
+    return repair.isNeeded() ? behind && hasLoadedEnough() : behind || leader() == null;
+  }
+
+  private boolean hasLoadedEnough() {
+    return unapplied.bytes()
+        > (repair.isNeeded() ? 2 * Applier.SAVE_BYTES : host.settings.batchBytes());
   }
 
   private Entry passNextEntry() {
@@ -455,7 +496,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   /** Gives a repaired state the next batch of the committed entries that it lacks. */
   private void loadUnapplied() {
-    if (loadingEntries || unapplied.bytes() > host.settings.batchBytes() || isCongested()) {
+    if (loadingEntries || hasLoadedEnough() || isCongested()) {
       return;
     }
     long first = unapplied.last() + 1;
@@ -535,7 +576,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private String waitingFor() {
     boolean unreadable = applier.store.isUnreadable();
-    if (receiver != null && (unreadable || !repair.isNeeded())) {
+    if (receiver != null
+        && (unreadable || !repair.isNeeded() || (repair.hasReopened() && batcher == null))) {
       return "copying the state from " + receiver.source;
     }
     if (!stopped && (needsCopyAt == committed.index() || (unreadable && admission.lacksRoom()))) {
@@ -616,7 +658,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     boolean expendable =
         heldByMajority > log.last() && applier.store.savedIndex() > StateStore.GENESIS;
     if (mayBeginCopy(expendable && !applier.store.isUnreadable())) {
-      receiver = new CopyReceiver(host, group, leader, 0, this::install);
+      receiver = new CopyReceiver(host, group, leader, List.of(), 0, this::install);
     }
   }
 
@@ -635,10 +677,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private void deleteOldState() {
     applier.store.giveUp("it was out of date, and was deleted to make room for a copy");
     deletingOldState = true;
-    // Saves wait for the log too, so none of them comes after the deletion.
-    log.whenDurable(
-        () ->
-            host.disk.writeState(List.of(Keys.deleteGroup(group)), () -> deletingOldState = false));
+    afterAllSaves(List.of(Keys.deleteGroup(group)), () -> deletingOldState = false);
   }
 
   /**
@@ -666,7 +705,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     applier.store.close();
     List<Change> switchOver = List.of(new Change.Put(Keys.head(group), Checksummed.seal(copy)));
     Runnable flush = () -> host.disk.flushState(group, () -> restartOn(copy, inLog));
-    log.whenDurable(() -> host.disk.writeState(switchOver, flush));
+    afterAllSaves(switchOver, flush);
   }
 
   private void restartOn(StateHead copy, boolean inLog) {

@@ -15,6 +15,11 @@ import org.slf4j.LoggerFactory;
  * replica therefore keeps its log, its standing and its vote, and goes on acknowledging entries,
  * like a witness in Viewstamped Replication. It copies the state of any other member, and applies
  * its own log from there. The damaged state is deleted only after the copy is durable.
+ *
+ * <p>All replicas may be damaged, each in another place. A copy can then be pieced together only
+ * from states at one index. So a state whose read has failed is <i>reopened</i> at its last save,
+ * and keeps up by its leader's diffs, which need no reads. It leads again only if no other replica
+ * does.
  */
 final class StateRepair {
   private static final Logger LOG = LoggerFactory.getLogger(StateRepair.class);
@@ -24,6 +29,8 @@ final class StateRepair {
   private String damage = "";
   private long foundAtMillis;
   private int attempts;
+  private boolean reopened;
+  private long mayReopenAt;
   private @Nullable String offeredBy;
 
   /** The last index that the replica's own log turned out to lack. A copy must have applied it. */
@@ -71,6 +78,39 @@ final class StateRepair {
     return others.get((first + attempts++) % others.size());
   }
 
+  /** Those who are asked for what the source cannot read. This node's own state is one of them. */
+  List<String> standIns(List<String> sources, String source) {
+    return Stream.concat(sources.stream(), Stream.of(host.self))
+        .filter(node -> !node.equals(source))
+        .toList();
+  }
+
+  /**
+   * Whether to reopen the state now. It pauses between tries, since the same read may fail again.
+   */
+  boolean beginsToReopen(StateStore store) {
+    if (host.now() < mayReopenAt || !store.canBeReopened()) {
+      return false;
+    }
+    mayReopenAt = host.now() + host.timings.raft().leaderTimeoutMillis;
+    reopened = true;
+    return true;
+  }
+
+  /** Keeps the state able to take writes, and so in step with the other replicas. */
+  void stopCompacting() {
+    host.loop.offload(
+        () -> {
+          host.disk.stopCompacting(group);
+          return true;
+        },
+        _ -> {});
+  }
+
+  boolean hasReopened() {
+    return reopened;
+  }
+
   void onCopyOffered(String leader) {
     offeredBy = leader;
   }
@@ -86,6 +126,7 @@ final class StateRepair {
   void onCopyInstalled() {
     if (isNeeded()) {
       damage = "";
+      reopened = false;
       LOG.info(
           "The state of group {} is repaired, {} ms after its damage was found",
           group,

@@ -6,6 +6,7 @@ import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.store.Diffs;
 import dev.fermata.replication.store.DurableLog;
 import java.util.ArrayDeque;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ final class UnappliedEntries {
   private final DurableLog log;
   private final Runnable resume;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final TreeMap<Long, Diffs.Unpacked> diffsByFrom = new TreeMap<>();
+  private final NavigableMap<Long, Diffs.Unpacked> diffsByFrom;
   private int unpacking;
   private long bytes;
   private long waitingSince;
@@ -55,10 +56,25 @@ final class UnappliedEntries {
 
   /** {@code resume} must call {@link #work} again, unless the replica has stopped. */
   UnappliedEntries(Host host, Applier<?, ?> applier, DurableLog log, Runnable resume) {
+    this(host, applier, log, resume, new TreeMap<>());
+  }
+
+  private UnappliedEntries(
+      Host host,
+      Applier<?, ?> applier,
+      DurableLog log,
+      Runnable resume,
+      NavigableMap<Long, Diffs.Unpacked> diffsByFrom) {
+    this.diffsByFrom = diffsByFrom;
     this.host = host;
     this.applier = applier;
     this.log = log;
     this.resume = resume;
+  }
+
+  /** An empty queue for a new applier of the same generation, with the diffs that have arrived. */
+  UnappliedEntries reopenedFor(Applier<?, ?> next) {
+    return new UnappliedEntries(host, next, log, resume, diffsByFrom);
   }
 
   /** The index of the last committed entry that is queued here or applied. */

@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
@@ -88,6 +89,16 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
     log.confirm(() -> world.onRead(floor, count));
   }
 
+  /** Reads a key outside the log, as a leader does for a client. Says whether that worked. */
+  boolean lookUp(int key) {
+    try {
+      var _ = store.get(key(key));
+      return true;
+    } catch (DamagedStoreException _) {
+      return false;
+    }
+  }
+
   @Override
   public Long apply(BytesValue command) {
     byte[] value = command.getValue().toByteArray();
@@ -117,7 +128,7 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
     return hash % 7 != 0;
   }
 
-  private static byte[] key(int key) {
+  static byte[] key(int key) {
     return ByteBuffer.allocate(5).put((byte) 1).putInt(key + 2).array();
   }
 

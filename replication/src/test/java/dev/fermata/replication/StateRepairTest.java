@@ -55,10 +55,13 @@ class StateRepairTest {
 
   @Test
   void aLeaderWhoseReadFailsStepsDownAndIsRepaired() {
+    s.links = (_, _, sent) -> !sent.hasChunk();
     rotAll(s.a);
     s.keepWriting(10);
     s.runFor(100);
     assertThat(s.a.leads()).isFalse();
+    assertThat(s.runUntil(s.a::leads, 5000)).as("it leads before it is repaired").isFalse();
+    s.connectAll();
     expectRepaired();
   }
 

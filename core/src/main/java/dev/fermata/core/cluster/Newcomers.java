@@ -31,7 +31,9 @@ final class Newcomers {
   /** The addresses of those that have asked this node, each with the ticks that it has left. */
   private final Map<String, Long> met = new LinkedHashMap<>();
 
-  /** The same for those that another member has named. They are not passed on, so all of it ends. */
+  /**
+   * The same for those that another member has named. They are not passed on, so all of it ends.
+   */
   private final Map<String, Long> sought = new LinkedHashMap<>();
 
   private long ticks;

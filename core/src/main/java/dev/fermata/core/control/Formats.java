@@ -127,7 +127,6 @@ public final class Formats {
   /** Candidates discard fenced votes, so a group of five admits replicas without hearing all. */
   public static final int ADMISSIONS_BY_MAJORITY = 8;
 
-
   public static final int NEWEST = 8;
 
   private Formats() {}

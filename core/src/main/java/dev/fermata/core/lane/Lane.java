@@ -299,7 +299,7 @@ public final class Lane implements Network.Receiver {
       case REPORT, IMAGE_RESPONSE -> jobs.onAnswer(node, packet);
       case GOSSIP -> onGossip(node, packet, false);
       case MEMBER_GOSSIP ->
- onGossip(node, packet.toBuilder().setGossip(packet.getMemberGossip()).build(), true);
+          onGossip(node, packet.toBuilder().setGossip(packet.getMemberGossip()).build(), true);
       default -> {} // Ignores a newer version's packet.
     }
   }

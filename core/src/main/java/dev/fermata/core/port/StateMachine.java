@@ -20,7 +20,8 @@ public interface StateMachine<C, R> {
   /**
    * Whether what the store holds after a {@link #save} depends on the commands alone, and not on
    * when the state machine was built, read or saved before. If so, followers write their leader's
-   * diffs, and build a state machine only to be elected or to bridge a gap between diffs.
+   * diffs, and build a state machine only to be elected or to bridge a gap between diffs. If not,
+   * the state must be a single key, since a repair may take its keys from several replicas.
    */
   default boolean savesAlike() {
     return false;

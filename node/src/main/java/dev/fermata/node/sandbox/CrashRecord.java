@@ -1,36 +1,30 @@
 package dev.fermata.node.sandbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * A file that lists the workflows that are blocking a lane, one a line, so that after a crash the
- * next process knows the suspects. It is memory-mapped and never synced: it need only survive the
- * process, and a wrong name only sends a workflow to a sandbox.
+ * next process knows the suspects. It is never synced: it need only survive the process, and a
+ * wrong name only sends a workflow to a sandbox.
  */
 public final class CrashRecord {
   private static final int BYTES = 16 << 10;
 
-  private final MappedByteBuffer file;
+  private final RandomAccessFile file;
   private final List<String> inherited;
 
   public CrashRecord(Path path) throws IOException {
     inherited = read(path);
-    try (var channel = FileChannel.open(path, CREATE, READ, WRITE)) {
-      // Allocate the blocks first: on a full disk, a write through a mapping kills the process.
-      channel.write(ByteBuffer.allocate(BYTES), 0);
-      file = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
-    }
+    // It is not mapped, since a write through the mapping of a file that was cut short is fatal.
+    file = new RandomAccessFile(path.toFile(), "rw");
+    file.write(new byte[BYTES]); // Allocates the blocks, for when the disk is full.
   }
 
   /** A file that cannot be read lists nobody, and is replaced. */
@@ -52,6 +46,11 @@ public final class CrashRecord {
   public void write(List<String> workflows) {
     var text = String.join("\n", workflows).getBytes(UTF_8);
     int length = Math.min(text.length, BYTES - 1);
-    file.put(length, (byte) 0).put(0, text, 0, length);
+    try {
+      file.seek(0);
+      file.write(Arrays.copyOf(Arrays.copyOf(text, length), length + 1));
+    } catch (IOException _) {
+      // The next process will have no suspects, as after a reboot.
+    }
   }
 }

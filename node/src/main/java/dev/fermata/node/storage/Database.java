@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -44,6 +46,7 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Disk.@Nullable Damage> damage = new AtomicReference<>();
+  private final AtomicBoolean stoppedCompacting = new AtomicBoolean();
   private boolean closed;
 
   /** Opens the database without a write-ahead log, so a write is durable only after a flush. */
@@ -120,8 +123,15 @@ final class Database implements Disk.Reader, AutoCloseable {
     };
   }
 
-  /** Returns whether the changes were made. Writes fail once a compaction has found damage. */
+  /**
+   * Returns whether the changes were made. Writes fail once a compaction has found damage. None
+   * follows one that was lost, so what can still be read is the state as of some earlier write.
+   */
   boolean write(List<Change> changes) {
+    Disk.Damage known = damage.get();
+    if (known != null && known.writesLost()) {
+      return false;
+    }
     return change(
         () -> {
           try (var batch = new WriteBatch(sizeOf(changes))) {
@@ -155,6 +165,20 @@ final class Database implements Disk.Reader, AutoCloseable {
             return true;
           }
         });
+  }
+
+  /** A compaction that meets the damage would make all later writes fail. */
+  void stopCompactingIfDamaged() {
+    use.readLock().lock();
+    try {
+      if (!closed && damage.get() != null && !stoppedCompacting.getAndSet(true)) {
+        db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+      }
+    } catch (RocksDBException _) {
+      // It could not save its options. Its next write or flush meets that fault too.
+    } finally {
+      use.readLock().unlock();
+    }
   }
 
   /** Lists the database's current files, except for its write-ahead log and its options. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -24,6 +25,10 @@ import org.slf4j.LoggerFactory;
  */
 final class DatabaseRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
+  /** RocksDB's words for reading a file, and for opening one in order to read it. */
+  private static final Pattern READING =
+      Pattern.compile("While reading|for random read|for sequentially reading");
 
   private DatabaseRecovery() {}
 
@@ -53,6 +58,9 @@ final class DatabaseRecovery {
    * it would begin afresh, and on some damage to the manifest it never returns.
    */
   private static @Nullable String faultBeforeOpening(Path folder) throws IOException {
+    if (Files.isRegularFile(folder)) {
+      return "it is not a folder";
+    }
     Path current = folder.resolve("CURRENT");
     if (!Files.exists(current)) {
       return holdsData(folder) ? "its file CURRENT is missing" : null;
@@ -111,7 +119,8 @@ final class DatabaseRecovery {
             || status.getCode() == Status.Code.NotFound
             || message.contains("No such file or directory")
             || message.contains("While pread")
-            || (message.contains("While reading") && LogFiles.isBadSector(message)));
+            || LogFiles.isOfTheWrongKind(message)
+            || (READING.matcher(message).find() && LogFiles.isBadSector(message)));
   }
 
   private static boolean holdsData(Path folder) throws IOException {

@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -41,6 +42,15 @@ record DirectIo(@Nullable OpenOption direct) {
 
   static long alignUp(long position) {
     return Math.ceilDiv(position, BLOCK_BYTES) * BLOCK_BYTES;
+  }
+
+  /** Opens a file for reading. One that refuses direct I/O is read through the page cache. */
+  FileChannel openToRead(Path file) throws IOException {
+    try {
+      return open(file, READ);
+    } catch (IOException _) {
+      return FileChannel.open(file, READ);
+    }
   }
 
   FileChannel open(Path file, OpenOption mode) throws IOException {

@@ -102,23 +102,37 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
       return;
     }
     try {
+      if (writer.segment().damaged.get()) {
+        moveOn();
+      }
       long began = System.nanoTime();
       writtenBytes.add(writer.append(changes));
       syncNanos.add(System.nanoTime() - began);
       syncs.increment();
       long length = writer.segment().length;
-      var ready = next;
       // Until the next segment is ready, this one grows. No sync waits for a file to be made.
-      if (length >= segmentBytes && ready != null) {
-        writer.moveTo(ready);
-        nextIsWanted = false;
-        next = null;
+      if (length >= segmentBytes && next != null) {
+        moveOn();
       } else if (length >= segmentBytes / 2 && !nextIsWanted) {
         nextIsWanted = true;
         cleaner.wake();
       }
     } catch (IOException e) {
       throw DiskFailure.halt(folder, e);
+    }
+  }
+
+  /** Goes on in the next segment, if that is ready. One whose file has vanished is made again. */
+  private void moveOn() throws IOException {
+    var ready = next;
+    if (ready != null) {
+      try {
+        writer.moveTo(ready);
+        nextIsWanted = false;
+      } catch (NoSuchFileException _) {
+        damageReports.report(ready.path, "it is missing");
+      }
+      next = null;
     }
   }
 
@@ -179,6 +193,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     }
     Path aside = SetAside.freeName(folder, group + ".entries");
     try {
+      Files.createDirectories(folder);
       try (var out = new BufferedOutputStream(Files.newOutputStream(aside))) {
         scan(from, to, (key, value) -> writeRecord(out, key, value));
       }
@@ -200,9 +215,12 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     }
   }
 
-  /** Returns whether a record of this group was found damaged, and clears that flag. */
+  /**
+   * Returns whether a record of this group was found damaged, and clears that flag. The replica
+   * then writes its records again, so it is told only once those will go to a sound file.
+   */
   boolean takeLoss(int group) {
-    return !groupsWithLosses.isEmpty() && groupsWithLosses.remove(group);
+    return !groupsWithLosses.isEmpty() && !needsNextSegment() && groupsWithLosses.remove(group);
   }
 
   boolean isEmpty() {
@@ -222,7 +240,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
   }
 
   boolean needsNextSegment() {
-    return next == null && nextIsWanted;
+    return next == null && (nextIsWanted || writer.segment().damaged.get());
   }
 
   void setNextSegment(LogSegment segment) {
@@ -267,7 +285,13 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
 
   /** Whether the error means damage. A permission error or a lack of descriptors does not. */
   static boolean isDamage(IOException e) {
-    return e instanceof NoSuchFileException || isBadSector(String.valueOf(e.getMessage()));
+    String message = String.valueOf(e.getMessage());
+    return e instanceof NoSuchFileException || isBadSector(message) || isOfTheWrongKind(message);
+  }
+
+  /** Whether a message says that a folder stands in the place of a file. */
+  static boolean isOfTheWrongKind(String message) {
+    return message.contains("Is a directory");
   }
 
   /**

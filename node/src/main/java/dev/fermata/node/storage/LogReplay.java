@@ -53,8 +53,17 @@ final class LogReplay {
 
   /** Must be given the segments in order. */
   void read(LogSegment segment) throws IOException {
-    if (Files.size(segment.path) > 0) {
-      readFrames(segment);
+    try {
+      if (!Files.isRegularFile(segment.path) || Files.size(segment.path) > 0) {
+        readFrames(segment);
+      }
+    } catch (IOException e) {
+      if (!LogFiles.isDamage(e) || Files.isRegularFile(segment.path)) {
+        throw e; // A sync that fails is no damage, but a disk that cannot be trusted.
+      }
+      foundGap = true;
+      segment.damaged.set(true);
+      damageReports.report(segment.path, "it cannot be opened");
     }
     index.add(segment);
   }

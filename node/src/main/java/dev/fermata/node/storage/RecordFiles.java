@@ -33,6 +33,9 @@ final class RecordFiles {
   synchronized byte @Nullable [] read(String name) throws IOException {
     Path file = folder.resolve(name);
     if (!Files.exists(file)) {
+      if (known.containsKey(name)) {
+        damageReports.report(file, "it is missing");
+      }
       return null;
     }
     BytesValue record;
@@ -66,6 +69,9 @@ final class RecordFiles {
     Path next = Files.createDirectories(folder).resolve(name + ".next");
     Files.write(next, Checksummed.seal(BytesValue.of(ByteString.copyFrom(value))));
     sync(next, WRITE);
+    if (Files.isDirectory(folder.resolve(name))) {
+      SetAside.move(folder.resolve(name), name);
+    }
     Files.move(next, folder.resolve(name), ATOMIC_MOVE);
     sync(folder, READ);
     known.put(name, value);

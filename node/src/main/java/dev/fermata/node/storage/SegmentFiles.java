@@ -2,6 +2,7 @@ package dev.fermata.node.storage;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.util.function.Predicate.not;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +47,10 @@ final class SegmentFiles {
   /** Durably makes the next segment's file. Without a spare, it grows as it is written. */
   LogSegment create() throws IOException {
     var segment = LogSegment.create(folder, ++lastNumber);
-    spares.removeIf(Files::notExists);
+    if (Files.notExists(folder)) {
+      RecordFiles.sync(Files.createDirectories(folder).resolve(".."), READ);
+    }
+    spares.removeIf(not(Files::isRegularFile));
     if (spares.isEmpty()) {
       Files.createFile(segment.path);
     } else {

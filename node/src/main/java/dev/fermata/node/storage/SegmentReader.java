@@ -1,7 +1,5 @@
 package dev.fermata.node.storage;
 
-import static java.nio.file.StandardOpenOption.READ;
-
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -31,7 +29,7 @@ final class SegmentReader implements AutoCloseable {
     this.length = segment.length;
     this.afterRead = afterRead;
     try {
-      this.file = io.open(segment.path, READ);
+      this.file = io.openToRead(segment.path);
     } catch (IOException e) {
       arena.close();
       throw e;

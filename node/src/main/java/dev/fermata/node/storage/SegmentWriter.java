@@ -35,7 +35,7 @@ final class SegmentWriter implements AutoCloseable {
   private final LogFrame.Encoder encoder = new LogFrame.Encoder();
   private final ByteBuffer buffer = DirectIo.buffer(Arena.ofAuto(), BUFFER_BYTES);
   private final int zeroBlocks;
-  private LogSegment segment;
+  private volatile LogSegment segment;
   private FileChannel file;
   private long fileBytes;
   private double meanBatchBytes;
@@ -59,14 +59,17 @@ final class SegmentWriter implements AutoCloseable {
     index.add(first);
   }
 
+  /** Any thread may ask. */
   LogSegment segment() {
     return segment;
   }
 
+  /** Changes nothing if the file cannot be opened. */
   void moveTo(LogSegment next) throws IOException {
+    var opened = io.open(next.path, WRITE);
     file.close();
     segment = next;
-    file = io.open(next.path, WRITE);
+    file = opened;
     fileBytes = file.size();
     bufferAt = 0;
     index.add(next);

@@ -272,6 +272,10 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     }
   }
 
+  void stopCompacting(int group) {
+    generationsOf(group).forEach(generation -> generation.database.stopCompactingIfDamaged());
+  }
+
   void flush(int group) {
     generationsOf(group).forEach(generation -> generation.database.flush());
   }

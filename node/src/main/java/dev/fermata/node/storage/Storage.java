@@ -281,6 +281,11 @@ public final class Storage implements NodeRecords, AutoCloseable {
     }
 
     @Override
+    public void stopCompacting(int group) {
+      state.stopCompacting(group);
+    }
+
+    @Override
     public void keepLog(int group) {
       log.setAside(group);
     }

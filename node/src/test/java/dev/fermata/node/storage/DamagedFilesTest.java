@@ -14,10 +14,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,7 +48,8 @@ class DamagedFilesTest {
     CUT_SHORT,
     FLIPPED,
     ZEROED,
-    UNREADABLE
+    UNREADABLE,
+    A_FOLDER
   }
 
   @TempDir Path root;
@@ -62,7 +69,124 @@ class DamagedFilesTest {
       var _ = storage.read("view");
       var disk = storage.diskFor(Runnable::run);
       assertThat(StateStore.headIn(disk.state(), SOUND)).isNotNull();
+      if (!isUnused(files) && !looksLikeAnOlderDisk(files, harm)) {
+        expectReport(storage);
+      }
       replaceState(disk);
+      storage.write("view", new byte[1]);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("harms")
+  void aRunningNodeReportsItAndGoesOn(String files, Harm harm) throws IOException {
+    try (var storage = Storage.open(root)) {
+      fill(storage);
+      inflict(harm, find(files));
+      var disk = storage.diskFor(Runnable::run);
+      if (!isUnused(files)) {
+        expectReport(storage);
+      }
+      if (files.startsWith("state") && !isUnused(files)) {
+        await("the replica is told", () -> disk.stateDamage(HURT, 7) != null);
+      } else if (files.startsWith("log")) {
+        await("a replica is told", () -> disk.takeLogLoss(HURT) || disk.takeLogLoss(SOUND));
+      } else if (files.startsWith("node")) {
+        await("it is written again", () -> Storage.peek(root, "view") != null);
+      }
+      assertThat(disk.stateDamage(SOUND, 7)).isNull();
+      replaceState(disk);
+    }
+    expectTheRepairToLast();
+  }
+
+  @Test
+  void aRunningNodeGoesOnWithoutItsLogFolder() throws IOException {
+    try (var storage = Storage.open(root)) {
+      fill(storage);
+      remove("log");
+      var disk = storage.diskFor(Runnable::run);
+      expectReport(storage);
+      await("the replica is told", () -> disk.takeLogLoss(HURT));
+      replaceState(disk);
+    }
+    expectTheRepairToLast();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void theLogFindsANextSegmentThoughItsFolderIsRemoved(int writesBefore) throws IOException {
+    var value = new byte[8 << 10];
+    new Random(1).nextBytes(value);
+    List<Change> changes = List.of(new Change.Put(Keys.of(HURT, 1), value));
+    try (var log = new LogFiles(root.resolve("log"), 16 * value.length, new DamageReports())) {
+      IntStream.range(0, writesBefore).forEach(_ -> log.write(changes));
+      await("the next segment is ready", () -> !log.needsNextSegment());
+      remove("log");
+      await(
+          "a write can be read",
+          () -> {
+            log.write(changes);
+            return Files.exists(root.resolve("log")) && log.get(Keys.of(HURT, 1)) != null;
+          });
+    }
+  }
+
+  @Test
+  void aDamagedStateTakesWritesWhileItWaitsForItsRepair() throws IOException {
+    try (var storage = Storage.open(root)) {
+      fill(storage);
+      inflict(Harm.FLIPPED, find("state/1-1-7/*.sst"));
+      expectReport(storage);
+      var disk = storage.diskFor(Runnable::run);
+      await("the replica is told", () -> disk.stateDamage(HURT, 7) != null);
+      disk.stopCompacting(HURT);
+      IntStream.range(0, 50).forEach(_ -> save(disk, HURT, 7));
+      assertThat(disk.stateDamage(HURT, 7).writesLost()).isFalse();
+    }
+  }
+
+  /** RocksDB writes these anew at each start. */
+  private static boolean isUnused(String files) {
+    return files.contains("IDENTITY") || files.contains("OPTIONS");
+  }
+
+  /** No file can show that these held more. A replica finds that out as it does for an old disk. */
+  private static boolean looksLikeAnOlderDisk(String files, Harm harm) {
+    return switch (harm) {
+      case MISSING -> !files.startsWith("state");
+      case EMPTY, ZEROED, FLIPPED -> files.startsWith("log");
+      case CUT_SHORT -> files.startsWith("log") || files.contains("MANIFEST");
+      case UNREADABLE -> files.startsWith("log"); // The stand-in for a bad sector has no length.
+      case A_FOLDER -> false;
+    };
+  }
+
+  private static void expectReport(Storage storage) {
+    storage.scrub(1L << 40, Duration.ofMillis(1));
+    await("it is reported", () -> storage.health().damageFound() > 0);
+  }
+
+  private void expectTheRepairToLast() {
+    try (var storage = Storage.open(root)) {
+      var disk = storage.diskFor(Runnable::run);
+      assertThat(StateStore.headIn(disk.state(), SOUND)).isNotNull();
+      assertThat(StateStore.headIn(disk.state(), HURT).getGeneration()).isEqualTo(8);
+      assertThat(disk.log().get(Keys.of(HURT, 8))).as("what was logged afterwards").isNotNull();
+    }
+  }
+
+  private static void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime()).as("gave up waiting until " + what).isLessThan(deadline);
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  private void remove(String folder) throws IOException {
+    try (var files = Files.walk(root.resolve(folder))) {
+      files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
     }
   }
 
@@ -71,9 +195,7 @@ class DamagedFilesTest {
   void aRunningNodeGoesOnWithoutAFolder(String folder) throws IOException {
     fill();
     try (var storage = Storage.open(root)) {
-      try (var files = Files.walk(root.resolve(folder))) {
-        files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
-      }
+      remove(folder);
       replaceState(storage.diskFor(Runnable::run));
       storage.write("view", new byte[1]);
     }
@@ -131,13 +253,26 @@ class DamagedFilesTest {
     assertThat(new CrashRecord(file).inherited()).isEmpty();
   }
 
+  @Test
+  void aCrashRecordMayBeEmptiedWhileItIsInUse() throws IOException {
+    Path file = root.resolve("slow-workflows");
+    var record = new CrashRecord(file);
+    inflict(Harm.EMPTY, file);
+    record.write(List.of("a", "b"));
+    assertThat(new CrashRecord(file).inherited()).containsExactly("a", "b");
+  }
+
   private void fill() {
     try (var storage = Storage.open(root)) {
-      var disk = storage.diskFor(Runnable::run);
-      storage.write("view", new byte[100]);
-      save(disk, HURT, 7);
-      save(disk, SOUND, 7);
+      fill(storage);
     }
+  }
+
+  private static void fill(Storage storage) {
+    var disk = storage.diskFor(Runnable::run);
+    storage.write("view", new byte[100]);
+    save(disk, HURT, 7);
+    save(disk, SOUND, 7);
   }
 
   /** What a repair does: it writes a new generation, and deletes the old one. */
@@ -182,16 +317,19 @@ class DamagedFilesTest {
 
   private static void inflict(Harm harm, Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    Files.delete(file);
+    if (EnumSet.of(Harm.MISSING, Harm.UNREADABLE, Harm.A_FOLDER).contains(harm)) {
+      Files.delete(file); // Other harm is done in place, where an open file meets it.
+    }
     switch (harm) {
       case MISSING -> {}
-      case EMPTY -> Files.createFile(file);
-      case CUT_SHORT -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+      case EMPTY -> Files.write(file, new byte[0]);
+      case CUT_SHORT -> Files.write(file, Arrays.copyOf(bytes, Math.min(bytes.length / 2, 4_100)));
       case FLIPPED -> {
         bytes[Math.min(bytes.length / 2, 40)] ^= 1;
         Files.write(file, bytes);
       }
       case ZEROED -> Files.write(file, new byte[bytes.length]);
+      case A_FOLDER -> Files.createDirectory(file);
       case UNREADABLE -> {
         assumeTrue(Files.exists(BAD_SECTOR));
         Files.createSymbolicLink(file, BAD_SECTOR);

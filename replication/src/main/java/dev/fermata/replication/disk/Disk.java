@@ -83,6 +83,12 @@ public interface Disk {
   /** Sets a copy of a group's log entries aside for an operator, for the same reason. It blocks. */
   default void keepLog(int group) {}
 
+  /**
+   * Stops the background work on a group's damaged generations, which will be replaced. That work
+   * could meet the damage, and make them lose writes. It blocks.
+   */
+  default void stopCompacting(int group) {}
+
   /** Calls back once all of a group's state that was readable at this call is durable. */
   void flushState(int group, Runnable durable);
 

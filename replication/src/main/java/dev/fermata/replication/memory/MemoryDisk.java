@@ -1,5 +1,7 @@
 package dev.fermata.replication.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -201,6 +204,17 @@ public final class MemoryDisk {
     }
     rotten.add(victim);
     return true;
+  }
+
+  /** Like {@link #rotState}, for the sound entries that pass a test of their key and value. */
+  public void rotState(BiPredicate<byte[], byte[]> chosen) {
+    for (byte[] key : state.keys()) {
+      if (!state.isRotten(key) && chosen.test(key, requireNonNull(state.get(key)))) {
+        state.rot(key);
+        flushedState.rot(key);
+        rotten.add(Generation.of(key));
+      }
+    }
   }
 
   /** One record of the log is lost while the process runs on, and the disk notices at once. */

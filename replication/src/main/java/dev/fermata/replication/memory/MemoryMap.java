@@ -66,6 +66,11 @@ final class MemoryMap implements Disk.View {
   }
 
   @SuppressWarnings("ReferenceEquality")
+  boolean isRotten(byte[] key) {
+    return entries.get(key) == ROTTEN;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
   private static byte[] checked(byte[] value) {
     if (value == ROTTEN) {
       throw new Disk.UnreadableException("a block fails its checksum");

@@ -21,7 +21,13 @@ import org.slf4j.LoggerFactory;
  * beside the state in use. It asks for each chunk after the previous one is written, so a copy of
  * any size needs one chunk of heap.
  *
- * <p>Invariant: the state in use is replaced only by a copy that is complete.
+ * <p>The source may be damaged too. So a repair also has <i>stand-ins</i>, which freeze their
+ * states at the same moment, and are asked for any chunk that does not come. Replicas mostly save
+ * at the same indexes, since followers take their leader's diffs. If they did not, the copy is
+ * tried again.
+ *
+ * <p>Invariant: the state in use is replaced only by a copy that is complete, and whose chunks are
+ * all from states at the same index.
  */
 public final class CopyReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(CopyReceiver.class);
@@ -32,9 +38,12 @@ public final class CopyReceiver {
 
   private final Host host;
   private final int group;
+  private final List<String> standIns;
   private final long generation;
   private final Consumer<StateHead> complete;
   private final long beganAt;
+  private String lastSender;
+  private long asksAllAt;
   private Fetch wanted;
   private long appliedIndex;
   private long progressAt;
@@ -49,11 +58,18 @@ public final class CopyReceiver {
    * @param atLeast a source whose state is below this index does not answer
    */
   public CopyReceiver(
-      Host host, int group, String source, long atLeast, Consumer<StateHead> complete) {
+      Host host,
+      int group,
+      String source,
+      List<String> standIns,
+      long atLeast,
+      Consumer<StateHead> complete) {
     this.host = host;
     this.group = group;
     this.source = source;
+    this.standIns = standIns;
     this.complete = complete;
+    lastSender = source;
     generation = host.uniqueNumber();
     wanted = Fetch.newBuilder().setCopy(generation).setAtLeast(atLeast).build();
     beganAt = host.now();
@@ -61,17 +77,19 @@ public final class CopyReceiver {
     ask();
   }
 
-  public void onChunk(ByteString sealed) {
+  public void onChunk(String sender, ByteString sealed) {
     Chunk chunk = Checksummed.open(sealed.toByteArray(), Chunk.parser());
     if (chunk == null
         || writing
         || chunk.getCopy() != generation
         || chunk.getNumber() != wanted.getNumber()
-        // A source that has restarted answers a repeated first request from a later state.
+        || (chunk.getNumber() == 0 && !sender.equals(source))
+        // A stand-in may be at another index, and so may a source that has restarted.
         || (chunk.getNumber() > 0 && chunk.getApplied().getIndex() != appliedIndex)) {
       return;
     }
     appliedIndex = chunk.getApplied().getIndex();
+    lastSender = sender;
     if (receivedBytes == 0) {
       LOG.info("Group {}: copying the state at index {} from {}", group, appliedIndex, source);
       host.count(ReplicaEvent.COPY_STARTED);
@@ -113,11 +131,20 @@ public final class CopyReceiver {
                 (host.now() - progressAt) / 2,
                 host.timings.raft().copyRetryMillis,
                 host.timings.raft().minCopyTimeoutMillis / 2);
-    host.send(source, group, Envelope.newBuilder().setFetch(wanted).build(), false);
+    var fetch = Envelope.newBuilder().setFetch(wanted).build();
+    if (host.now() < asksAllAt) {
+      host.send(lastSender, group, fetch, false);
+      return;
+    }
+    // Whoever is not asked for long lets its frozen state go.
+    asksAllAt = host.now() + host.timings.raft().minCopyTimeoutMillis / 2;
+    host.send(source, group, fetch, false);
+    standIns.forEach(standIn -> host.send(standIn, group, fetch, false));
   }
 
   public void tick() {
     if (!writing && host.now() >= retryAt) {
+      asksAllAt = 0;
       ask();
     }
   }

@@ -41,6 +41,13 @@ public final class CopySender {
         view.close();
       }
     }
+
+    void endRead() {
+      busy = false;
+      if (dropped) {
+        view.close();
+      }
+    }
   }
 
   private final Host host;
@@ -83,31 +90,20 @@ public final class CopySender {
     copy.askedAt = host.now();
     copy.beganAt = fetch.getNumber() == 0 ? copy.askedAt : copy.beganAt;
     host.loop.offload(
-        () -> tryToRead(copy, fetch),
+        () -> read(copy, fetch),
         chunk -> {
           if (chunk.isPresent()) {
             host.copies.pace(() -> send(receiver, copy, chunk.get()));
           } else {
-            copies.remove(receiver, copy);
-            copy.view.close();
+            copy.endRead(); // The view stays, for the keys after the damage.
           }
         });
   }
 
-  /** Empty if the state is damaged. The disk reports the damage to the replica separately. */
-  private Optional<Envelope> tryToRead(Copy copy, Fetch fetch) {
-    try {
-      return Optional.of(read(copy, fetch));
-    } catch (Disk.UnreadableException _) {
-      return Optional.empty();
-    }
-  }
-
   /** Returns how many bytes it sent. */
   private int send(String receiver, Copy copy, Envelope chunk) {
-    copy.busy = false;
+    copy.endRead();
     if (copy.dropped) {
-      copy.view.close();
       return 0;
     }
     var envelope = chunk.toBuilder();
@@ -118,8 +114,11 @@ public final class CopySender {
     return chunk.getChunk().size();
   }
 
-  /** Runs on another thread. */
-  private Envelope read(Copy copy, Fetch fetch) {
+  /**
+   * Runs on another thread. A chunk ends before any damage, and there is none if it would begin
+   * with some. The disk reports the damage to the replica separately.
+   */
+  private Optional<Envelope> read(Copy copy, Fetch fetch) {
     var chunk =
         Chunk.newBuilder()
             .setCopy(copy.number)
@@ -128,18 +127,26 @@ public final class CopySender {
             .setLast(true);
     long generation = copy.head.getGeneration();
     long[] bytes = {0};
-    copy.view.scan(
-        Keys.of(group, generation, fetch.getFrom().toByteArray()),
-        Keys.of(group, generation + 1),
-        (key, value) -> {
-          chunk.addKeys(UnsafeByteOperations.unsafeWrap(Keys.withoutPrefix(key)));
-          chunk.addValues(UnsafeByteOperations.unsafeWrap(value));
-          bytes[0] += key.length + value.length;
-          chunk.setLast(bytes[0] < host.settings.batchBytes());
-          return chunk.getLast();
-        });
+    try {
+      copy.view.scan(
+          Keys.of(group, generation, fetch.getFrom().toByteArray()),
+          Keys.of(group, generation + 1),
+          (key, value) -> {
+            chunk.addKeys(UnsafeByteOperations.unsafeWrap(Keys.withoutPrefix(key)));
+            chunk.addValues(UnsafeByteOperations.unsafeWrap(value));
+            bytes[0] += key.length + value.length;
+            chunk.setLast(bytes[0] < host.settings.batchBytes());
+            return chunk.getLast();
+          });
+    } catch (Disk.UnreadableException _) {
+      if (chunk.getKeysCount() == 0) {
+        return Optional.empty();
+      }
+      chunk.setLast(false);
+    }
     byte[] sealed = Checksummed.seal(chunk.build());
-    return Envelope.newBuilder().setChunk(UnsafeByteOperations.unsafeWrap(sealed)).build();
+    return Optional.of(
+        Envelope.newBuilder().setChunk(UnsafeByteOperations.unsafeWrap(sealed)).build());
   }
 
   /** The index above which some receiver will need the log. */

@@ -46,6 +46,7 @@ public final class StateStore implements Store {
   private Overlay unsaved;
   private boolean saving;
   private boolean closed;
+  private boolean metDamage;
   private long savedIndex;
   private long flushedIndex;
   private @Nullable String readFailure;
@@ -156,7 +157,25 @@ public final class StateStore implements Store {
 
   private DamagedStoreException failedRead(Disk.UnreadableException cause) {
     giveUp(String.valueOf(cause.getMessage()));
+    metDamage = true;
     return new DamagedStoreException(cause, stopMachine);
+  }
+
+  /** Whether only a read has failed, so that a new machine could go on from the last save. */
+  public boolean canBeReopened() {
+    Disk.Damage damage = host.disk.stateDamage(group, generation);
+    return metDamage && (damage == null || !damage.writesLost());
+  }
+
+  /** The head of the last save, or null if the disk has none of this generation. */
+  public @Nullable StateHead savedHead() {
+    StateHead head = headIn(host.disk.state(), group);
+    return head != null && head.getGeneration() == generation ? head : null;
+  }
+
+  /** Takes the place of a store of the same generation, whose last saves may not be flushed. */
+  public void succeed(StateStore earlier) {
+    flushedIndex = earlier.flushedIndex;
   }
 
   public long unsavedBytes() {

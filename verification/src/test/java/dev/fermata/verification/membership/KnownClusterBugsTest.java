@@ -1,5 +1,6 @@
 package dev.fermata.verification.membership;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -66,6 +67,41 @@ class KnownClusterBugsTest {
     fleet.kill("n3");
     fleet.dropped = (_, _) -> false;
     assertReadable(fleet, "n1");
+  }
+
+  /** Compactions meet the damage of two replicas before either repair has had an answer. */
+  @Test
+  @KnownBug(number = 66, failsWith = "all damage is repaired")
+  void aShardOutlivesDamageOnEachReplicaThoughTwoNoLongerTakeWrites() {
+    expectRepairOfAll(Set.of("n1", "n2"));
+  }
+
+  @Test
+  void aShardOutlivesDamageOnEachReplicaThoughOneNoLongerTakesWrites() {
+    expectRepairOfAll(Set.of("n1"));
+  }
+
+  private static void expectRepairOfAll(Set<String> losingWrites) {
+    var fleet = Fleet.founded(1, 3, 1, 3);
+    var nodes = List.of("n1", "n2", "n3");
+    var client = fleet.node("n1").lane(1).clientService();
+    for (var node : nodes) {
+      fleet.<Outcome<Status>>await(then -> client.transact(node, note("rots on " + node), then));
+    }
+    fleet.scheduler.runFor(40_000);
+    for (var node : nodes) {
+      var disk = fleet.machines.get(node).disk;
+      disk.rotState((key, _) -> new String(key, ISO_8859_1).contains("rots on " + node));
+      assertThat(disk.hasRot()).isTrue();
+    }
+
+    for (var node : nodes) {
+      fleet.machines.get(node).disk.scrub(losingWrites.contains(node));
+    }
+    fleet.scheduler.runFor(120_000);
+    assertThat(fleet.machines.values())
+        .as("all damage is repaired")
+        .noneMatch(machine -> machine.disk.hasRot());
   }
 
   /** Routes are forgotten after 4 s here, in place of 20 s, which is less than a poll waits. */

@@ -78,8 +78,8 @@ final class Operator {
   }
 
   /**
-   * A control group of one voter waits, after a reboot, for every node that it knows of. Its disk is
-   * trusted only if all the nodes that it still names are gone for good.
+   * A control group of one voter waits, after a reboot, for every node that it knows of. Its disk
+   * is trusted only if all the nodes that it still names are gone for good.
    */
   private void trustALoneVoterThatAwaitsOnlyTheGone() {
     for (var computer : fleet.all()) {
