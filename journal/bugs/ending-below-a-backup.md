@@ -16,7 +16,7 @@ Before a seal, the home fetches a position and logs it as a fence. From then on 
 So each such ending is either in the tail, or above the backup. The fence is stored, so it outlasts elections and splits.
 The tail keeps all the commands that led to an ending below the position, and leaves out a refused ending that came after the cut.
 
-Left: a read-only workflow cannot be moved to a later position. That is known issue 81, for which no fix is possible.
+Left: a read-only workflow that has waited since its snapshot cannot be moved to a later position. That is known issue 81, for which no fix is possible.
 
 ## Test
 

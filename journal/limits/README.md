@@ -20,6 +20,6 @@ the README's [known issues](../../README.md#known-issues), with a test that is e
 | T12 | Clients that never back off can keep a cold cluster overloaded | Fixed: see [bug 73](../bugs/73-cold-cluster-stays-overloaded.md). |
 | [T13](T13-cuts-beyond-one-relay.md) | Commits wait across a cut that one relay cannot mend | No promise is broken. |
 | [T14](T14-ids-after-the-retention.md) | After `--outcome-retention` an id runs again | Fixed for the cluster's own starts. For a client's, no fix is possible within a retention. Known issue 80. |
-| [T15](T15-ending-below-a-backup.md) | A workflow that changed no tuple comes back from a backup as running | Fixed, but for read-only workflows, where no fix is possible. Known issue 81. |
+| [T15](T15-ending-below-a-backup.md) | A workflow that changed no tuple comes back from a backup as running | Fixed, but for read-only workflows that wait, where no fix is possible. Known issue 81. |
 | [T16](T16-trusted-disks.md) | A trusted disk votes without catching up | The operator's choice. |
 | T17 | Nothing is read without the control group's majority | See [bug 62](../bugs/62-control-group-without-majority.md). |

@@ -1,6 +1,6 @@
 # T15. A workflow that changed no tuple comes back from a backup as running
 
-**Fixed, but for read-only workflows, where no fix is possible. Known issue 81.**
+**Fixed, but for read-only workflows that wait, where no fix is possible. Known issue 81.**
 
 [A fence](../bugs/ending-below-a-backup.md) now makes every such workflow end either in the backup or above its position.
 

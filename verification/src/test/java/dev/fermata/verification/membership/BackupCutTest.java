@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Cuts a backup through commits, cancels and chains of workflows that are all in flight, in virtual
@@ -50,7 +50,7 @@ class BackupCutTest {
   private static final int LEGS = 20;
   private static final ByteString JAR = Program.pack(List.of(Waiting.class));
 
-  private static final ByteString NAPPER = Program.pack(List.of(Napper.class));
+  private static final ByteString IDLERS = Program.pack(List.of(Napper.class, Tally.class));
 
   private final Map<String, Ending> endings = new LinkedHashMap<>();
   private final List<Piece> pieces = new ArrayList<>();
@@ -103,21 +103,21 @@ class BackupCutTest {
 
   /** Its worker has its position, and the append that says so is held up until after the backup. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWorkflowThatChangesNoTupleDoesNotEndBelowABackupThatLacksIt(boolean leadsMove) {
+  @CsvSource({"nap, false", "nap, true", "glance, false"})
+  void aWorkflowThatChangesNoTupleDoesNotEndBelowABackupThatLacksIt(String type, boolean leadsMove) {
     var elsewhere = new HomePolicy(Duration.ofDays(1), Duration.ofDays(1), true);
     old = new Fleet(1, 3, new Shard.Settings(elsewhere));
     assertThat(old.found("n1", SHARDS, 3)).isInstanceOf(Outcome.Done.class);
     old.awaitRest();
-    this.<Admin.Deployed>done(old, then -> old.admin("n1").deploy(NAPPER, Map.of(), then));
+    this.<Admin.Deployed>done(old, then -> old.admin("n1").deploy(IDLERS, Map.of(), then));
     var held = new ArrayList<Ending>();
     old.dropped =
         (_, packet) -> {
           var append = packet.getRequest().getHome().getAppend();
           return append.getEnding().hasPosition() && held.add(append.getEnding());
         };
-    var input = json("{'seconds':%d}", 0);
-    this.<Status>done(old, then -> clientService(old).start("idle", "nap", input, "", then));
+    var input = json("{%s}", type.equals("nap") ? "'seconds':0" : "");
+    this.<Status>done(old, then -> clientService(old).start("idle", type, input, "", then));
     old.awaitThat("it has a position", () -> !held.isEmpty());
 
     backUp();

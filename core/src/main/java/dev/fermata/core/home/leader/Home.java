@@ -279,7 +279,7 @@ public final class Home {
 
   private HomeResponse append(WorkflowState workflow, Append append) {
     var appended = Appended.newBuilder().setAccepted(workflow.isRepeat(append));
-    if (workflow.accepts(append) && !fence.stops(append)) {
+    if (workflow.accepts(append) && !fence.stops(append, workflow)) {
       appended.setAccepted(true);
       workflow.append(append, time);
       if (append.hasAttempt()) {

@@ -30,10 +30,13 @@ public final class BackupFence {
     store.put(Table.BACKUP_FENCE.first(), fence.toByteArray());
   }
 
-  /** A read-only workflow always passes, since it is ordered at its snapshot and has no other. */
-  public boolean stops(Append append) {
+  /**
+   * A read-only workflow is ordered at its snapshot. It can take another only while it has appended
+   * nothing, since no call has then rested on the first.
+   */
+  public boolean stops(Append append, WorkflowState workflow) {
     return append.getEnding().hasPosition()
-        && !append.getProgress().hasSnapshot()
+        && (workflow.isNew() || !append.getProgress().hasSnapshot())
         && SerialOrder.isBefore(append.getEnding().getPosition(), fence);
   }
 }
