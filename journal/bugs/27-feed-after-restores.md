@@ -20,7 +20,10 @@ the offset, its Raft term, its log index and its counter are all ones that the c
 
 What is left is the chance that two random numbers agree: about 1 in 10^16 for each term of the control group, while its log has under 16,000
 entries, and in proportion beyond. It [cannot be made 0](#why-a-chance-remains). A cluster that was restored before format 7 keeps its old offset, and the old chance,
-until it is next restored. Clusters that were each created by `init` share no history, and still cannot tell each other's positions apart.
+until it is next restored.
+
+From format 8 on, a cluster that is founded empty gets such an offset too, from its random id. It may take the place of one that was lost without a backup, and used to
+serve that one's readers its own changes. Two clusters that were both founded earlier still cannot tell each other's positions apart.
 
 ### Why a chance remains
 
@@ -39,11 +42,12 @@ So the two copies must never give out the same position, though all their inputs
 ## Test
 
 `RestoreFaultsTest.noCopyOfABackupAcceptsThePositionsOfAnother`, which failed before. `positionsOutlastElectionsAndARestore` checks the other direction.
+`aClusterThatIsFoundedAnewAcceptsNoPositionOrCursorOfTheOneBefore` fails without the offset at founding.
 `twoCopiesThatDrawTheSameOffsetRefuseEachOthersPositions` gives two copies the same random numbers, and is expected to fail.
 
 ## Cost
 
-Format 7: two fields in the view, and one in the manifest. A restored cluster's positions take about 6 bytes more. If the cluster that was
+Format 7: two fields in the view, and one in the manifest. A restored cluster's positions take about 6 bytes more. From format 8 on, those of every new cluster are as long: about 10 bytes more than without an offset. If the cluster that was
 backed up had itself been restored before format 7, a reader that was behind gets 410 too. A chain of restores, each from the last one's
 backup, has room for about 1,800, where it had room for 30,000, and loses one of its random bits with about every 350.
 

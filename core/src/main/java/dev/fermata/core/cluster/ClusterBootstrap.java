@@ -125,8 +125,8 @@ final class ClusterBootstrap {
           Why.INVALID,
           "%d replicas need as many nodes with storage, not %d".formatted(replicas, stores));
     } else {
-      var cluster = HexFormat.of().toHexDigits(jobs.loop.random().nextLong());
-      initialView = InitialView.of(cluster, nodes, shards, replicas);
+      long cluster = jobs.loop.random().nextLong();
+      initialView = InitialView.of(HexFormat.of().toHexDigits(cluster), nodes, shards, replicas);
       if (origin != null) {
         var offset = offsetAfter(origin);
         initialView =
@@ -136,6 +136,13 @@ final class ClusterBootstrap {
                 .setCounterOffset(offset.getCounter())
                 .setRestoring(true)
                 .setInitialShards(Math.min(origin.getInitialShards(), shards))
+                .build();
+      } else if (Formats.isOn(Formats.OFFSET_AT_FOUNDING, initialView)) {
+        var offset = RestoredPositions.firstOffset(cluster);
+        initialView =
+            initialView.toBuilder()
+                .setTermOffset(offset.getTerm())
+                .setCounterOffset(offset.getCounter())
                 .build();
       }
       firstNode = initialNodes.getFirst().getAskedAs();

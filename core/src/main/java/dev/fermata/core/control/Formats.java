@@ -127,6 +127,9 @@ public final class Formats {
   /** Candidates discard fenced votes, so a group of five admits replicas without hearing all. */
   public static final int ADMISSIONS_BY_MAJORITY = 8;
 
+  /** A cluster that was never restored adds a random offset to its positions too. */
+  public static final int OFFSET_AT_FOUNDING = 8;
+
   public static final int NEWEST = 8;
 
   private Formats() {}

@@ -103,10 +103,11 @@ final class ChangeMerge {
     var view = feed.router.view();
     if (RestoredPositions.mayBeLost(request.after(), position, view)) {
       var backup = SerialOrder.text(view.getOrigin().getPosition());
+      var began = view.hasOrigin() ? "restored from a backup at " + backup : "founded empty";
       finish(
           ChangeFeed.gone(
-              "This cluster was restored from a backup at %s, and does not continue the history of %s."
-                  .formatted(backup, SerialOrder.text(request.after()))));
+              "This cluster was %s, and does not continue the history of %s."
+                  .formatted(began, SerialOrder.text(request.after()))));
     } else if (isBefore(request.after(), position)) {
       beginRound(position);
     } else {

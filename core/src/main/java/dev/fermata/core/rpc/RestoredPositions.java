@@ -3,6 +3,7 @@ package dev.fermata.core.rpc;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.tuple.SerialOrder;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
@@ -12,10 +13,11 @@ import java.util.random.RandomGenerator;
  *
  * <p>Two restores of one backup know nothing of each other, so each draws an offset of 117 random
  * bits and adds it to all its positions. A position is accepted only if, without that offset, it is
- * one that the cluster can have reached. See journal/bugs/27-feed-after-restores.md.
+ * one that the cluster can have reached. A cluster that is founded empty has an offset too, since
+ * it may take the place of one that was lost. See journal/bugs/27-feed-after-restores.md.
  */
 public final class RestoredPositions {
-  /** The term of a position of a cluster that was never restored is below this. */
+  /** The term of a position of a cluster without an offset is below this. */
   private static final long GENERATION = 1L << 48;
 
   /** An offset's term is drawn from this part of the terms that are left. */
@@ -41,6 +43,11 @@ public final class RestoredPositions {
         .build();
   }
 
+  /** The offset for a cluster that is founded empty, given its random id. */
+  public static Position firstOffset(long cluster) {
+    return newOffset(Position.getDefaultInstance(), new SplittableRandom(cluster));
+  }
+
   /** What is added to the term of each new position, so that it sorts after the backup's. */
   public static long termOffset(View view) {
     return Math.max(view.getTermOffset(), view.getOrigin().getPosition().getTerm());
@@ -53,20 +60,26 @@ public final class RestoredPositions {
         .build();
   }
 
-  /** Whether the cluster was restored, and did not itself give out this position before now. */
+  /**
+   * Whether the cluster can tell that it did not give out this position before now. Unless it was
+   * restored, it leaves a position in the future to be refused as a bad request.
+   */
   public static boolean isForeign(Position position, Position now, View view) {
-    return view.getTermOffset() != 0 && !isBetween(offset(view), position, now);
+    return view.getTermOffset() != 0
+        && (view.hasOrigin() || SerialOrder.isBefore(position, now))
+        && !isBetween(offset(view), position, now);
   }
 
   /**
    * Whether the position may come from a history that this cluster does not continue. It knows its
-   * own positions, and its predecessor's up to the backup.
+   * own positions, its predecessor's up to the backup, and the beginning of all histories.
    */
   public static boolean mayBeLost(Position position, Position now, View view) {
     var backup = view.getOrigin().getPosition();
     boolean offsetIsKnown =
         view.hasBackupOffset() || Long.compareUnsigned(backup.getTerm(), GENERATION) < 0;
-    return isForeign(position, now, view)
+    return !position.equals(Position.getDefaultInstance())
+        && isForeign(position, now, view)
         && !(offsetIsKnown && isBetween(view.getBackupOffset(), position, backup));
   }
 
@@ -76,7 +89,7 @@ public final class RestoredPositions {
       return false;
     }
     if (offset.getCounter() == 0) {
-      return true; // It was never restored, or in an earlier format.
+      return true; // It was founded or restored in an earlier format.
     }
     long counter = position.getCounter() - offset.getCounter();
     long maxCounter = Math.max(MAX_COUNTER, latest.getCounter() - offset.getCounter());

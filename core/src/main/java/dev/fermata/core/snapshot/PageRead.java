@@ -111,7 +111,7 @@ final class PageRead {
             begin(now, firstShardQueryOf(0));
           } else if (shards.isFromAnotherHistory(cursor.getPosition(), now)) {
             var why =
-                "This cluster was restored, and that snapshot is another cluster's. Leave out"
+                "That snapshot is another cluster's, perhaps from before a restore. Leave out"
                     + " \"after\" to start a new one.";
             finish(new Outcome.Refused<>(Outcome.Why.GONE, why));
           } else if (isPossible(cursor, now)) {

@@ -34,8 +34,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Cuts a backup through commits, cancels and chains of workflows that are all in flight, in virtual
@@ -104,7 +104,8 @@ class BackupCutTest {
   /** Its worker has its position, and the append that says so is held up until after the backup. */
   @ParameterizedTest
   @CsvSource({"nap, false", "nap, true", "glance, false"})
-  void aWorkflowThatChangesNoTupleDoesNotEndBelowABackupThatLacksIt(String type, boolean leadsMove) {
+  void aWorkflowThatChangesNoTupleDoesNotEndBelowABackupThatLacksIt(
+      String type, boolean leadsMove) {
     var elsewhere = new HomePolicy(Duration.ofDays(1), Duration.ofDays(1), true);
     old = new Fleet(1, 3, new Shard.Settings(elsewhere));
     assertThat(old.found("n1", SHARDS, 3)).isInstanceOf(Outcome.Done.class);

@@ -147,6 +147,32 @@ class RestoreFaultsTest {
     }
   }
 
+  /** Nothing is restored: each cluster is lost, and an empty one takes its place. */
+  @Test
+  void aClusterThatIsFoundedAnewAcceptsNoPositionOrCursorOfTheOneBefore() {
+    for (int loss = 0; loss < 4; loss++) {
+      var lost = note("lost");
+      note("lost too");
+      var cursor = done(read(1, null)).next();
+
+      fleet = Fleet.founded(++seed, 3, 1, 3);
+      List.of("a", "b", "c", "d").forEach(this::note);
+
+      assertThat(changesAfter(lost)).isInstanceOf(Outcome.Refused.class);
+      assertThat(read(1, cursor)).isInstanceOf(Outcome.Refused.class);
+      assertThat(done(changesAfter(Position.getDefaultInstance())).commits()).hasSize(4);
+    }
+  }
+
+  @Test
+  void theFeedCanBeReadFromItsBeginningAfterRestores() {
+    for (var key : List.of("a", "b")) {
+      note(key);
+      restore(backUp());
+    }
+    assertThat(done(changesAfter(Position.getDefaultInstance())).commits()).hasSize(2);
+  }
+
   /** The same seed gives both copies the same random numbers. */
   @Test
   @KnownBug(number = 27, failsWith = "a position of the other copy")
