@@ -38,3 +38,7 @@ A crash between the deletion and the copy held. Nobody else has reviewed this re
 
 The new field of `Append`, and `lost_view` in [gossip](init-over-data.md), are sent whatever the format. A second reviewer read both against `ed741bd2`. Their numbers were unused, that build looks for unknown fields only in
 a shard's commands, and neither message is stored. A missing field means what that build always did. So a mixed cluster is safe.
+
+A third reviewer ran 300 random series of crashes, power cuts and cuts around the deletion, in groups of three and five. Nothing was lost, but six groups stopped for good with every node up.
+A rebooted follower did not count as holding the data until it was proven, and its proof waited for the replica without room. A follower now counts for what its present process has acknowledged, proven or not.
+`RoomTest.aReplicaWhoseDiskIsMostlyFullReturnsThoughAnotherAwaitsItsProof` failed before that, and 600 such series now pass.

@@ -86,8 +86,12 @@ final class FollowerProgress {
     return host.now() - answeredAt < host.timings.raft().leaderTimeoutMillis;
   }
 
+  /**
+   * Whether it holds what it has acknowledged. It need not be proven for that, and its proof may
+   * itself wait for a replica that lacks room.
+   */
   boolean isSound(Host host) {
-    return isUp(host) && proven && !repairing;
+    return isUp(host) && !repairing;
   }
 
   long silentMillis(long now) {

@@ -84,6 +84,22 @@ class RoomTest {
     s.expectWhole("ABC");
   }
 
+  /** B's proof waits for C, which makes room only once B holds a newer state. */
+  @Test
+  void aReplicaWhoseDiskIsMostlyFullReturnsThoughAnotherAwaitsItsProof() {
+    s.c.stop(MemoryDisk::cutPower);
+    limit(s.c, s.c.disk.usedBytes() * 10 / 7);
+    write(50);
+    s.a.restart(MemoryDisk::cutPower);
+    s.b.restart(MemoryDisk::cutPower);
+    s.c.start(false);
+    s.runFor(300);
+    s.b.restart(MemoryDisk::cutPower);
+    s.runFor(60_000);
+
+    s.expectWhole("ABC");
+  }
+
   @Test
   void aCopyThatCannotFitWaitsAndSaysSo() {
     long capacity = limit(s.c, s.c.disk.usedBytes() / 2);
