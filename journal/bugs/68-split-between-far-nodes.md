@@ -30,3 +30,6 @@ A second reviewer tried round trips of 300 and 500 ms, and 1% loss. It held. The
 the limit does not fall until the split is done: after many failed tries, a home that dies within a pause can hold the shard for that long, at most ten minutes.
 
 Another reviewer ran the simulation 89 times with resharding in every run, and pieces of 100 or 300 bytes. No run failed. Pieces were seldom sent again, so that path has had little exercise.
+
+A third reviewer split 2 shards into 5 between far nodes, 13 times, while a random node was cut off for up to 3 s again and again. All splits ended, and no put waited for 4 s.
+The limit that does not fall is no bug. It doubles only after a pause has used all of it, so no pause is over twice as long as one that a fault has already caused, and the guide says so.

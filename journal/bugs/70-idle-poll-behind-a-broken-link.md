@@ -23,3 +23,5 @@ After a link has healed unused, the first packets on it still go through the rel
 ## Review
 
 Read only, by a second reviewer, who found no fault.
+
+A third reviewer ran 24 polls of 60 s in virtual time. The link broke during the wait, or the possible relays were then cut off or killed, or the leader restarted. Each poll returned, within 75 s.

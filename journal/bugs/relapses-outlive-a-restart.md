@@ -24,3 +24,5 @@ One more field in the view (format 7).
 ## Review
 
 Read only: a second reviewer saw no fault in the change, and ran nothing aimed at it.
+
+A third reviewer made a node relapse four times in virtual time, until its return took 43 s. It was then restarted together with the control leader, or with all nodes, or wiped while that leader was cut off. Its next return took 8 to 11 s, about as its first did.
