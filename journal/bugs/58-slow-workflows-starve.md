@@ -17,11 +17,11 @@ After three failed checks in a row, a workflow queues for a turn as a refused at
 That did not cure the `takeAll` on real nodes. Its request for a turn had 50,000 claims, which the leader judged again whenever a hold ended. That stalled
 one leader after another, thirty in a minute. The request now has only a sample of each channel's tuples.
 
-What is left: a turn lasts at most two minutes. A workflow that runs for longer than that without waiting can still be overtaken.
+A shard lets a turn lapse after two minutes, in case its worker has died. From format 8, a worker renews a turn that must last longer.
 
 ## Test
 
-`StarvationTest` and `ReservedPartTest`.
+`StarvationTest`, `LongTurnTest` and `ReservedPartTest`.
 
 ## Cost
 
@@ -31,3 +31,6 @@ Writers to a channel wait while a slow workflow has its turn there, and until th
 
 A second reviewer ran up to four slow workflows at once, which counted and wrote four busy channels in different orders. Others slept, blocked, threw or were cancelled.
 All that could end did, and none left a turn behind. A small put waited for up to 20 s of virtual time meanwhile. That was in one JVM, with no worker that died.
+
+A third reviewer showed that the limit of two minutes still starved. Between far nodes, a workflow counted a busy channel and then made 3,000 reads. It had not ended after 40 minutes, and held up the channel's writers for
+most of that time. With renewals it commits at its fifth try, and so does one with 9,000 reads. The price is that writers wait for that whole try, which took 160 s and 480 s. `LongTurnTest` failed before.

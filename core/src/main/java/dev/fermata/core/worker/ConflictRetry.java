@@ -29,6 +29,8 @@ final class ConflictRetry {
   /** How much longer a turn may be than the one before, so that one stall counts for little. */
   private static final int MAX_TURN_GROWTH = 4;
 
+  private static final int RENEWALS_BEFORE_A_LAPSE = 4;
+
   private static final long NO_TRY = -1;
 
   private final Loop loop;
@@ -44,6 +46,7 @@ final class ConflictRetry {
   private long triedMillis;
   private long turnMillis;
   private Runnable stopQueueing = () -> {};
+  private Runnable stopRenewing = () -> {};
 
   ConflictRetry(String workflow, Loop loop, Router router) {
     this.loop = loop;
@@ -132,6 +135,7 @@ final class ConflictRetry {
   void leave() {
     stopQueueing.run();
     stopQueueing = () -> {};
+    stopRenewing.run();
     giveUpReservations();
     failedChecks = 0;
     tryBegan = NO_TRY;
@@ -140,14 +144,33 @@ final class ConflictRetry {
   }
 
   private void giveUpReservations() {
+    tellShards(Reservation.newBuilder().setDone(true));
+    reservations.clear();
+  }
+
+  /** A shard lets a turn lapse in case its worker has died, so a longer one must be renewed. */
+  private void renewFor(long leftMillis) {
+    stopRenewing.run();
+    long lapseMillis = loop.timings().commit().maxConflictTurnMillis;
+    if (leftMillis > lapseMillis && Formats.isOn(Formats.RENEWED_TURNS, router.view())) {
+      long gapMillis = lapseMillis / RENEWALS_BEFORE_A_LAPSE;
+      Runnable renew =
+          () -> {
+            tellShards(Reservation.newBuilder().setRenew(true));
+            renewFor(leftMillis - gapMillis);
+          };
+      stopRenewing = loop.after(gapMillis, renew)::cancel;
+    }
+  }
+
+  private void tellShards(Reservation.Builder news) {
     for (var part : reservations.values()) {
       if (router.isLeaderless(Groups.ofShard(part.getShard()))) {
         continue; // The next leader has no reservations, and such requests would pile up.
       }
-      var done = Reservation.newBuilder().setContender(contender).setPart(part).setDone(true);
-      router.askSpace(part.getShard(), SpaceRequest.newBuilder().setReservation(done), 0, _ -> {});
+      var request = SpaceRequest.newBuilder().setReservation(news.setContender(contender).setPart(part));
+      router.askSpace(part.getShard(), request, 0, _ -> {});
     }
-    reservations.clear();
   }
 
   private void fixAge(long wallMillis) {
@@ -182,6 +205,7 @@ final class ConflictRetry {
               stopQueueing = () -> {};
               if (response.getReservation().getGranted()) {
                 tryBegan = loop.millis();
+                renewFor(turnMillis);
                 var stale = response.getReservation().getStaleList();
                 granted.accept(
                     part.getClaimsList().stream()

@@ -22,7 +22,7 @@ public final class CommitTimings extends TimingGroup {
    */
   public final long firstLongTurnMillis = 100 * conflictTurnMillis;
 
-  /** The longest exclusive turn. A worker that dies may hold up its channels for this long. */
+  /** An exclusive turn lapses after this long unless it is renewed, as when its worker has died. */
   public final long maxConflictTurnMillis = 400 * conflictTurnMillis;
 
   /** The shortest backoff of a contender that its conflict queue has set aside. */

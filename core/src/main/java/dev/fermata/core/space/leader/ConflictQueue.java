@@ -65,10 +65,12 @@ final class ConflictQueue {
   void request(Reservation reservation, Consumer<ReservationOutcome> reply) {
     var contender = reservation.getContender();
     var earlier = queueEntries.get(contender.getWorkflow());
-    if (earlier != null) {
+    if (earlier != null && !reservation.getRenew()) {
       end(earlier);
+    } else if (earlier != null && earlier.state == QueueEntry.State.EXCLUSIVE) {
+      reserve(earlier);
     }
-    if (reservation.getDone() || queueEntries.size() >= MAX_ENTRIES) {
+    if (reservation.getDone() || reservation.getRenew() || queueEntries.size() >= MAX_ENTRIES) {
       reply.accept(ReservationOutcome.getDefaultInstance());
     } else {
       var channelParts = ChannelPart.of(reservation.getPart());
