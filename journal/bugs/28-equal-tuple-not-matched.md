@@ -15,7 +15,8 @@ An equality can carry an outline of the program's type. `Outlines` brings a stor
 numbers, sets, other names of fields and constants, and fields that are missing or undeclared, at any depth. Indexes are kept on that form, so such a match is still one look-up.
 
 What is left: a shard cannot run a record's constructor, so a value that the constructor changes is compared as it is stored. `exactly` of a record
-without components still matches only `{}`, since stock and money are counted so. A range does not see a field that is left out.
+without components still matches only `{}`, since stock and money are counted so. Both are known issues, with `KnownValueBugsTest`.
+A worker could fetch and decode the whole channel in place of the shard, but it would then have to claim all of it. Any record that checks its arguments would lose its indexes, and conflict with every writer.
 
 ## Test
 
@@ -44,3 +45,4 @@ A third reviewer tried ranges, dotted paths, waiting takes and 9 more spellings.
 
 - A client wrote `0.10000000000000001`, as C does. A workflow read 0.1, and then found that tuple *above* 0.1, and not between 0.1 and 0.1. So it went for floats, and for an enum constant's other names. Such ranges now carry an outline, which shards of format 7 already obey.
 - `where("payment.lastFour", …)` matched a `Cash` that had such a field, which it does not declare. The variant is now always tested.
+- A range missed a field that was stored under another name or left out, and so did the outer steps of a dotted path. `where("rates.PT1M", 1)` missed the key `PT60S`. An outline can now hold the steps to its value (format 8, for workflows of the fourth encoding). The test is `aPathLeadsToTheValueThatIsReadWithOrWithoutAnIndex`.

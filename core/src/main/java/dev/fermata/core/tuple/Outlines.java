@@ -25,7 +25,21 @@ public final class Outlines {
    */
   public static @Nullable Json valueAt(Json tuple, List<String> path, Outline outline) {
     var value = tuple.at(path);
+    for (var step : outline.getStepsList()) {
+      value = value instanceof Json.Fields(var fields) ? inside(fields, step) : null;
+    }
     return value == null ? null : normal(value, outline);
+  }
+
+  private static Json inside(Map<String, Json> fields, Outline.Step step) {
+    var names = step.getNamesList().stream().filter(fields::containsKey);
+    if (step.hasKey()) {
+      var keys = step.getKey().getTypes(0);
+      var wanted = key(step.getNames(0), keys);
+      names = fields.keySet().stream().filter(it -> key(it, keys).equals(wanted));
+    }
+    var value = names.findFirst().map(fields::get).orElse(Json.Literal.NULL);
+    return value == Json.Literal.NULL ? whenMissing(step.getWhenMissing()) : value;
   }
 
   public static Json normal(Json value, Outline outline) {
@@ -34,6 +48,11 @@ public final class Outlines {
 
   /** Throws an {@link IllegalArgumentException} if the outline is malformed. */
   public static void check(Outline outline) {
+    for (var step : outline.getStepsList()) {
+      require(step.getNamesCount() > 0 && (!step.hasKey() || step.getKey().getTypesCount() > 0));
+      check(step.getKey());
+      var _ = whenMissing(step.getWhenMissing());
+    }
     for (var type : outline.getTypesList()) {
       boolean hasItems = List.of(Kind.LIST, Kind.SET, Kind.MAP).contains(type.getKind());
       require(type.getKind() != Kind.UNRECOGNIZED);
@@ -41,7 +60,7 @@ public final class Outlines {
       for (var part : type.getPartsList()) {
         require(part.getType() >= 0 && part.getType() < outline.getTypesCount());
         require(hasItems || part.getNamesCount() > 0);
-        var _ = whenMissing(part);
+        var _ = whenMissing(part.getWhenMissing());
       }
     }
   }
@@ -75,7 +94,7 @@ public final class Outlines {
       var name = part.getNamesList().stream().filter(fields::containsKey).findFirst();
       var value = name.map(fields::get).orElse(Json.Literal.NULL);
       var read = normal(value, outline, part.getType());
-      if (read != Json.Literal.NULL && !read.equals(whenMissing(part))) {
+      if (read != Json.Literal.NULL && !read.equals(whenMissing(part.getWhenMissing()))) {
         normal.put(part.getNames(0), read);
       }
     }
@@ -159,8 +178,8 @@ public final class Outlines {
     return new Json.Decimal(new BigDecimal(digits));
   }
 
-  private static Json whenMissing(Outline.Part part) {
-    return part.getWhenMissing().isEmpty() ? Json.Literal.NULL : Json.parse(part.getWhenMissing());
+  private static Json whenMissing(ByteString json) {
+    return json.isEmpty() ? Json.Literal.NULL : Json.parse(json);
   }
 
   private static void require(boolean wellFormed) {

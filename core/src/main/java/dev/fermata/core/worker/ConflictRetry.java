@@ -168,7 +168,8 @@ final class ConflictRetry {
       if (router.isLeaderless(Groups.ofShard(part.getShard()))) {
         continue; // The next leader has no reservations, and such requests would pile up.
       }
-      var request = SpaceRequest.newBuilder().setReservation(news.setContender(contender).setPart(part));
+      var request =
+          SpaceRequest.newBuilder().setReservation(news.setContender(contender).setPart(part));
       router.askSpace(part.getShard(), request, 0, _ -> {});
     }
   }

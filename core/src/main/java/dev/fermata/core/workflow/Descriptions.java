@@ -15,6 +15,7 @@ import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.WorkflowSummary.Need;
 import dev.fermata.core.workflow.matching.Want;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.function.Function;
@@ -124,7 +125,7 @@ final class Descriptions {
     if (!pattern.getExact().isEmpty()) {
       return clip(pattern.getExact());
     }
-    if (pattern.getConditionsCount() == 1 && pattern.getConditions(0).getPathCount() == 0) {
+    if (pattern.getConditionsCount() == 1 && fieldOf(pattern.getConditions(0)).isEmpty()) {
       return clip(pattern.getConditions(0).getEqual());
     }
     return pattern.getConditionsCount() == 0
@@ -132,8 +133,14 @@ final class Descriptions {
         : "{" + some(pattern.getConditionsList(), Descriptions::condition) + "}";
   }
 
+  private static String fieldOf(Condition condition) {
+    var names = new ArrayList<>(condition.getPathList());
+    condition.getOutline().getStepsList().forEach(step -> names.add(step.getNames(0)));
+    return String.join(".", names);
+  }
+
   private static String condition(Condition condition) {
-    var field = String.join(".", condition.getPathList());
+    var field = fieldOf(condition);
     return switch (condition.getTestCase()) {
       case RANGE -> range(field, condition.getRange());
       case ONE_OF -> field + " is one of " + values(condition.getOneOf());

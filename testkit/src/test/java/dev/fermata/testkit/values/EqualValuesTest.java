@@ -86,6 +86,29 @@ class EqualValuesTest {
         .isEqualTo("[1,1,1,0,0,0]");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200, 1000})
+  void aPathLeadsToTheValueThatIsReadWithOrWithoutAnIndex(int others) {
+    put(
+        "trips",
+        "{'paid':{'kind':'card','last4':'1234'},'rates':{'PT60S':1},'names':{'1e1':'ten'}}");
+    put(
+        "trips",
+        """
+        {'payment':{'kind':'card','last_four':'1234'},'seats':0,'rates':{'PT1M':1},
+         'names':{'10':'ten'}}""");
+    for (int i = 1; i <= others; i++) {
+      put(
+          "trips",
+          """
+          {'paid':{'kind':'%s','last4':'%d234'},'seats':%d,'rates':{'PT1S':1},'names':{'1':'ten'}}"""
+              .formatted(i == 1 ? "Cash" : "card", i == 1 ? 1 : 3, i));
+    }
+
+    assertThat(run("trips", json("{'key':''}")).getResult().toStringUtf8())
+        .isEqualTo("[2,2,2,2,2,2]");
+  }
+
   @Test
   void aWorkflowTakesAnyValueThatWasWrittenWithAFurtherField() {
     for (int seed = 0; seed < 100; seed++) {

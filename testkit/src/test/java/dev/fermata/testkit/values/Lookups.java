@@ -1,5 +1,6 @@
 package dev.fermata.testkit.values;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Is;
@@ -46,7 +47,26 @@ final class Lookups {
 
   record Parcel(double length, float weight, Size size, Payment payment) {}
 
+  record Trip(
+      @JsonAlias("paid") Payment payment,
+      @Omittable int seats,
+      Map<Duration, Integer> rates,
+      Map<Integer, String> names) {}
+
   private Lookups() {}
+
+  /** Returns how many trips pass each of some tests of inner fields. */
+  @Workflow
+  static List<Long> trips(Flow flow, Key key) {
+    var trips = Channels.named("trips", Trip.class).at(key.key());
+    return List.of(
+        flow.count(trips.where("payment.lastFour", "1234")),
+        flow.count(trips.where("payment.lastFour", Is.between("1", "2"))),
+        flow.count(trips.where(Trip::seats, Is.atMost(0))),
+        flow.count(trips.where("rates.PT1M", 1)),
+        flow.count(trips.where("rates.PT1M", Is.atLeast(1))),
+        flow.count(trips.where("names.10", "ten")));
+  }
 
   /** Returns how many parcels are at the oldest one's values, beyond them, and paid by card. */
   @Workflow

@@ -108,12 +108,12 @@ final class Indexer {
     var step = channels.lackingIndex(pattern, true);
     if (step != null) {
       var anyValue = Range.newBuilder().setOrder(step.getOrder());
+      var condition = Condition.newBuilder().addAllPath(step.getPathList()).setRange(anyValue);
+      if (step.hasOutline()) {
+        condition.setOutline(step.getOutline());
+      }
       var field =
-          Pattern.newBuilder()
-              .setChannel(step.getChannel())
-              .addConditions(
-                  Condition.newBuilder().addAllPath(step.getPathList()).setRange(anyValue))
-              .build();
+          Pattern.newBuilder().setChannel(step.getChannel()).addConditions(condition).build();
       var _ = build(() -> channels.lackingIndex(field, true));
     }
   }

@@ -34,6 +34,7 @@ public final class Conditions {
 
   /**
    * @param part how the enclosing object names it, or null if that is not known
+   * @param steps how the program reads each name of the path
    * @param guards what must hold for the tuple to have this field at all
    */
   private record Field(
@@ -41,10 +42,27 @@ public final class Conditions {
       List<String> path,
       JsonType type,
       Outline.@Nullable Part part,
+      List<Outline.Step> steps,
       List<Condition> guards) {
 
     Field inner(String title, String name, JsonType type, Outline.@Nullable Part part) {
-      return new Field(title, append(path, name), type, part, guards);
+      var named = part == null ? Outline.Part.newBuilder().addNames(name).build() : part;
+      return inner(title, name, type, part, OutlineBuilder.toField(named));
+    }
+
+    Field inner(
+        String title, String name, JsonType type, Outline.@Nullable Part part, Outline.Step step) {
+      return new Field(title, append(path, name), type, part, append(steps, step), guards);
+    }
+
+    /** Whether the value is found under the written names alone. */
+    boolean hasOnePlace() {
+      return steps.stream()
+          .allMatch(it -> it.getNamesCount() == 1 && it.getWhenMissing().isEmpty() && !it.hasKey());
+    }
+
+    Outline outline() {
+      return OutlineBuilder.of(type).toBuilder().addAllSteps(steps).build();
     }
   }
 
@@ -57,10 +75,12 @@ public final class Conditions {
       };
 
   private final Encoding encoding;
+  private final boolean hasSteps;
   private final List<Condition> conditions = new ArrayList<>();
 
-  private Conditions(Encoding encoding) {
+  private Conditions(Channel<?> channel, Encoding encoding) {
     this.encoding = encoding;
+    this.hasSteps = channel.shared() && encoding.isAtLeast(Encoding.V3);
   }
 
   /**
@@ -73,13 +93,13 @@ public final class Conditions {
     if (hasOutlines(channel, encoding) && !RecordShape.of(record).components.isEmpty()) {
       return List.of(readAs(List.of(), OUTLINES.get(record), json));
     }
-    var all = new Conditions(encoding).equalTo(List.of(), JsonType.of(record), json);
+    var all = new Conditions(channel, encoding).equalTo(List.of(), JsonType.of(record), json);
     return all.size() == 1 && all.getFirst().hasEqual() && !hasNumber(json) ? List.of() : all;
   }
 
   /** Returns conditions for the tuples whose field passes the test. The name is a dotted path. */
   public static List<Condition> where(Channel<?> channel, String name, Is test, Encoding encoding) {
-    var builder = new Conditions(encoding);
+    var builder = new Conditions(channel, encoding);
     var field = builder.find(channel.type(), name);
     var conditions = new ArrayList<>(builder.passing(channel, field, test));
     if (hasOutlines(channel, encoding)) {
@@ -90,6 +110,10 @@ public final class Conditions {
 
   private List<Condition> passing(Channel<?> channel, Field field, Is test) {
     return switch (test) {
+      case Is.Equal(var value) when needsSteps(field) ->
+          List.of(readAs(List.of(), field.outline(), operand(field, value)));
+      case Is.Within within when needsSteps(field) ->
+          List.of(within(field, within).setOutline(field.outline()).build());
       case Is.Equal(var value) when hasOutlines(channel, encoding) && field.part != null ->
           readAs(field, field.part, operand(field, value));
       case Is.Equal(var value) -> equalTo(field.path, field.type, operand(field, value));
@@ -101,6 +125,10 @@ public final class Conditions {
         yield List.of(range.build());
       }
     };
+  }
+
+  private boolean needsSteps(Field field) {
+    return hasSteps && !field.hasOnePlace();
   }
 
   /** Throws if the path names a component that a record does not have. */
@@ -142,7 +170,9 @@ public final class Conditions {
   }
 
   private Field find(Class<?> record, String name) {
-    var field = new Field(record.getSimpleName(), List.of(), JsonType.of(record), null, List.of());
+    var field =
+        new Field(
+            record.getSimpleName(), List.of(), JsonType.of(record), null, List.of(), List.of());
     for (var step : name.split("\\.", -1)) {
       field = inside(field, step);
     }
@@ -157,9 +187,10 @@ public final class Conditions {
         var type = present(record.typeOf(component));
         yield outer.inner(title, component.name(encoding), type, OutlineBuilder.partOf(component));
       }
-      case MapOf(_, var value) ->
-          outer.inner(
-              title, name, present(value), Outline.Part.newBuilder().addNames(name).build());
+      case MapOf(var key, var value) -> {
+        var part = Outline.Part.newBuilder().addNames(name).build();
+        yield outer.inner(title, name, present(value), part, OutlineBuilder.toEntry(name, key));
+      }
       case SealedOf sealed when name.equals(sealed.discriminator()) ->
           outer.inner(title, name, JsonType.of(String.class), null);
       case SealedOf sealed -> inVariants(outer, sealed, name);
@@ -178,11 +209,16 @@ public final class Conditions {
     var names = Values.newBuilder();
     variants.forEach(it -> names.addValues(new Json.Text(sealed.nameOf(it.type())).canonical()));
     var guards = new ArrayList<>(outer.guards);
-    var discriminator = append(outer.path, sealed.discriminator());
-    guards.add(Condition.newBuilder().addAllPath(discriminator).setOneOf(names).build());
+    var kind = inside(outer, sealed.discriminator());
+    var guard = Condition.newBuilder().setOneOf(names);
+    guards.add(
+        (needsSteps(kind) ? guard.setOutline(kind.outline()) : guard.addAllPath(kind.path))
+            .build());
     var fields =
         variants.stream()
-            .map(it -> inside(new Field(outer.title, outer.path, it, null, guards), name))
+            .map(
+                it ->
+                    inside(new Field(outer.title, outer.path, it, null, outer.steps, guards), name))
             .toList();
     var first = fields.getFirst();
     boolean sameType =
@@ -190,7 +226,18 @@ public final class Conditions {
     return fields.stream().allMatch(first::equals)
         ? first
         : new Field(
-            first.title, first.path, sameType ? first.type : JsonType.UNKNOWN, null, guards);
+            first.title,
+            first.path,
+            sameType ? first.type : JsonType.UNKNOWN,
+            null,
+            append(outer.steps, anyOf(fields)),
+            guards);
+  }
+
+  /** The last step to a field that the variants name in different ways. */
+  private static Outline.Step anyOf(List<Field> fields) {
+    var names = fields.stream().flatMap(it -> it.steps.getLast().getNamesList().stream());
+    return Outline.Step.newBuilder().addAllNames(names.distinct().toList()).build();
   }
 
   /**
@@ -318,9 +365,9 @@ public final class Conditions {
     };
   }
 
-  private static List<String> append(List<String> path, String name) {
-    var longer = new ArrayList<>(path);
-    longer.add(name);
+  private static <T> List<T> append(List<T> list, T last) {
+    var longer = new ArrayList<>(list);
+    longer.add(last);
     return longer;
   }
 }

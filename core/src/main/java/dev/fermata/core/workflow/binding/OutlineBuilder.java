@@ -69,6 +69,24 @@ final class OutlineBuilder {
     return builder.build();
   }
 
+  /** The step to the entry of a map that has this key, in any spelling. */
+  static Outline.Step toEntry(String key, JsonType keys) {
+    var step = Outline.Step.newBuilder().addNames(key);
+    if (isExactNumber(keys)) {
+      var builder = new OutlineBuilder();
+      var _ = builder.numberKey(keys);
+      step.setKey(builder.build());
+    } else if (!hasOneForm(keys)) {
+      step.setKey(of(keys));
+    }
+    return step.build();
+  }
+
+  static Outline.Step toField(Outline.Part field) {
+    var step = Outline.Step.newBuilder().addAllNames(field.getNamesList());
+    return step.setWhenMissing(field.getWhenMissing()).build();
+  }
+
   /** The names of a component, and what it is read as if it has none of them. */
   static Outline.Part partOf(RecordShape.Component component) {
     var part = Outline.Part.newBuilder().addNames(component.jsonName());
