@@ -128,7 +128,7 @@ final class Admissions {
     long provenRound =
         leadership.reachedByMajority(
             Long.MAX_VALUE, f -> f.proven && f != newcomer ? f.storedRound : 0);
-    return provenRound > round
+    return (provenRound > round || !host.enforces(Rule.ADMISSION_NEEDS_PROVEN_MAJORITY))
         && ((membersCommitted && everyone) || !host.enforces(Rule.ADMISSION_HEARS_EVERYONE));
   }
 

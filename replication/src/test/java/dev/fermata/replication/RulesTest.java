@@ -80,6 +80,8 @@ class RulesTest {
       case ADMISSION_HEARS_EVERYONE ->
           new Scenario(5, RulesTest::forgottenVoteDuringAnUpgrade, "stale read")
               .before(Rule.FENCED_VOTES_ARE_DISCARDED);
+      case ADMISSION_NEEDS_PROVEN_MAJORITY ->
+          new Scenario(5, RulesTest::oldMachineMeetsTheOtherTwo, "lost write");
       case FENCED_VOTES_ARE_DISCARDED -> new Scenario(5, RulesTest::forgottenVote, "stale read");
       case CHANGES_CARRY_FENCES ->
           new Scenario(5, RulesTest::oldMachineHearsThatTheGroupShrank, "lost write");
@@ -388,6 +390,18 @@ class RulesTest {
       s.e.hashMachine.read();
     }
     s.runFor(100);
+  }
+
+  /** C changes machines while only A and B can hear of it. Its old machine then meets D and E. */
+  private static void oldMachineMeetsTheOtherTwo(Script s) {
+    s.connect("ABC");
+    MemoryDisk old = s.c.replaceMachine(s.c.disk.image());
+    s.runFor(2000);
+    s.write(s.a);
+    s.connect("CDE");
+    s.runFor(10);
+    s.c.moveTo(old);
+    s.writeOn("CDE");
   }
 
   private static void forgottenVoteDuringAnUpgrade(Script s) {

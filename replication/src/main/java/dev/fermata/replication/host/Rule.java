@@ -63,6 +63,8 @@ public enum Rule {
   UNPROVEN_DOES_NOT_COMMIT,
   /** An unproven follower cannot confirm a leader, since it may have forgotten a later term. */
   UNPROVEN_DOES_NOT_CONFIRM,
+  /** A majority of proven voters stores each fence, so that every quorum has one that knows it. */
+  ADMISSION_NEEDS_PROVEN_MAJORITY,
   /**
    * An admission needs an answer from every member while some may run an older build. That would
    * count the replica's forgotten vote in an election that a proven majority has not seen.
