@@ -22,6 +22,8 @@ But any three voters include one of the three that have the fence, and every vot
 With several old machines in one quorum, take the one that was replaced first. One of its three witnesses is in that quorum, as the
 incarnation that stored the fence or as a later one, which was given the fences when it was admitted.
 
+The same majority also ends an admission that began with a unanimous vote, if a voter dies meanwhile.
+
 A learner no longer waits for a voter that is leaving, so a replacement is promoted before a dead voter is dropped ([T6](../limits/T06-one-voter-short.md)).
 
 Dropping the absent voter, as groups of three do, was the other option. It would have brought [bug 61](61-dropped-voter-cannot-stand-in.md) to groups of five, and would help only after 20 s.

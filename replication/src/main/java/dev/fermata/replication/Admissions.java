@@ -119,8 +119,9 @@ final class Admissions {
 
   private boolean othersHaveAnswered(Admission admission, FollowerProgress newcomer) {
     long round = admission.round;
-    if (admission.unanimous) {
-      return allHaveAnswered(guard.elections.unanimityMembers(), round, newcomer);
+    if (admission.unanimous
+        && allHaveAnswered(guard.elections.unanimityMembers(), round, newcomer)) {
+      return true;
     }
     // A member whose removal is not yet committed could still win with a forgotten vote.
     boolean membersCommitted = engine.members().getIndex() <= engine.commit();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.memory.MemoryDisk.Image;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,20 @@ class RebootTest {
     s.b.stop(MemoryDisk::wipe);
     s.e.start(false);
     assertThat(s.writeOn("CDE")).as("a write with the voter that was away").isTrue();
+  }
+
+  @Test
+  void oneOfFiveIsAdmittedThoughAnotherDiesJustAfterTheirUnanimousVote() {
+    s = new Script(5, Settings.TINY);
+    s.links =
+        (from, _, sent) ->
+            !(from == s.d && sent.hasAccepted()) && !(from != s.a && sent.hasPreVoteRequest());
+    List.of(s.a, s.c, s.d).forEach(server -> server.restart(MemoryDisk::cutPower));
+    assertThat(s.runUntil(() -> s.a.leads() && s.c.isProven(), 10_000)).isTrue();
+
+    s.e.stop(MemoryDisk::wipe);
+    s.connectAll();
+    assertThat(s.runUntil(s.d::isProven, 10_000)).isTrue();
   }
 
   @Test

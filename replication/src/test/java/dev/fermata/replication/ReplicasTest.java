@@ -239,8 +239,20 @@ class ReplicasTest {
   }
 
   @Test
+  void fiveAdmitAWipedReplicaWhileOneStaysDown() {
+    s = new Script(5, Settings.TINY);
+    s.e.stop(MemoryDisk::crash);
+    s.d.restart(MemoryDisk::wipe);
+    assertThat(s.runUntil(s.d::isProven, 5000)).isTrue();
+    s.keepMovingTo("ABCDF");
+    s.f.open(false);
+    s.expectWhole("ABCDF");
+  }
+
+  @Test
   void fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown() {
     s = new Script(5, Settings.TINY);
+    s.admitOnlyWithEveryone();
     s.e.stop(MemoryDisk::crash);
     s.d.restart(MemoryDisk::wipe);
     s.runFor(5000);
