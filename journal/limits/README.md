@@ -8,18 +8,18 @@ the README's [known issues](../../README.md#known-issues), with a test that is e
 | --- | --- | --- |
 | [T1](T01-older-groups.md) | Lost disks are counted by older groups too | No fix is possible. Known issue 77. |
 | [T2](T02-restored-memory.md) | A machine that is restored with its memory votes with its old disk | No fix is possible. Known issue 78. |
-| T3 | After a power cut, or with a lost disk, a group waits for every replica | See [bug 60](../bugs/60-power-cuts-with-one-of-five-gone.md). |
-| T4 | A death and a reboot within 30 s stop a group | See [T16](T16-trusted-disks.md), which has the two histories, and [bug 60](../bugs/60-power-cuts-with-one-of-five-gone.md). |
-| T5 | A dropped voter cannot stand in | See [bug 61](../bugs/61-dropped-voter-cannot-stand-in.md). |
-| T6 | A shard is one voter short while it replaces a node | See [bug 60](../bugs/60-power-cuts-with-one-of-five-gone.md) and [bug 61](../bugs/61-dropped-voter-cannot-stand-in.md). |
+| [T3](T03-power-cut-of-a-whole-group.md) | After a power cut, or with a lost disk, a group waits for every replica | No fix is possible. Known issue 82. |
+| [T4](T04-reboot-after-a-death.md) | A death and a reboot within 30 s stop a group | Fixed for five replicas. No fix is possible for three. Known issue 83. |
+| [T5](T05-dropped-voter.md) | A dropped voter cannot stand in | Fixed if it returns on a proven disk before the second loss. No fix is possible otherwise. Known issue 61. |
+| [T6](T06-one-voter-short.md) | A shard is one voter short while it replaces a node | Fixed for five replicas. For three, what is left is T5. |
 | [T7](T07-late-keyed-call.md) | A keyed call can arrive after its answer was recorded | Narrowed, and no fix is possible for the rest. Known issue 79. |
 | [T8](T08-calls-after-a-restore.md) | After a restore, later calls are made again | The operator's choice, and no fix is possible. |
 | [T9](T09-repeats-on-request.md) | `#believe-refusals` and `--allow-repeats` repeat calls | The operator's choice. |
 | [T10](T10-ack-after-a-lost-majority.md) | An ack can come just after a shard has lost its majority | No promise is broken, and no fix is possible. |
-| T11 | A program that holds something unsavable is replayed from zero | See [bug 63](../bugs/63-replay-from-zero.md). |
+| T11 | A program that holds something unsavable is replayed from zero | Fixed: see [bug 63](../bugs/63-replay-from-zero.md). |
 | T12 | Clients that never back off can keep a cold cluster overloaded | Fixed: see [bug 73](../bugs/73-cold-cluster-stays-overloaded.md). |
 | [T13](T13-cuts-beyond-one-relay.md) | Commits wait across a cut that one relay cannot mend | No promise is broken. |
 | [T14](T14-ids-after-the-retention.md) | After `--outcome-retention` an id runs again | Fixed for the cluster's own starts. For a client's, no fix is possible within a retention. Known issue 80. |
 | [T15](T15-ending-below-a-backup.md) | A workflow that changed no tuple comes back from a backup as running | Fixed, but for read-only workflows that wait, where no fix is possible. Known issue 81. |
 | [T16](T16-trusted-disks.md) | A trusted disk votes without catching up | The operator's choice. |
-| T17 | Nothing is read without the control group's majority | See [bug 62](../bugs/62-control-group-without-majority.md). |
+| [T17](T17-control-group.md) | Nothing is read without the control group's majority | Fixed by placement, but for a moment after a move. Known issue 62. |

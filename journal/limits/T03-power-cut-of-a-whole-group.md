@@ -19,3 +19,5 @@ All voters vote, and the best log wins. `fermata unsafe-trust-disk` works too, a
 If B's disk was empty as well, two of three disks are lost, which no promise covers.
 
 `MinoritiesTest` shows both cures. `RulesTest` loses a write as soon as a disk is believed without proof (`DISTRUST_DISKS`).
+
+`KnownLimitsTest.twoOfThreeServeAfterAPowerCutOfAll` is expected to fail.

@@ -17,3 +17,5 @@ A group that always made that promise would stop whenever A is down.
 The same two histories stop a group of five in which only two voters are proven and up, and one of the others is silent. Those three may have committed without the two.
 
 **The cure** is that of [T3](T03-power-cut-of-a-whole-group.md): bring C back, or start a blank node under its id. `MinoritiesTest` shows that all data is then readable.
+
+`KnownLimitsTest.twoOfThreeServeThoughOneRebootsJustAfterTheThirdHasDied` is expected to fail.

@@ -36,6 +36,7 @@ class KnownLimitsTest {
   private record Copy(MemoryDisk.Image disk, MemoryRecords records) {}
 
   private static final String STALE = "a read shows the acknowledged put, or is not answered";
+  private static final String READABLE = "the acknowledged put can be read";
   private static final ByteString EMPTY = ByteString.copyFromUtf8("{}");
   private static final ByteString PUT =
       ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"notes\",\"key\":\"k\",\"tuple\":{}}]}");
@@ -137,6 +138,29 @@ class KnownLimitsTest {
     put("n1");
 
     assertThat(copiesAt("n1")).as("copies of the tuple").hasValue(1);
+  }
+
+  @Test
+  @KnownBug(number = 82, failsWith = READABLE)
+  void twoOfThreeServeAfterAPowerCutOfAll() {
+    put("n1");
+    fleet.kill("n3");
+    List.of("n1", "n2").forEach(node -> rebootOn(node, copyOf(node)));
+    fleet.scheduler.runFor(60_000);
+
+    assertThat(copiesAt("n1")).as(READABLE).hasValue(1);
+  }
+
+  @Test
+  @KnownBug(number = 83, failsWith = READABLE)
+  void twoOfThreeServeThoughOneRebootsJustAfterTheThirdHasDied() {
+    put("n1");
+    fleet.kill("n3");
+    fleet.scheduler.runFor(5_000);
+    rebootOn("n2", copyOf("n2"));
+    fleet.scheduler.runFor(60_000);
+
+    assertThat(copiesAt("n1")).as(READABLE).hasValue(1);
   }
 
   private void put(String node) {
