@@ -22,6 +22,10 @@ final class Nodes implements AutoCloseable {
   static final int MAX_OPEN_CALLS = 100_000;
 
   private static final Duration UNTIL_DELAYED = Duration.ofSeconds(2);
+
+  /** Beyond the patience, so that even a short one gets past nodes that are down. */
+  private static final Duration FOR_UNTRIED_NODES = Duration.ofSeconds(3);
+
   private static final long FIRST_PAUSE_MILLIS = 20;
   private static final int MAX_DOUBLINGS = 6;
 
@@ -152,7 +156,8 @@ final class Nodes implements AutoCloseable {
       var trouble = node.url + ": " + why;
       var pause = Duration.ofMillis(backoffMillis() + retryAfterMillis);
       var spent = Duration.ofNanos(System.nanoTime() - beganNanos);
-      if (tries >= endpoints.size() && spent.plus(pause).compareTo(patience) > 0) {
+      var allowed = tries < endpoints.size() ? patience.plus(FOR_UNTRIED_NODES) : patience;
+      if (spent.plus(pause).compareTo(allowed) > 0) {
         answer.completeExceptionally(new UnknownOutcomeException(trouble));
         return;
       }

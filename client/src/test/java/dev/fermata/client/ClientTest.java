@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +118,22 @@ class ClientTest {
       assertThatThrownBy(() -> client.cancel("a"))
           .isInstanceOf(UnknownOutcomeException.class)
           .hasMessageContaining("no majority");
+    }
+  }
+
+  @Test
+  void silentNodesAreNotAllTriedOncePatienceHasRunOut() throws IOException {
+    var untried = node(200, "{}");
+    try (var silent = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+        var client =
+            new Nodes(
+                List.of("http://127.0.0.1:" + silent.getLocalPort(), untried),
+                Duration.ofMillis(100),
+                Credentials.NONE)) {
+      assertThat(client.ask(Request.get("/", Duration.ofSeconds(4))))
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withCauseInstanceOf(UnknownOutcomeException.class);
     }
   }
 
