@@ -13,3 +13,10 @@
 - A stack overflow in a JDK class's initializer breaks that class as a forced stop can, and decides no outcome for the same reason ([bug 14](bugs/14-stop-breaks-a-class.md)). By reading only.
 - A kept `Map.Entry` shows what was put after a `clear()`. Java leaves that open, and it is the same after a restore.
 - A hash table does not find a list of enums by an equal list of Guava's: true, and open as part of [bug 20](bugs/20-resumed-programs-differ.md).
+
+## Storage
+
+- **A follower that never catches up fills the others' disks.** No longer, since [bug 44's fix](bugs/44-return-needs-double-disk.md): its log is trimmed once that is larger than the spare room. Judged by reading.
+- **Without direct I/O, a restart after a failed sync counts the page cache as durable.** True by reading, and [fixed](bugs/gap-in-a-trusted-log.md).
+- **A bad sector in the node's records or in `slow-workflows` keeps it from starting.** True, and [fixed](bugs/53-damage-ends-the-node.md).
+- **A replica with a gap in its log can be merely unproven, and then be trusted.** True, and [fixed](bugs/gap-in-a-trusted-log.md).

@@ -106,6 +106,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     lastCommandAtMillis = host.loop.millis();
     damage = recovery.damage();
     guard = new Guard(host, group, log, this);
+    // No peer will show a lone voter what it lacks.
+    if (log.standing() == Standing.UNPROVEN && isLoneVoter() && host.disk.headPrecedesGap(group)) {
+      distrust("its node's log has lost records, which may have been its latest");
+    }
     if (recovery.bootstraps() && !guard.engine.voters().getFirst().equals(host.self)) {
       guard.elections.holdBack(host.timings.raft().headStartMillis);
       givesHeadStart = true;
@@ -300,12 +304,15 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   /**
    * Proves an unproven disk after the configured wait. The wait counts from the replica's start,
-   * the only time at which a running disk becomes unproven. A disk known to be lost is never
-   * trusted.
+   * the only time at which a running disk becomes unproven. A disk that is known to be lost, or
+   * shows damage, is never trusted.
    */
   private void trustDiskIfDue() {
     long after = host.settings.trustDiskAfterMillis();
-    if (after > 0 && log.standing() == Standing.UNPROVEN && host.now() - startedAt >= after) {
+    if (after > 0
+        && log.standing() == Standing.UNPROVEN
+        && !host.disk.logHasGap()
+        && host.now() - startedAt >= after) {
       LOG.warn(
           "Group {}: trusting this disk without proof after {} ms. If it is an old copy,"
               + " acknowledged commits may be lost",

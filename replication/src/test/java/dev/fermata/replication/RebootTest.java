@@ -179,4 +179,14 @@ class RebootTest {
     s.runFor(60_000);
     assertThat(s.writeOn("AB")).as("with an empty disk").isFalse();
   }
+
+  @Test
+  void aDiskWhoseLogHasAGapIsNotTrustedByItself() {
+    s = new Script(3, Settings.TINY.withTrustDiskAfter(10_000));
+    s.c.stop(MemoryDisk::crash);
+    s.b.stop(MemoryDisk::loseReplacements);
+    s.b.restart(MemoryDisk::cutPower);
+    s.runFor(60_000);
+    assertThat(s.writeOn("AB")).isFalse();
+  }
 }

@@ -56,6 +56,9 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
   /** See {@link Disk#logHasGap}. */
   final boolean hasGap;
 
+  /** See {@link Disk#headPrecedesGap}. */
+  final Set<Integer> groupsBeforeAGap;
+
   private final Path folder;
   private final DamageReports damageReports;
   private final int segmentBytes;
@@ -88,7 +91,9 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     for (var segment : files.list()) {
       replay.read(segment);
     }
+    replay.rewriteLastBatch();
     hasGap = replay.foundGap();
+    groupsBeforeAGap = Set.copyOf(replay.groupsBeforeAGap());
     writer =
         new SegmentWriter(
             io, index, files.create(), replay.lastBatch(), segmentBytes / GROWTH_STEPS);

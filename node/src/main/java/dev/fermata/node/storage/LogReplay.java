@@ -1,12 +1,19 @@
 package dev.fermata.node.storage;
 
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.store.Keys;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +33,12 @@ final class LogReplay {
   private long firstBatch;
   private long lastBatch;
   private boolean foundGap;
+  private long lastBatchAt;
+
+  /** The groups whose head was read, and those of them that may have had a later one. */
+  private final Set<Integer> groups = new HashSet<>();
+
+  private final Set<Integer> groupsBeforeAGap = new HashSet<>();
 
   /**
    * The segments from that of the last batch on. Records that turn out to be missing were there.
@@ -51,6 +64,30 @@ final class LogReplay {
     return foundGap;
   }
 
+  /** See {@link Disk#headPrecedesGap}. */
+  Set<Integer> groupsBeforeAGap() {
+    return groupsBeforeAGap;
+  }
+
+  /**
+   * Writes the last batch again, unless the log has direct I/O. If its sync failed, Linux keeps it
+   * in the page cache as if it had been written, and no later sync would put it on the disk.
+   */
+  void rewriteLastBatch() throws IOException {
+    var segment = sinceLastBatch.isEmpty() ? null : sinceLastBatch.getFirst();
+    if (io.direct() != null || segment == null || segment.damaged.get()) {
+      return;
+    }
+    try (var file = FileChannel.open(segment.path, READ, WRITE)) {
+      var block = ByteBuffer.allocate(DirectIo.BLOCK_BYTES);
+      for (long at = lastBatchAt; at < segment.length; at += block.capacity()) {
+        file.read(block.clear(), at);
+        file.write(block.flip(), at);
+      }
+      file.force(false);
+    }
+  }
+
   /** Must be given the segments in order. */
   void read(LogSegment segment) throws IOException {
     try {
@@ -61,7 +98,7 @@ final class LogReplay {
       if (!LogFiles.isDamage(e) || Files.isRegularFile(segment.path)) {
         throw e; // A sync that fails is no damage, but a disk that cannot be trusted.
       }
-      foundGap = true;
+      onGap();
       segment.damaged.set(true);
       damageReports.report(segment.path, "it cannot be opened");
     }
@@ -113,16 +150,39 @@ final class LogReplay {
   private void apply(LogSegment segment, List<Found> batch) {
     long number = batch.getFirst().frame.batch();
     if (!isWhole(batch) || (lastBatch > 0 && number != lastBatch + 1)) {
-      foundGap = true;
+      onGap();
       sinceLastBatch.forEach(suspect -> suspect.damaged.set(true));
       damageReports.report(segment.path, "records are missing before byte " + batch.getLast().end);
     }
     batch.forEach(found -> index.apply(segment, found.at, found.frame.changes()));
+    noteHeads(batch);
+    lastBatchAt = batch.getFirst().at;
     segment.length = DirectIo.alignUp(batch.getLast().end);
     firstBatch = firstBatch == 0 ? number : firstBatch;
     lastBatch = number;
     sinceLastBatch.clear();
     sinceLastBatch.add(segment);
+  }
+
+  private void onGap() {
+    foundGap = true;
+    groupsBeforeAGap.addAll(groups);
+  }
+
+  private void noteHeads(List<Found> batch) {
+    boolean whole = isWhole(batch);
+    for (var found : batch) {
+      for (var change : found.frame.changes()) {
+        if (change instanceof Change.Put(var key, _) && Keys.isHead(key)) {
+          groups.add(Keys.group(key));
+          if (whole) {
+            groupsBeforeAGap.remove(Keys.group(key));
+          } else {
+            groupsBeforeAGap.add(Keys.group(key));
+          }
+        }
+      }
+    }
   }
 
   private static boolean isWhole(List<Found> batch) {

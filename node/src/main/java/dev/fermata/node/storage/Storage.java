@@ -286,6 +286,11 @@ public final class Storage implements NodeRecords, AutoCloseable {
     }
 
     @Override
+    public boolean headPrecedesGap(int group) {
+      return log.groupsBeforeAGap.contains(group);
+    }
+
+    @Override
     public void keepLog(int group) {
       log.setAside(group);
     }

@@ -8,6 +8,8 @@ import dev.fermata.replication.store.Keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What may be the only copy of some data is set aside, and never deleted. */
 @Timeout(120)
@@ -99,6 +103,58 @@ class OnlyCopyTest {
       await(() -> !Files.exists(segment));
     }
     assertThat(Path.of(segment + ".damaged")).hasBinaryContent(content);
+  }
+
+  /** Marks go by the folder's name, so a folder that is moved has none, as after a reboot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLoneVoterWaitsAfterARebootIfItsLatestWritesMayBeLost(boolean latest) throws Exception {
+    Path before = root.resolve("before");
+    logForAnotherGroup(before, 1);
+    try (var replica = new SingleReplica("a", before, group, List.of("a"), true)) {
+      await(replica::leads);
+      replica.add("an older key").join();
+      replica.add("the last key").join();
+    }
+    logForAnotherGroup(before, 3);
+    Path segment = filesIn(before.resolve("log"), ".log").get(latest ? 1 : 0);
+    byte[] bytes = Files.readAllBytes(segment);
+    int lost =
+        latest ? new String(bytes, ISO_8859_1).indexOf("the last key") : DirectIo.BLOCK_BYTES;
+    Arrays.fill(bytes, lost, bytes.length, (byte) 0);
+    Files.write(segment, bytes);
+
+    Path after = Files.move(before, root.resolve("after"));
+    try (var replica = new SingleReplica("a", after, group, List.of("a"), false)) {
+      await(() -> replica.leads() || replica.report().waitingFor().contains("no other replica"));
+      assertThat(replica.leads()).isEqualTo(!latest);
+    }
+  }
+
+  /** A failed sync cannot be staged here, so this shows only that the bytes are written again. */
+  @Test
+  void aStartWritesTheLastBatchAgain() throws Exception {
+    try (var log = openLog()) {
+      IntStream.range(0, 3).forEach(_ -> overwriteOneKey(log));
+    }
+    Path segment = filesIn(root, ".log").getFirst();
+    byte[] content = Files.readAllBytes(segment);
+    Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+    var replay = new LogReplay(new DirectIo(null), new LogIndex(), new DamageReports());
+    replay.read(LogSegment.at(segment));
+    replay.rewriteLastBatch();
+    assertThat(Files.getLastModifiedTime(segment).toMillis()).isPositive();
+    assertThat(segment).hasBinaryContent(content);
+  }
+
+  /** Its records stay live, so that their segment is not dropped. */
+  private static void logForAnotherGroup(Path folder, int first) throws IOException {
+    try (var log =
+        new LogFiles(folder.resolve("log"), LogFiles.SEGMENT_BYTES, new DamageReports())) {
+      for (int number = first; number < first + 2; number++) {
+        log.write(List.of(new Change.Put(Keys.of(1, number), new byte[1])));
+      }
+    }
   }
 
   private LogFiles openLog() throws IOException {

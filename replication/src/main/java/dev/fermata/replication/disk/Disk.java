@@ -61,6 +61,13 @@ public interface Disk {
    */
   boolean logHasGap();
 
+  /**
+   * Whether those records came after the last head of this group's log, and may have replaced it.
+   */
+  default boolean headPrecedesGap(int group) {
+    return false;
+  }
+
   /** Changes the log, and calls back once that would survive a power cut. */
   void syncLog(List<Change> changes, Runnable durable);
 

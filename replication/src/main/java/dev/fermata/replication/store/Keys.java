@@ -30,6 +30,10 @@ public final class Keys {
         .array();
   }
 
+  public static boolean isHead(byte[] key) {
+    return key.length == head(0).length && number(key) == 0;
+  }
+
   public static int group(byte[] key) {
     return ByteBuffer.wrap(key).getInt();
   }

@@ -1,0 +1,31 @@
+# A disk was trusted although its log had lost records
+
+## How it showed
+
+A lone replica acknowledged a write. That batch of the node's log was damaged, and the machine rebooted. The node reported the damage, but the replica led without the write.
+
+## Cause
+
+The lost batch also held the latest head of the replica's log. The head before it made a log that was whole, so the replica was merely unproven, as after any reboot.
+A lone voter then goes on, and so does any replica with `--trust-disk-after`.
+
+## Fix
+
+A lone voter without a mark counts as lost if records are missing after its last head (`Disk.headPrecedesGap`). `--trust-disk-after` does not trust a disk whose log has a gap.
+
+Damage to the very last batch of a node's log looks like a write that a power cut tore, and so like no loss. With one replica and no mark, nothing can tell the two apart.
+
+Nearby: without direct I/O, a start now writes the log's last batch again. After a failed sync Linux keeps such pages as if they were written.
+
+## Test
+
+`OnlyCopyTest.aLoneVoterWaitsAfterARebootIfItsLatestWritesMayBeLost` and `RebootTest.aDiskWhoseLogHasAGapIsNotTrustedByItself`, which failed before the fix.
+`OnlyCopyTest.aStartWritesTheLastBatchAgain` shows only the write: a failed sync was not staged.
+
+## Cost
+
+With one replica a shard, damage to the log and a reboot now stop every group that has written nothing since the damaged place, until an operator trusts the disk.
+
+## Review
+
+Not yet reviewed.
