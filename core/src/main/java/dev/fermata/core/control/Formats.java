@@ -136,6 +136,9 @@ public final class Formats {
   /** A contender may renew an exclusive reservation. */
   public static final int RENEWED_TURNS = 8;
 
+  /** Notes also hold operations, winners of races, the order of answers and whole items. */
+  public static final int FULL_NOTES = 8;
+
   public static final int NEWEST = 8;
 
   private Formats() {}

@@ -27,6 +27,7 @@ import dev.fermata.core.schema.Wake;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoding;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -118,7 +119,12 @@ final class Run {
    */
   private Runnable cancelRequest = () -> {};
 
-  private boolean takesNotes;
+  /** The format of the notes that the execution takes, or 0. */
+  private int notesFormat;
+
+  /** Whether the workflow is older than notes, so that a rewind may cut off what has none. */
+  private boolean predatesNotes;
+
   private String trace = "";
   private long revision;
 
@@ -617,7 +623,11 @@ final class Run {
   }
 
   private void loadPage(Load.Builder load, long heardOf, Loaded.Builder soFar) {
-    var asked = soFar.hasNext() ? load.clone().setCursor(soFar.getNext()) : load;
+    var asked = soFar.hasNext() ? load.clone().setCursor(soFar.getNext()) : load.clone();
+    if (load.hasUntil() && predatesNotes) {
+      long limit = load.hasCheckpointBefore() ? load.getCheckpointBefore() : load.getUntil() + 1;
+      asked.clearUntil().setCheckpointBefore(limit);
+    }
     cancelRequest =
         worker.router.askHome(
                 id,
@@ -676,6 +686,10 @@ final class Run {
     givenBytes = history.getSerializedSize();
     parkNow |= Flows.isLarge(history.getSerializedSize()) && load != null;
     phase = Phase.RUNNING;
+    var told = history.toBuilder();
+    if (load != null && load.hasUntil() && predatesNotes) {
+      told.setRewindTo(Math.min(load.getUntil(), history.getUntil()));
+    }
     long at = history.getCheckpoint().getAt();
     skipCheckpoint =
         damage -> {
@@ -688,11 +702,11 @@ final class Run {
                 program ->
                     skippingDamage(
                         () -> {
-                          takesNotes = hasStableRewinds();
-                          execution =
-                              supervision.open(
-                                  program, history.toBuilder().setTakesNotes(takesNotes).build());
-                          if (load != null) {
+                          notesFormat = newestNotesFormat();
+                      predatesNotes = notesFormat > 0 && !Encoding.of(history.getStart()).isAtLeast(Encoding.V2);
+                      told.setTakesNotes(notesFormat > 0).setTakesFullNotes(notesFormat == Formats.FULL_NOTES);
+                      execution = supervision.open(program, told.build());
+                      if (load != null) {
                             pendingAppend.resumed(execution.replayed());
                           }
                         })));
@@ -705,7 +719,14 @@ final class Run {
    * any rewind, which would otherwise not know the calls that it cuts off.
    */
   private boolean lacksNotes() {
-    return !takesNotes && hasStableRewinds();
+    return notesFormat < newestNotesFormat();
+  }
+
+  private int newestNotesFormat() {
+    if (Formats.isOn(Formats.FULL_NOTES, worker.router.view())) {
+      return Formats.FULL_NOTES;
+    }
+    return hasStableRewinds() ? Formats.STABLE_REWINDS : 0;
   }
 
   private boolean hasStableRewinds() {

@@ -75,6 +75,9 @@ final class Branch implements OwnChannels.Observer {
   /** Whether its path is known to be in the notes. Not saved. */
   boolean noted;
 
+  /** Whether it is noted as the winner of a race. Not saved. */
+  boolean hasWon;
+
   /** How many of its draws have been noted. */
   int draws;
 

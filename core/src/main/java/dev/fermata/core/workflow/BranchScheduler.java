@@ -42,7 +42,12 @@ final class BranchScheduler {
 
   /** Makes one move. Returns false if none is possible. */
   boolean next(long wallMillis) throws PageWanted {
-    return wakeOne(wallMillis) || runNextReady(wallMillis) || replay() || outer();
+    return nextWithoutNews(wallMillis) || outer();
+  }
+
+  /** Makes one inner or replayed move, if there is one. */
+  boolean nextWithoutNews(long wallMillis) throws PageWanted {
+    return wakeOne(wallMillis) || runNextReady(wallMillis) || replay();
   }
 
   private boolean wakeOne(long wallMillis) throws PageWanted {
@@ -194,6 +199,7 @@ final class BranchScheduler {
     } else if (call != null && recorded.getVerb() == Event.Verb.RENAME) {
       rekey(branch, recorded.getName());
     } else if (call != null && calls.answerTo(call.getCall()) != null) {
+      calls.replayed(call.getCall());
       deliverAnswer(branch);
     } else {
       var asked = JournalTail.describe(wait.event().setBranch(branch.number()));
@@ -212,6 +218,7 @@ final class BranchScheduler {
 
   private void readSpace(Branch branch, Wait.Matching matching, Finding finding) {
     interpreter.readsInARow++;
+    interpreter.cutOffCalls().winners().afterARead = true;
     interpreter.observedBytes += finding.getSerializedSize();
     Budget.OBSERVED_BYTES.check(interpreter.observedBytes, branch::location);
     observe(branch, matching, finding, matching.event().setFinding(finding));
@@ -239,6 +246,7 @@ final class BranchScheduler {
 
   private void deliverAnswer(Branch branch) {
     interpreter.readsInARow = 0;
+    interpreter.cutOffCalls().winners().afterARead = false;
     var awaited = Objects.requireNonNull(branch.waitingFor).awaitedCall();
     interpreter.cutOffCalls().answered(branch, Objects.requireNonNull(awaited).getCall());
     switch (branch.waitingFor) {

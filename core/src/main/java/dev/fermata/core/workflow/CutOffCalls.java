@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A timer counts only for the same wait at the same line, and only if it was started after
  *       every call and timer that its branch has since waited for. Otherwise a new one is started.
  *       If the old one had won a race, the losers wait for the new one.
+ *   <li>A call that had lost a race waits while one of the {@link Winners} is on its way.
  * </ul>
  */
 final class CutOffCalls {
@@ -61,6 +62,11 @@ final class CutOffCalls {
   /** For each timer that is being waited out again, the calls that had lost to it. */
   private final Map<ByteString, List<Held>> losers = new HashMap<>();
 
+  private final Winners winners;
+
+  /** The calls that wait for the winners of their races. */
+  private final List<Held> outrun = new ArrayList<>();
+
   private final PriorityQueue<Offer> offers =
       new PriorityQueue<>(Comparator.comparingInt(Offer::answeredAs));
 
@@ -69,6 +75,11 @@ final class CutOffCalls {
     this.notes = calls.notes();
     this.names = names;
     this.secret = secret;
+    winners = new Winners(calls, names);
+  }
+
+  Winners winners() {
+    return winners;
   }
 
   /** Attaches a branch to the call or timer that it waits for. */
@@ -113,8 +124,10 @@ final class CutOffCalls {
     }
     branch.replacedTimers = List.of();
     var key = intent.getCall();
+    winners.heldBack.remove(key);
     if (cancelled && intent.getKind() != Intent.Kind.TIMER && notes.call(key) != null) {
       var note = MatchNote.newBuilder().setMatch(Keys.number(key)).setCancelled(true);
+      note.setAfterARead(notes.isFull() && winners.afterARead);
       notes.add(note.setAfter(names.lastAnswer).build());
     }
   }
@@ -154,13 +167,17 @@ final class CutOffCalls {
       var wait = Objects.requireNonNull(branch.waitingFor);
       var intent = Objects.requireNonNull(wait.awaitedCall());
       var key = intent.getCall();
-      var earlier = losers.isEmpty() ? null : notes.match(Keys.number(key));
+      var earlier = notes.match(Keys.number(key));
       if (offer != null && offer.answeredAs() <= calls.answeredAs(key)) {
         return accept(offer);
       } else if (earlier != null && lostToARunningTimer(earlier)) {
         calls.hold(key);
         var loser = new Held(branch, wait, note(branch, wait, intent));
         Objects.requireNonNull(losers.get(earlier.getAfter())).add(loser);
+      } else if (earlier != null && winners.outrun(branch, earlier)) {
+        calls.hold(key);
+        winners.heldBack.add(key);
+        outrun.add(new Held(branch, wait, note(branch, wait, intent)));
       } else if (!isWantedAgain(intent)) {
         return null;
       } else if (isWithdrawn(key)) {
@@ -169,7 +186,23 @@ final class CutOffCalls {
         calls.reopen(key);
       }
     }
-    return offer == null ? settleHeldCalls() : accept(offer);
+    var move = offer == null ? settleHeldCalls() : accept(offer);
+    return move == null && releaseLosers() ? nextMove() : move;
+  }
+
+  /** Releases the calls whose winners are no longer on their way. Returns whether there were any. */
+  private boolean releaseLosers() {
+    return outrun.removeIf(
+        loser -> {
+          var key = loser.note().getCall();
+          var earlier = Objects.requireNonNull(notes.match(Keys.number(key)));
+          if (loser.stillWaits() && winners.outrun(loser.branch(), earlier)) {
+            return false;
+          }
+          winners.heldBack.remove(key);
+          release(List.of(loser));
+          return true;
+        });
   }
 
   private Move accept(Offer offer) {
@@ -301,7 +334,7 @@ final class CutOffCalls {
     var known = notes.call(note.getCall());
     if (known == null) {
       notes.started(note);
-    } else if (known.getProgram() != note.getProgram() || known.getPath() != note.getPath()) {
+    } else if (known.getProgram() != note.getProgram() || known.getPath() != note.getPath() || (known.getOperation() == 0 && note.getOperation() != 0)) {
       notes.add(note.toBuilder().setOrder(known.getOrder()).build());
     }
   }
@@ -320,6 +353,7 @@ final class CutOffCalls {
     var note = CallNote.newBuilder().setCall(intent.getCall());
     if (intent.getKind() != Intent.Kind.TIMER) {
       var request = Keys.derive(secret, 0, Requests.signature(intent), intent.getRequest());
+      note.setOperation(notes.isFull() ? Requests.operation(intent) : 0);
       return note.setRequest(Keys.number(request)).setPath(branch.path).build();
     }
     int match = wait instanceof Wait.Matching ? wait.event().getDigest() : 0;

@@ -62,9 +62,9 @@ public final class Execution {
   }
 
   private final Program program;
-  private final JournalTail journal;
-  private final ProgramLog log;
   private final int replayed;
+  private JournalTail journal;
+  private ProgramLog log;
   private KnownCalls calls;
   private Interpreter interpreter;
   private Checkpoint checkpoint;
@@ -90,6 +90,9 @@ public final class Execution {
    * workflow that is resumed, or is already long at an upgrade, goes on until the next one.
    */
   private long pauseAt;
+
+  /** The event to rewind to once the whole journal is replayed, or -1. */
+  private long rewindTo = -1;
 
   private Consumer<ByteString> keyListener = _ -> {};
 
@@ -121,7 +124,7 @@ public final class Execution {
    * @throws DamagedCheckpoint if the checkpoint cannot be restored
    */
   public static Execution resume(Program program, History history) {
-    var calls = new KnownCalls(new Notes(history.getTakesNotes()));
+    var calls = new KnownCalls(new Notes(history.getTakesNotes(), history.getTakesFullNotes()));
     history.getAnswersList().forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
     long from = history.getCheckpoint().getAt();
@@ -129,7 +132,7 @@ public final class Execution {
     var log = new ProgramLog(replays ? history.getUntil() : -1);
     var edition =
         history.getLargeCheckpoints() ? Edition.LATEST : Encoding.of(history.getStart()).edition();
-    return new Execution(
+    var execution = new Execution(
         program,
         history.getStart(),
         history.getCheckpoint(),
@@ -137,6 +140,8 @@ public final class Execution {
         calls,
         log,
         edition);
+    execution.rewindTo = history.hasRewindTo() ? history.getRewindTo() : -1;
+    return execution;
   }
 
   /** How many events this load re-executes. */
@@ -352,10 +357,53 @@ public final class Execution {
     return (snapshot == null ? ending : ending.setPosition(snapshot)).build();
   }
 
-  private Pause slice(long wallMillis, BooleanSupplier shouldYield) {
+  private void start() {
     if (!started) {
       started = true;
       interpreter.tree().fork(null, program.root(interpreter));
+    }
+  }
+
+  /** Replays the journal and the steps after its end. Returns false if it was preempted. */
+  private boolean replayAll(long wallMillis, BooleanSupplier shouldYield) {
+    var branchScheduler = new BranchScheduler(interpreter, calls, journal);
+    try {
+      while (sliceMoves < SLICE_MOVES && branchScheduler.nextWithoutNews(wallMillis)) {
+        sliceMoves += isReplaying() ? 0 : 1;
+        if (shouldYield.getAsBoolean()) {
+          return false;
+        }
+      }
+    } catch (PageCache.PageWanted _) {
+      // It needs news from the space, so the old run got no further.
+    } catch (Throwable thrown) {
+      if (Stop.between(thrown) == null) {
+        throw thrown;
+      }
+    }
+    return true;
+  }
+
+  /** Like {@link #rewind}, for an event that is not before the checkpoint. */
+  private void rewindInPlace(long event) {
+    journal = journal.before(event);
+    log = log.before(event);
+    calls = calls.detachedCopy();
+    interpreter = restore(interpreter.start(), calls);
+    checkpointDue = interpreter.computeUnits() + interval();
+    started = checkpoint.getAt() > 0;
+    preempted = false;
+    start();
+  }
+
+  private Pause slice(long wallMillis, BooleanSupplier shouldYield) {
+    start();
+    if (rewindTo >= 0) {
+      if (!replayAll(wallMillis, shouldYield)) {
+        return new Pause.Preempted();
+      }
+      rewindInPlace(rewindTo);
+      rewindTo = -1;
     }
     if (!preempted) {
       // A worker that runs on without draining gets another whole slice.

@@ -9,6 +9,19 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.net.URI;
 import java.nio.charset.Charset;
+import dev.fermata.continuations.runtime.Frames;
+import java.time.temporal.WeekFields;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes what a fork is given, so that the fork can be recognized after a rewind. The hash is the
- * same in every JVM, and takes bounded time. It reads fields, in place of calling the program's
- * {@code hashCode}. It leaves out what it cannot read, so different values may have the same hash.
+ * same in every JVM. It reads fields, in place of calling the program's {@code hashCode}, and leaves
+ * out flows and handles. {@link #of} looks only at the first values, and {@link #ofAll} at all.
  */
 final class Fingerprints {
   private static final int MAX_VALUES = 256;
@@ -83,6 +96,95 @@ final class Fingerprints {
     return new Fingerprint(fingerprint.hash, fingerprint.parts.build().toArray());
   }
 
+  /** Hashes all that a value holds. That takes about as long as the fork's copy of it. */
+  static long ofAll(@Nullable Object value, Object task) {
+    var all = new Fingerprints(task.getClass().getClassLoader());
+    try {
+      all.addAll(value);
+    } catch (ConcurrentModificationException _) {
+      // As above.
+    }
+    return all.hash;
+  }
+
+  /** Walks without recursion, since a program may nest its objects to any depth. */
+  private void addAll(@Nullable Object root) {
+    record Open(Object holder, Iterator<?> outer, long before) {}
+    var known = new IdentityHashMap<Object, Long>(4);
+    var open = new ArrayDeque<Open>();
+    var frames = Frames.current();
+    for (Iterator<?> next = Collections.singleton(root).iterator(); ; ) {
+      if (next.hasNext()) {
+        frames.burn(1);
+        Object value = next.next();
+        var contents = value == null ? null : contentsOf(value);
+        var done = contents == null ? null : known.putIfAbsent(value, 0L);
+        if (value == null || contents == null) {
+          addLeaf(value);
+        } else if (done != null) {
+          mix(done);
+        } else {
+          open.push(new Open(value, next, hash));
+          next = contents;
+          hash = value instanceof Record ? value.getClass().getName().hashCode() : 0;
+        }
+      } else if (open.isEmpty()) {
+        return;
+      } else {
+        var closed = open.pop();
+        known.put(closed.holder(), hash);
+        hash = Keys.mix(closed.before(), hash);
+        next = closed.outer();
+      }
+    }
+  }
+
+  /** Returns null for a value that holds no others. */
+  private @Nullable Iterator<?> contentsOf(Object value) {
+    return switch (value) {
+      case String _, Integer _, Long _ -> null;
+      case Object _ when isReadByFields(value.getClass()) -> {
+        var fields = new ArrayList<@Nullable Object>();
+        Class<?> type = value.getClass();
+        for (; type != null && isReadByFields(type); type = type.getSuperclass()) {
+          forEachField(value, type, fields::add);
+        }
+        yield fields.iterator();
+      }
+      case Map<?, ?> map -> map.entrySet().stream().flatMap(Fingerprints::halves).iterator();
+      case Map.Entry<?, ?> entry -> halves(entry).iterator();
+      case Collection<?> collection -> collection.iterator();
+      case Optional<?> optional -> optional.stream().iterator();
+      case AtomicReference<?> box -> Collections.singleton(box.get()).iterator();
+      case Object _ when value.getClass().isArray() ->
+          IntStream.range(0, Array.getLength(value)).mapToObj(i -> Array.get(value, i)).iterator();
+      default -> null;
+    };
+  }
+
+  private static Stream<?> halves(Map.Entry<?, ?> entry) {
+    return Stream.of(entry.getKey(), entry.getValue());
+  }
+
+  private void addLeaf(@Nullable Object value) {
+    switch (value) {
+      case String text -> {
+        long sum = text.length();
+        for (int i = 0; i < text.length(); i++) {
+          sum = Long.rotateLeft((sum + text.charAt(i)) * 0x9e3779b97f4a7c15L, 29);
+        }
+        mix(sum);
+      }
+      case StringBuilder _, BitSet _, AtomicInteger _, AtomicLong _, AtomicBoolean _, WeekFields _ ->
+          addLeaf(value.toString());
+      case URI _, Pattern _ -> addLeaf(value.toString());
+      case null, default -> {
+        values = 0;
+        add(value, 0);
+      }
+    }
+  }
+
   /** A group is known by its members, wherever they stand in it. */
   private void addMembers(Collection<?> members) {
     var each = members.iterator();
@@ -100,7 +202,7 @@ final class Fingerprints {
   private void addParts(@Nullable Object value, int depth) {
     if (value != null && isReadByFields(value.getClass()) && depth < MAX_DEPTH) {
       if (++values <= MAX_VALUES) {
-        forEachField(value, field -> addParts(field, depth + 1));
+        forEachField(value, value.getClass(), field -> addParts(field, depth + 1));
       }
       return;
     }
@@ -122,7 +224,7 @@ final class Fingerprints {
       case null -> mix(0);
       case Enum<?> constant -> mix(constant.name().hashCode());
       case Object _ when isReadByFields(value.getClass()) ->
-          forEachField(value, field -> add(field, depth + 1));
+          forEachField(value, value.getClass(), field -> add(field, depth + 1));
       case Long number -> mix(number);
       case Integer _, Short _, Byte _, Character _, Boolean _, Float _ -> mix(value.hashCode());
       case Double number -> mix(Double.doubleToLongBits(number));
@@ -179,9 +281,9 @@ final class Fingerprints {
             || (type.isRecord() && type.getPackageName().equals(Flow.class.getPackageName())));
   }
 
-  private static void forEachField(Object value, Consumer<@Nullable Object> action) {
+  private static void forEachField(Object value, Class<?> type, Consumer<@Nullable Object> action) {
     try {
-      for (var field : FIELDS.get(value.getClass())) {
+      for (var field : FIELDS.get(type)) {
         action.accept(field.get(value));
       }
     } catch (IllegalAccessException e) {

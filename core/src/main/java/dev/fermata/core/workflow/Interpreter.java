@@ -71,7 +71,7 @@ final class Interpreter {
     names = new Names(notes, journal, start.getSecret(), program.hash());
     cutOffCalls = new CutOffCalls(calls, names, start.getSecret());
     queues = new Queues(calls, cutOffCalls, new ReadOrder(calls, names, cutOffCalls));
-    tree = new Tree(channels, queues);
+    tree = new Tree(channels, queues, cutOffCalls.winners());
   }
 
   Program program() {
@@ -270,6 +270,7 @@ final class Interpreter {
     channelTypes = saved.channelTypes();
     privateChannels = saved.privateChannels();
     readsInARow = saved.readsInARow();
+    cutOffCalls.winners().afterARead = readsInARow > 0;
     observedBytes = saved.observedBytes();
     computeUnits = saved.computeUnits();
   }

@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.journal.Overtaking;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -102,7 +103,7 @@ final class KnownCalls {
       return;
     }
     if (Notes.isKeyOfNotes(answer.getCall())) {
-      notes.read(answer.getBody());
+      notes.read(answer.getBody()).getOvertakingsList().forEach(this::reorder);
       return;
     }
     var entry = entry(answer.getCall());
@@ -118,6 +119,43 @@ final class KnownCalls {
       entry.answer = answer;
       entry.answeredAs = ++answers;
       enqueue(entry);
+    }
+  }
+
+  /**
+   * Called when a replay delivers an answer. If that passes an earlier one, the journal's order
+   * replaces the table's, which versions before format 7 could get wrong.
+   */
+  void replayed(ByteString key) {
+    var entry = entry(key);
+    if (nextAnswered() == null || deliverable.element().answeredAs >= entry.answeredAs) {
+      return;
+    }
+    deliverable.stream()
+        .filter(it -> it.waiter != null && !it.isCancelled() && it.answeredAs < entry.answeredAs)
+        .min(Comparator.comparingInt(it -> it.answeredAs))
+        .map(passed -> Overtaking.newBuilder().setFirst(key).setSecond(passed.key).build())
+        .ifPresent(
+            overtaking -> {
+              reorder(overtaking);
+              notes.add(overtaking);
+            });
+  }
+
+  /** Moves one answer to just before another, unless it is before that already. */
+  private void reorder(Overtaking overtaking) {
+    int from = answeredAs(overtaking.getFirst());
+    int to = answeredAs(overtaking.getSecond());
+    if (to < from && from != Integer.MAX_VALUE) {
+      var first = entry(overtaking.getFirst());
+      boolean queued = deliverable.removeIf(it -> it == first);
+      for (var entry : entries.values()) {
+        entry.answeredAs += entry.answeredAs >= to && entry.answeredAs < from ? 1 : 0;
+      }
+      first.answeredAs = to;
+      if (queued) {
+        deliverable.add(first);
+      }
     }
   }
 

@@ -98,8 +98,9 @@ final class Names {
       child.site = Keys.mix(0, task.getClass().getName().hashCode());
       child.hasItem = given != task;
       var fingerprint = Fingerprints.of(given, task);
-      int repeats = parent.repeatsOf(Keys.mix(child.site, fingerprint.whole()));
-      child.content = Keys.mix(fingerprint.whole(), repeats);
+      long whole = notes.isFullFromTheStart() ? Fingerprints.ofAll(given, task) : fingerprint.whole();
+      int repeats = parent.repeatsOf(Keys.mix(child.site, whole));
+      child.content = Keys.mix(whole, repeats);
       child.item = child.hasItem ? Long.hashCode(child.content) : parent.item;
       child.parts = Arrays.copyOf(fingerprint.parts(), fingerprint.parts().length + 1);
       child.parts[fingerprint.parts().length] = repeats;

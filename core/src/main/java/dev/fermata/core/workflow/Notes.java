@@ -8,6 +8,7 @@ import dev.fermata.core.schema.journal.CallNote;
 import dev.fermata.core.schema.journal.MatchNote;
 import dev.fermata.core.schema.journal.NameNote;
 import dev.fermata.core.schema.journal.NoteBatch;
+import dev.fermata.core.schema.journal.Overtaking;
 import dev.fermata.core.tuple.Digests;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +39,7 @@ public final class Notes {
 
   private final Map<ByteString, CallNote> calls = new HashMap<>();
   private final Map<Long, List<ByteString>> callsByRequest = new HashMap<>();
+  private final Map<Long, List<ByteString>> callsByPath = new HashMap<>();
   private final Map<Identity, List<ByteString>> namesByIdentity = new HashMap<>();
   private final Map<Place, Optional<ByteString>> onlyNames = new HashMap<>();
   private final Map<ByteString, List<NameNote>> usesByName = new HashMap<>();
@@ -46,12 +48,17 @@ public final class Notes {
   private int count;
   private int lastOrder;
   private boolean enabled;
+  private boolean full;
+  private boolean fullFromTheStart;
 
   /**
    * @param enabled whether the cluster's format allows notes
+   * @param full whether it allows those of format 8 too
    */
-  Notes(boolean enabled) {
+  Notes(boolean enabled, boolean full) {
     this.enabled = enabled;
+    this.full = full;
+    fullFromTheStart = full;
   }
 
   public static boolean isKeyOfNotes(ByteString key) {
@@ -62,14 +69,26 @@ public final class Notes {
     return enabled;
   }
 
-  /** Reads a stored memo. That it was stored shows that the format is on. */
-  void read(ByteString memo) {
+  boolean isFull() {
+    return full;
+  }
+
+  /** Whether no note was taken under format 7, whose hashes of forks must stay as they are. */
+  boolean isFullFromTheStart() {
+    return fullFromTheStart;
+  }
+
+  /** Reads a stored memo. That it was stored shows that its format is on. */
+  NoteBatch read(ByteString memo) {
     enabled = true;
     try {
       var batch = NoteBatch.parseFrom(memo);
       batch.getCallsList().forEach(this::index);
       batch.getMatchesList().forEach(this::index);
       batch.getNamesList().forEach(this::index);
+      fullFromTheStart = batch.getFullFromTheStart();
+      full |= fullFromTheStart;
+      return batch;
     } catch (InvalidProtocolBufferException e) {
       throw new Invariants.Broken("a workflow's notes cannot be read: " + e.getMessage());
     }
@@ -77,10 +96,11 @@ public final class Notes {
 
   /** Returns the memo that holds the new notes, if there are any. */
   @Nullable Intent drain() {
-    if (undrained.getCallsCount() + undrained.getNamesCount() + undrained.getMatchesCount() == 0) {
+    if (undrained.getCallsCount() + undrained.getNamesCount() + undrained.getMatchesCount() == 0
+        && undrained.getOvertakingsCount() == 0) {
       return null;
     }
-    var memo = undrained.build().toByteString();
+    var memo = undrained.setFullFromTheStart(fullFromTheStart).build().toByteString();
     undrained.clear();
     var key = MARK.concat(Digests.sha256(memo).substring(0, MARK.size()));
     return Intent.newBuilder().setCall(key).setKind(Intent.Kind.MEMO).setRequest(memo).build();
@@ -103,6 +123,17 @@ public final class Notes {
     if (count < MAX_NOTES || !calls.containsKey(call.getCall())) {
       index(call);
       undrained.addCalls(call);
+    }
+  }
+
+  /** Returns the calls that the branch with this path has made. */
+  List<ByteString> callsOf(long path) {
+    return callsByPath.getOrDefault(path, List.of());
+  }
+
+  void add(Overtaking overtaking) {
+    if (full && count++ < MAX_NOTES) {
+      undrained.addOvertakings(overtaking);
     }
   }
 
@@ -150,7 +181,11 @@ public final class Notes {
   private void index(CallNote call) {
     count++;
     lastOrder = Math.max(lastOrder, call.getOrder());
-    if (calls.put(call.getCall(), call) == null) {
+    var earlier = calls.put(call.getCall(), call);
+    if (call.getOperation() != 0 && (earlier == null || !earlier.equals(call))) {
+      callsByPath.computeIfAbsent(call.getPath(), _ -> new ArrayList<>(1)).add(call.getCall());
+    }
+    if (earlier == null) {
       callsByRequest
           .computeIfAbsent(call.getRequest(), _ -> new ArrayList<>(1))
           .add(call.getCall());

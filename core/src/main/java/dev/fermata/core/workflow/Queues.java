@@ -156,7 +156,7 @@ final class Queues {
     int nextAnswer = cutOffCalls.nextAnswer();
     for (var branch : onSpace) {
       if (branch.blockedOn == null) {
-        var turn = patient ? readOrder.turnOf(branch.earlierWait, nextAnswer) : ReadOrder.Turn.NOW;
+        var turn = patient ? readOrder.turnOf(branch, nextAnswer) : ReadOrder.Turn.NOW;
         if (turn == ReadOrder.Turn.NOW) {
           return branch;
         } else if (turn.compareTo(firstTurn) < 0) {

@@ -2,7 +2,6 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.journal.MatchNote;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a match that had to wait in its place among the answers. After a rewind its tuple may be
@@ -42,6 +41,7 @@ final class ReadOrder {
       names.derivesKey(branch);
       var note =
           MatchNote.newBuilder().setMatch(identity(branch, matching)).setCancelled(cancelled);
+      note.setAfterARead(cancelled && notes.isFull() && cutOffCalls.winners().afterARead);
       notes.add(note.setAfter(waited ? names.lastAnswer : ByteString.EMPTY).build());
     }
     branch.earlierWait = null;
@@ -51,7 +51,8 @@ final class ReadOrder {
   /**
    * @param nextAnswer the place of the next answer that can be delivered, in the order of answers
    */
-  Turn turnOf(@Nullable MatchNote earlier, int nextAnswer) {
+  Turn turnOf(Branch branch, int nextAnswer) {
+    var earlier = branch.earlierWait;
     if (earlier == null || (earlier.getAfter().isEmpty() && !earlier.getCancelled())) {
       return Turn.NOW;
     }
@@ -59,7 +60,7 @@ final class ReadOrder {
         !earlier.getAfter().isEmpty()
             && nextAnswer != Integer.MAX_VALUE
             && nextAnswer <= calls.answeredAs(earlier.getAfter());
-    if (behind || cutOffCalls.lostToARunningTimer(earlier)) {
+    if (behind || cutOffCalls.lostToARunningTimer(earlier) || cutOffCalls.winners().outrun(branch, earlier)) {
       return Turn.AFTER_THE_NEXT_ANSWER;
     }
     return earlier.getCancelled() ? Turn.LAST : Turn.AFTER_OTHER_READS;

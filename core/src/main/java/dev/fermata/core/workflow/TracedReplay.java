@@ -48,7 +48,7 @@ public final class TracedReplay {
 
   private final History history;
   private final int maxEntries;
-  private final KnownCalls calls = new KnownCalls(new Notes(false));
+  private final KnownCalls calls = new KnownCalls(new Notes(false, false));
   private final JournalTail journal;
   private final Interpreter interpreter;
   private final Deque<WorkflowSummary.Entry> entries = new ArrayDeque<>();

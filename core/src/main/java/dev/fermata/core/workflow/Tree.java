@@ -23,11 +23,13 @@ final class Tree {
 
   private final OwnChannels channels;
   private final Queues queues;
+  private final Winners winners;
   private final Map<Integer, Branch> branches = new LinkedHashMap<>();
   private int forked;
   private long ended;
 
-  Tree(OwnChannels channels, Queues queues) {
+  Tree(OwnChannels channels, Queues queues, Winners winners) {
+    this.winners = winners;
     this.channels = channels;
     this.queues = queues;
   }
@@ -79,6 +81,7 @@ final class Tree {
       }
     }
     if (!unjoined.isEmpty()) {
+      winners.cancelling(unjoined);
       drop(unjoined, "was cancelled");
       unjoined.forEach(this::remove);
     }
@@ -111,6 +114,9 @@ final class Tree {
     }
     var results = new ArrayList<@Nullable Object>();
     for (var winner : race ? winners(members, joining.enough()) : members) {
+      if (running > 0) {
+        winners.won(winner);
+      }
       results.add(winner.outcome instanceof Reply.Value(var value) ? value : null);
       merge(winner);
     }

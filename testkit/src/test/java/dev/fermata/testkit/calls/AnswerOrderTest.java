@@ -3,7 +3,10 @@ package dev.fermata.testkit.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
 import java.time.Duration;
@@ -22,7 +25,17 @@ class AnswerOrderTest {
   /** Some of the answers come while the timer's expiry is in the log, and overtake it. */
   @Test
   void aRewindKeepsTheWinnerOfACloseRace() {
-    var cluster = new ScriptedCluster(1);
+    closeRacesKeepTheirWinners(new ScriptedCluster(1), false);
+  }
+
+  /** That format stores no order of the worker's, so no answer may be shown ahead of the log. */
+  @Test
+  void soItDoesUnderFormat6() {
+    int format = Formats.STABLE_REWINDS - 1;
+    closeRacesKeepTheirWinners(new ScriptedCluster(1, Budgets.DEFAULT, Isolation.NONE, format), true);
+  }
+
+  private static void closeRacesKeepTheirWinners(ScriptedCluster cluster, boolean failsOver) {
     cluster.<Admin.Deployed>done(
         then -> cluster.lane().admin().deploy(JAR, Map.of("shipper", "http://shipper"), then));
     cluster.commitMillis = 40;
@@ -33,6 +46,9 @@ class AnswerOrderTest {
       cluster.latencyMillis = latency;
       cluster.start(id, "race", 0);
       cluster.pass(Duration.ofMinutes(2));
+      if (failsOver) {
+        cluster.failOver();
+      }
       cluster.<Status>done(then -> cluster.lane().clientService().transact("put-" + id, PUT, then));
       cluster.pass(Duration.ofSeconds(175));
       verdicts.add(cluster.result(id));

@@ -7,6 +7,7 @@ import static dev.fermata.testkit.rewinds.Theatre.HOUR;
 import static dev.fermata.testkit.rewinds.Theatre.LIST;
 import static dev.fermata.testkit.rewinds.Theatre.PAY;
 import static dev.fermata.testkit.rewinds.Theatre.QUOTE;
+import static dev.fermata.testkit.rewinds.Theatre.REMIND;
 import static dev.fermata.testkit.rewinds.Theatre.SEATS;
 import static dev.fermata.testkit.rewinds.Theatre.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -189,6 +190,44 @@ class RewindsTest {
     assertThat(bank.requests()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sleep", "call", "take", "child", "against a take", "its parent"})
+  void aWinnerThatMustFirstMakeANewCallWinsAgain(String variant) {
+    var reminders = cluster.stub(REMIND, Ask.class);
+    var run = rewoundRace(variant, reminders);
+    reminders.next().answer(new Ask(""));
+
+    assertThat(run.result(String.class)).isEqualTo("winner");
+    assertThat(bank.requests()).containsExactly(new Ask("winner"));
+  }
+
+  @Test
+  void aRaceIsOpenAgainIfTheCallThatWonItHasChanged() {
+    var run = rewoundRace("nothing", cluster.stub(REMIND, Ask.class));
+
+    assertThat(run.result(String.class)).isEqualTo("loser");
+  }
+
+  @Test
+  void aLoserGoesOnIfItsWinnerFails() {
+    var reminders = cluster.stub(REMIND, Ask.class);
+    var run = rewoundRace("sleep", reminders);
+    reminders.next().fail(400);
+
+    assertThat(run.result(String.class)).isEqualTo("loser");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"long", "deep", "text", "bits"})
+  void itemsThatDifferOnlyFarInsideAreToldApart(String variant) {
+    list(2, 3);
+    var run = rewound("sleepsForPaddedItems", variant, () -> list(1));
+    assertThat(bank.requests()).hasSize(2);
+
+    run.result(String.class);
+    assertThat(bank.requests()).hasSize(3);
+  }
+
   @Test
   void aNewBranchLeavesAnAnswerToTheBranchThatHadIt() {
     list(2, 3);
@@ -235,6 +274,27 @@ class RewindsTest {
     cluster.skip(MINUTE);
     cluster.failOver();
     assertThat(run.status().getRewinds()).isPositive();
+    return run;
+  }
+
+  /** Returns while the winner's new reminder is open, and the loser could end at once. */
+  private Run rewoundRace(String variant, Stub<Ask, Ask> reminders) {
+    var agency = cluster.stub(AGENCY, Ask.class);
+    cluster.put(SEATS, new Item(1));
+    cluster.put(SECOND, new Item(0));
+    var type = variant.equals("its parent") ? "racesItsOwnFork" : "racesABusyWinner";
+    var run = cluster.start(type, new Show(variant));
+    for (int i = variant.equals("call") ? 2 : 1; i > 0; i--) {
+      reminders.next().answer(new Ask(""));
+    }
+    var held = gate.next();
+    swapSeat();
+    agency.answer(ask -> ask);
+    cluster.put(FIRST, new Item(0));
+    held.answer(new Ask(""));
+    cluster.skip(MINUTE);
+    cluster.failOver();
+    cluster.skip(MINUTE);
     return run;
   }
 

@@ -14,6 +14,10 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Optional;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Programs whose forks, timers and races depend on what they match. Each ends at a gate. */
 final class Theatre {
@@ -33,6 +37,7 @@ final class Theatre {
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
   static final Operation<Ask, Ask> QUOTE = Operation.of("shop", "quote", Ask.class);
   static final Operation<Ask, Ask> AGENCY = Operation.of("agency", "find", Ask.class).keyed();
+  static final Operation<Ask, Ask> REMIND = Operation.of("agency", "remind", Ask.class);
   static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
   static final Duration HOUR = Duration.ofHours(1);
 
@@ -243,6 +248,65 @@ final class Theatre {
               return name;
             });
     return pass(flow, flow.call(PAY, new Ask(racers.first(1).getFirst())).text());
+  }
+
+  /** Races an agency or a take against a branch that first makes a call with the seat. */
+  @Workflow
+  static String racesABusyWinner(Flow flow, Show show) {
+    var seat = new Ask("" + flow.take(SEATS));
+    var racers =
+        flow.forkEach(
+            List.of("loser", "winner"),
+            (branch, name) -> {
+              if (name.equals("winner")) {
+                branch.call(REMIND, seat);
+                switch (show.variant()) {
+                  case "call" -> branch.call(REMIND, new Ask("again"));
+                  case "take" -> branch.take(SECOND);
+                  case "child" -> branch.fork(Theatre::rest).join();
+                  case "nothing" -> {}
+                  default -> rest(branch);
+                }
+              } else if (show.variant().equals("against a take")) {
+                branch.take(FIRST);
+              } else {
+                branch.call(AGENCY, new Ask("approve"));
+              }
+              return name;
+            });
+    return pass(flow, flow.call(PAY, new Ask(racers.first(1).getFirst())).text());
+  }
+
+  /** The same race, with a private channel and a timeout. */
+  @Workflow
+  static String racesItsOwnFork(Flow flow, Show show) {
+    var seat = new Ask("" + flow.take(SEATS));
+    var approvals = flow.privateChannel(Ask.class);
+    var asking = flow.spawn(branch -> branch.put(approvals, branch.call(AGENCY, new Ask("ok?"))));
+    flow.call(REMIND, seat);
+    var winner = flow.take(approvals, HOUR).isPresent() ? "loser" : "winner";
+    asking.cancel();
+    return pass(flow, flow.call(PAY, new Ask(winner)).text());
+  }
+
+  /** Sleeps and then pays for each item. The items differ only far inside. */
+  @Workflow
+  static String sleepsForPaddedItems(Flow flow, Show show) {
+    var padded = new ArrayList<Object>();
+    for (var item : list(flow)) {
+      padded.add(pad(item, show.variant()));
+    }
+    flow.forkEach(padded, (branch, item) -> pay(branch, rest(branch) + item)).join();
+    return pass(flow, "");
+  }
+
+  private static Object pad(Item item, String how) {
+    return switch (how) {
+      case "long" -> IntStream.range(0, 400).mapToObj(i -> i == 399 ? item.number() : 0).toList();
+      case "deep" -> Stream.<Object>iterate(item, Optional::of).skip(12).findFirst().orElseThrow();
+      case "text" -> "-".repeat(2_000) + List.of("", "AaAa", "AaBB", "BBAa").get(item.number());
+      default -> BitSet.valueOf(new long[] {item.number()});
+    };
   }
 
   private static void payEach(Flow flow, List<?> items) {

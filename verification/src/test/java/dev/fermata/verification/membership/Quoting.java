@@ -20,4 +20,17 @@ final class Quoting {
     flow.fork(branch -> branch.call(Operation.of("bank", "charge", Nothing.class), nothing)).join();
     flow.sleep(Duration.ofSeconds(20));
   }
+
+  /** Has a checkpoint after its charge. */
+  @Workflow
+  static void buyAndLinger(Flow flow, Nothing nothing) {
+    for (long i = flow.count(Channels.named("suppliers", Nothing.class).at("")); i > 0; i--) {
+      flow.fork(_ -> "a quote").join();
+    }
+    flow.fork(branch -> branch.call(Operation.of("bank", "charge", Nothing.class), nothing)).join();
+    for (int i = 0; i < 1_100; i++) {
+      flow.fork(_ -> "some work").join();
+    }
+    flow.sleep(Duration.ofSeconds(20));
+  }
 }

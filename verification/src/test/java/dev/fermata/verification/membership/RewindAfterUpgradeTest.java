@@ -14,7 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RewindAfterUpgradeTest {
   private static final ByteString EMPTY = ByteString.copyFromUtf8("{}");
@@ -22,8 +23,9 @@ class RewindAfterUpgradeTest {
       ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"suppliers\",\"key\":\"\",\"tuple\":{}}]}");
   private static final List<String> IDS = IntStream.range(0, 10).mapToObj(i -> "w" + i).toList();
 
-  @Test
-  void aWorkflowThatAWorkerHasKeptSinceTheOldFormatChargesOnce() {
+  @ParameterizedTest
+  @ValueSource(strings = {"buy", "buyAndLinger"})
+  void aWorkflowThatAWorkerHasKeptSinceTheOldFormatChargesOnce(String type) {
     var fleet = new Fleet(1, 2);
     var old = MemoryNode.info("n3").toBuilder().setMaxFormat(Formats.STABLE_REWINDS - 1);
     fleet.add(old.build(), Fleet.peers("n1"));
@@ -40,7 +42,7 @@ class RewindAfterUpgradeTest {
     fleet.<Outcome<Admin.Deployed>>await(
         then -> fleet.admin("n1").deploy(jar, Map.of("bank", "http://bank"), then));
     var clients = fleet.node("n1").lane(1).clientService();
-    IDS.forEach(id -> clients.start(id, "buy", EMPTY, "", _ -> {}));
+    IDS.forEach(id -> clients.start(id, type, EMPTY, "", _ -> {}));
     fleet.scheduler.runFor(2_000);
 
     fleet.kill("n3");

@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.core.workflow;
 
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;

@@ -1,0 +1,134 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.journal.CallNote;
+import dev.fermata.core.schema.journal.MatchNote;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers which branches have won races, so that after a rewind a loser waits while a winner is
+ * held up by a call. A loser is a call or a match that was cancelled. Its winners are the siblings
+ * that had ended by then, or the parent that has cancelled it.
+ *
+ * <p>A race is open again if the very call whose answer won it has changed, or if the winner no
+ * longer finds its tuple.
+ */
+final class Winners {
+  private static final long MARK = "winner".hashCode();
+
+  private final KnownCalls calls;
+  private final Notes notes;
+  private final Names names;
+
+  /** The keys of the losers' calls that wait for a winner. They hold up nobody themselves. */
+  final Set<ByteString> heldBack = new HashSet<>();
+
+  /** Whether the space was read since the last answer. */
+  boolean afterARead;
+
+  Winners(KnownCalls calls, Names names) {
+    this.calls = calls;
+    this.notes = calls.notes();
+    this.names = names;
+  }
+
+  void won(Branch branch) {
+    if (notes.isFull() && !branch.hasWon) {
+      branch.hasWon = true;
+      notes.add(MatchNote.newBuilder().setMatch(identity(branch)).build());
+    }
+  }
+
+  /** Called before these siblings are cancelled. */
+  void cancelling(List<Branch> losers) {
+    var parent = losers.getFirst().parent;
+    if (!notes.isFull() || parent == null || losers.stream().allMatch(it -> it.outcome != null)) {
+      return;
+    }
+    for (var sibling : parent.children()) {
+      if (sibling.outcome instanceof Reply.Value) {
+        won(sibling);
+      }
+    }
+    for (var loser : losers) {
+      if (loser.outcome == null) {
+        notes.add(MatchNote.newBuilder().setMatch(identity(loser)).setCancelled(true).build());
+      }
+    }
+  }
+
+  /** Whether this wait was cancelled in an earlier run, and a winner is still on its way. */
+  boolean outrun(Branch loser, MatchNote wait) {
+    if (!wait.getCancelled() || !notes.isFull()) {
+      return false;
+    }
+    var decider = wait.getAfterARead() ? null : notes.call(wait.getAfter());
+    for (var side = loser; side.parent != null; side = side.parent) {
+      if (!hadLost(side)) {
+        continue;
+      }
+      if (isHeldUp(side.parent, decider)) {
+        return true;
+      }
+      var pending = new ArrayDeque<Branch>();
+      for (var sibling : side.parent.children()) {
+        if (sibling != side && sibling.outcome == null && hadWon(sibling)) {
+          pending.add(sibling);
+        }
+      }
+      for (Branch branch; (branch = pending.poll()) != null; pending.addAll(branch.children())) {
+        if (isHeldUp(branch, decider)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean hadWon(Branch branch) {
+    var note = notes.match(identity(branch));
+    return note != null && !note.getCancelled();
+  }
+
+  private boolean hadLost(Branch branch) {
+    var note = notes.match(identity(branch));
+    return note != null && note.getCancelled();
+  }
+
+  /** Whether it waits for a call, or for a timer that had to start again. */
+  private boolean isHeldUp(Branch branch, @Nullable CallNote decider) {
+    return branch.waitingFor instanceof Wait.Calling(var intent, _)
+        ? !heldBack.contains(intent.getCall()) && !replaces(branch, intent, decider)
+        : !branch.replacedTimers.isEmpty();
+  }
+
+  /** Whether the call is new, and stands where the one stood whose answer decided the race. */
+  private boolean replaces(Branch branch, Intent call, @Nullable CallNote decider) {
+    if (decider == null
+        || decider.getPath() != branch.path
+        || decider.getOperation() != Requests.operation(call)
+        || decider.getCall().equals(call.getCall())) {
+      return false;
+    }
+    // Of this branch's calls of that operation, each new one stands for one that was cut off.
+    int cutOffBefore = 0;
+    int newOnes = calls.isRecorded(call.getCall()) ? 0 : 1;
+    for (var key : new HashSet<>(notes.callsOf(branch.path))) {
+      var other = notes.call(key);
+      if (other != null && other.getOperation() == decider.getOperation()) {
+        cutOffBefore += !names.isUsed(key) && other.getOrder() < decider.getOrder() ? 1 : 0;
+        newOnes += names.isUsed(key) && other.getOrder() > decider.getOrder() ? 1 : 0;
+      }
+    }
+    return newOnes > cutOffBefore;
+  }
+
+  private static long identity(Branch branch) {
+    return Keys.mix(branch.path, MARK);
+  }
+}
