@@ -150,3 +150,8 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's `Operator` ([bug 5](bugs/05-old-disk-of-a-lone-voter.md); no check was changed) | It trusts the disk of a lone control voter, as the runbook says, if every node that the voter still waits for was switched off for good. A wait for any other node still fails the run. | Not yet checked. |
 | `StateRepairTest.aLeaderWhoseReadFailsStepsDownAndIsRepaired` ([bug 66](bugs/66-damage-on-each-replica.md)) | It looked after 100 ms whether the replica led, by when it can be repaired and rightly elected again. The copy is now held back, and the replica must not lead at that time, nor for five more seconds. | Not yet checked. |
 | `DamagedFilesTest` and `KnownBugsIT` ([bug 53](bugs/53-damage-ends-the-node.md), [bug 66](bugs/66-damage-on-each-replica.md); neither had failed) | The first harms files in place, cuts a log within its records, and demands a report. The second is now `ReproductionsIT`, and its script must pass. | Not yet checked. |
+
+## Rewinds, with format 8
+
+`AnswerOrderTest` and `RewindAfterUpgradeTest` each got a second case, and the first is unchanged. The four cases of `KnownRewindBugsTest` pass now, and have moved in wider forms
+to `ShiftedDrawsTest`, `RewindsTest` and `OldAnswerOrderTest`. The last of these races over a private channel, since the rule for cancelled losers would hide a wrong order.

@@ -22,24 +22,36 @@ behind each key, the lambda and values behind each path, the line behind each `n
 
 A workflow of an earlier version gets its notes from the replay that precedes any rewind.
 
-**What is left.** These concern requests that hold `now()` or `random()`, which then differ and are new calls:
+Format 8 adds three things:
 
-- One branch that loops over matched items gets its draws by their count, so an item that moves gets another one. Nothing says which item a draw is for.
-  The same holds for forks that are given an index into a shifted list. `KnownRewindBugsTest` shows it, and is expected to fail.
-- An item is known by its first 256 values, six levels deep, and by the first 32 elements of each collection. The JDK's classes count only if they are plain values,
-  so a `BitSet` does not. Items that differ only elsewhere are told apart by their order. `KnownRewindBugsTest` shows that too.
+- **A fork is known by all that it is given**, and no longer by its first 256 values. A branch's draws are noted beyond the 200th, if calls or forks lie between.
+- **`DrawSearch` gives shifted draws back to their items.** In a loop, or in a fork that is given an index, nothing says which item a draw is for, so it asks the program.
+  Before a new call is sent, a copy of the workflow runs ahead with other orders of the old draws, and sends nothing. If an order brings back a cut-off request byte for byte,
+  further rehearsals find the draws that this needs, and those move. It does not matter what the program computes from them. A draw never moves without such evidence.
+- **If they cannot move**, since another item's request has left with them, the workflow is paused as `possible-repeat`. A resume lets the call go.
+
+A workflow from before format 7 whose rewind needs a load, as it does behind a checkpoint or in a sandbox, is first replayed to its end, which takes the missing notes.
+
+## What is left
+
+These concern requests that hold `now()` or `random()`, in a loop or in a fork that is given an index:
+
+- A rehearsal cannot go back behind a checkpoint, and must guess the answers of new calls. So it misses a request that also holds the answer of a changed call,
+  if a checkpoint lies between the draw and that answer. `KnownRewindBugsTest` shows it, and is expected to fail.
+- A search ends after 100,000 moves, and later ones of the same run sooner. Shifts by one or two items are tried first. Each farther one costs a rehearsal of the whole list.
 - A draw that is reached through other callers, or that a migration finds cut off and shifted, is not recognized.
-- A lone fork whose captured values all change counts as the same branch. If a later run has both the old and the new values, one gets new draws.
-- Only a branch's first 200 draws and a workflow's first 60,000 notes are kept.
+- Only a workflow's first 60,000 notes are kept, and only the first 200 draws in a row.
 
-A workflow of an earlier version has no notes on what precedes its checkpoint (taken after 1,000 events), on what an earlier rewind cut off, or
-if its first rewind needs a reload, as in a sandbox. For those calls the old rule holds.
+A workflow that took notes under format 7 keeps that format's hashes of items. One from before has no notes on what a rewind cut off before the upgrade.
+
+Two histories cannot be told apart: an item whose request has changed, and a new item in the place of one that is gone. Both keep the old draws. Nothing is sent twice by that, but if the old item returns in a later rewind, the workflow is paused.
 
 ## Test
 
 `RewindsTest`, with and without checkpoints. `GeneratedRewindsTest` runs generated programs on the in-memory cluster, rewinds each three
 times among failovers, and fails if a service sees a once request more often than one run made it. It found that the first version of this fix gave
 a removed item's random numbers to a new item. The simulation has such programs too (`Improvisations`), and `SENT_ONCE` fails on the old code.
+`ShiftedDrawsTest` has loops, indexes, draws in bulk and draws for only some items, and the pause. `RewindsTest.itemsThatDifferOnlyFarInsideAreToldApart` and `RewindAfterUpgradeTest` have the rest.
 
 ## Cost
 
@@ -47,13 +59,17 @@ Format 7: the memos, the event `RENAME`, and more fields in checkpoints. Until i
 fork, in the log and for as long as the journal is kept. Each call hashes its request once more, and each timer and noted draw walks its stack.
 A call that has moved to another branch waits while its old branch waits for a service. The effect on speed was not measured.
 
+Format 8: a call's note also has its operation and the draws that led up to it, which is 5 bytes and 8 for each draw. Each fork hashes all that it is given.
+A run that has cut-off calls and makes a draw is rehearsed once. If requests have changed or gone, it is rehearsed about once more for each of those, for at most some seconds of CPU time, which can move it to a sandbox.
+The rewind of a workflow from before format 7 can replay more than 1,000 events.
+
 ## Review
 
 A second reviewer broke the first version in five ways, which are fixed and in `RewindsTest`: a new branch took an answer whose own branch was still waiting for
 another call; a migration hid the cut-off forks; items in maps, in groups or with equal hashes were confused; and a draw in a helper method was known by its top line alone.
-The sixth, a fork that is given an index, is left. A purchase that the previous version had parked was rewound after a rolling upgrade, and paid once.
+The sixth, a fork that is given an index, was left at first. A purchase that the previous version had parked was rewound after a rolling upgrade, and paid once.
 The independent check found that workflows which stayed in a worker's memory across the switch of the format took no notes. They are now reloaded (`RewindAfterUpgradeTest`).
 
 A further review found that items which are a `URI`, a `Currency`, a `Locale` or an `OptionalInt` all looked alike, so one more item repeated the payments of the others.
-That is fixed (`itemsOfOtherShapesAreKnownToo`). Items that differ only far inside are left. Enums, equal items, channels, operations, nested groups and 600 generated programs held.
+That is fixed (`itemsOfOtherShapesAreKnownToo`). Items that differ only far inside were left at first. Enums, equal items, channels, operations, nested groups and 600 generated programs held.
 The reload at the switch of the format was only read.

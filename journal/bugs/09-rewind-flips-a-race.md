@@ -16,26 +16,31 @@ The home puts the answers in the order in which the accepted append lists them a
 A race could flip in a second way. A take that had lost would win after a rewind, if its tuple had come meanwhile, since reads went before answers.
 `ReadOrder` now notes where a waiting match ended among the answers, and keeps it there.
 
+A third way: the winner's branch first had to make a call that the rewind had changed, and the loser was sent again meanwhile. `Winners` now notes which branches won and lost,
+and a cancelled call or match waits while a winner, or the parent that cancelled it, is held up by a call or by a timer that starts again.
+
+A fourth: the previous version had already stored the wrong order. A replay now takes the order from the journal, before a rewind cuts that, and notes where it differs from the table's.
+
 ## Test
 
-`AnswerOrderTest`, and `RewindsTest.aTakeThatLostARaceLosesItAgain`.
+`AnswerOrderTest`, also under format 6, `OldAnswerOrderTest`, and in `RewindsTest` `aTakeThatLostARaceLosesItAgain` and `aWinnerThatMustFirstMakeANewCallWinsAgain`.
 
 ## Cost
 
 Format 7: a flag in each append, and a note for each match that waited while an answer came or that was cancelled.
 Until that format is on, no answer is shown to a worker ahead of the log, which delays an ack by one replicated write.
+Format 8: a note for each winner and loser, and for each answer that was stored out of order. A loser waits for as long as its winner's new call is unanswered, even if that is for ever.
 
 ## Review
 
 A second reviewer found a flip that the fixes of 24 and 25 had made: a timer that had won started again after a new call, and the call that had lost was sent again and won.
 Calls and takes that lost to a timer now wait for its successor (`aTimerThatHasWonWinsAgainThoughItStartsAgain`).
-The independent check saw races flip that had run during an upgrade, under the old format. Hence the rule above, which has no test of its own.
+The independent check saw races flip that had run during an upgrade, under the old format. Hence the rule above.
 
-## Open
+A further review found the flip behind a new call, and the independent check that of the old order (18 of 335 races in its upgrade). Two races in a row, a race for each item, and a race against a once call held.
 
-A race whose order the previous version has already stored wrongly can still flip: 18 of 335 in the independent check's upgrade. `KnownRewindBugsTest` shows it, and is expected to fail.
-The journal has the true order until the rewind cuts it, so a fix could put the answers in that order first. It has not been tried.
+## What no fix can cover
 
-A further review found a flip that is left. If the winner's branch makes a call before its timer, and the rewind changes that call, nothing holds the loser back while the new call is open.
-A keyed loser is sent again, and can win. `KnownRewindBugsTest.aWinnerThatMustFirstMakeANewCallWinsAgain` is expected to fail, and no fix was tried.
-Two races in a row, a race for each item, and a race against a once call held.
+A race is rightly open again where its outcome depends on the match that turned false. If the call that won has changed, its new answer may never come, and the loser is the only way on.
+If the winner's new call takes longer than a timer that it races, that timer must end the wait, or no deadline would hold after a rewind.
+Branches that cancel nobody, and only meet on a private channel, are not held back for each other's new calls. Their order of arrival then depends on that call.

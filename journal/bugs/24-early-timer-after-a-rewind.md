@@ -26,4 +26,4 @@ Format 7. A wait that follows a new call starts again, so a deadline can be late
 A second reviewer found two early timers: a sleep in a helper method that was reached by another way, and the sleep of a new item that resembled an old one.
 The note now has the whole stack and the item. Both cases are in `aNewWaitTakesItsWholeTime`.
 
-A further review found that a new item skipped its sleep if the items were URIs. That is fixed with [bug 1](01-rewind-repeats-a-call.md), and what is left there of telling items apart holds for sleeps too.
+A further review found that a new item skipped its sleep if the items were URIs. That is fixed with [bug 1](01-rewind-repeats-a-call.md). So is the same for items that differ only far inside, from format 8 (`itemsThatDifferOnlyFarInsideAreToldApart`).

@@ -26,4 +26,4 @@ Format 7: flags on intents, on cancellations and on posted answers.
 
 It held against a second reviewer, apart from the race that [bug 9](09-rewind-flips-a-race.md) describes.
 
-In a further review no keyed call was lost. A loser can be sent again though it loses again, if the winner must first make a new call.
+In a further review no keyed call was lost. A loser was sent again if the winner first had to make a new call, which is fixed under bug 9.

@@ -703,10 +703,13 @@ final class Run {
                     skippingDamage(
                         () -> {
                           notesFormat = newestNotesFormat();
-                      predatesNotes = notesFormat > 0 && !Encoding.of(history.getStart()).isAtLeast(Encoding.V2);
-                      told.setTakesNotes(notesFormat > 0).setTakesFullNotes(notesFormat == Formats.FULL_NOTES);
-                      execution = supervision.open(program, told.build());
-                      if (load != null) {
+                          predatesNotes =
+                              notesFormat > 0
+                                  && !Encoding.of(history.getStart()).isAtLeast(Encoding.V2);
+                          told.setTakesNotes(notesFormat > 0)
+                              .setTakesFullNotes(notesFormat == Formats.FULL_NOTES);
+                          execution = supervision.open(program, told.build());
+                          if (load != null) {
                             pendingAppend.resumed(execution.replayed());
                           }
                         })));

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,9 @@ final class Branch implements OwnChannels.Observer {
   private final int number;
   final int parentNumber;
 
+  /** A hash of its position in the tree, which no renaming changes. A checkpoint begins it anew. */
+  long place;
+
   /** It is final from the branch's first step. */
   long path;
 
@@ -78,7 +82,9 @@ final class Branch implements OwnChannels.Observer {
   /** Whether it is noted as the winner of a race. Not saved. */
   boolean hasWon;
 
-  /** How many of its draws have been noted. */
+  RecentDraws recentDraws = RecentDraws.NONE;
+
+  /** How many of its draws have been noted. From format 8, a call or a fork resets this. */
   int draws;
 
   /** The order of the last call or timer whose answer has come before its present step. */
@@ -131,6 +137,7 @@ final class Branch implements OwnChannels.Observer {
     this.number = number;
     this.parentNumber = parentNumber;
     this.path = path;
+    place = number;
     this.routine = routine;
   }
 
@@ -146,6 +153,11 @@ final class Branch implements OwnChannels.Observer {
       ancestor = ancestor.parent;
     }
     return ancestor != null && ancestor.number == branch;
+  }
+
+  /** Returns the place of the child that it has forked last. */
+  long placeOfLastChild() {
+    return Keys.mix(place, forks);
   }
 
   long nextChildPath() {
@@ -178,9 +190,14 @@ final class Branch implements OwnChannels.Observer {
   }
 
   /** Counts a fork or a draw, by its hash, and returns how often it was made before, if known. */
-  int repeatsOf(long hash) {
-    if (repeats == null || (repeats.size() >= MAX_REPEATS_COUNTED && !repeats.containsKey(hash))) {
+  int repeatsOf(long hash, LongPredicate isAlwaysCounted) {
+    if (repeats == null) {
       repeats = new LinkedHashMap<>(2);
+    } else if (repeats.size() >= MAX_REPEATS_COUNTED && !repeats.containsKey(hash)) {
+      repeats.keySet().removeIf(counted -> !isAlwaysCounted.test(counted));
+      if (repeats.size() >= MAX_REPEATS_COUNTED) {
+        repeats.clear();
+      }
     }
     return repeats.merge(hash, 1, Integer::sum) - 1;
   }

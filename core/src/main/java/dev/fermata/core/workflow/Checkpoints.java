@@ -101,6 +101,8 @@ final class Checkpoints implements HostObjects {
       case Interpreter _ -> List.of();
       case Retry retry when isStandard(retry) && !edition.isBefore(Edition.THIRD) ->
           List.of(STANDARD_RETRY);
+      case Branch branch when branch.recentDraws.keys().length > 0 ->
+          List.of(branch.save(), branch.recentDraws, branch.marks());
       case Branch branch when interpreter.takesNotes() -> List.of(branch.save(), branch.marks());
       case Branch branch -> List.of(branch.save());
       case ByteString bytes -> List.of(bytes.toByteArray());
@@ -133,8 +135,11 @@ final class Checkpoints implements HostObjects {
       return interpreter;
     }
     return switch (parts.getFirst()) {
-      case Branch.Saved saved when parts.getLast() instanceof Branch.Marks marks ->
-          Branch.restore(saved).with(marks);
+      case Branch.Saved saved when parts.getLast() instanceof Branch.Marks marks -> {
+        var branch = Branch.restore(saved).with(marks);
+        branch.recentDraws = parts.get(1) instanceof RecentDraws recent ? recent : RecentDraws.NONE;
+        yield branch;
+      }
       case Branch.Saved saved -> Branch.restore(saved);
       case String name when name.equals(STANDARD_RETRY) -> Retry.standard();
       case byte[] bytes -> ByteString.copyFrom(bytes);

@@ -190,7 +190,9 @@ final class CutOffCalls {
     return move == null && releaseLosers() ? nextMove() : move;
   }
 
-  /** Releases the calls whose winners are no longer on their way. Returns whether there were any. */
+  /**
+   * Releases the calls whose winners are no longer on their way. Returns whether there were any.
+   */
   private boolean releaseLosers() {
     return outrun.removeIf(
         loser -> {
@@ -334,7 +336,9 @@ final class CutOffCalls {
     var known = notes.call(note.getCall());
     if (known == null) {
       notes.started(note);
-    } else if (known.getProgram() != note.getProgram() || known.getPath() != note.getPath() || (known.getOperation() == 0 && note.getOperation() != 0)) {
+    } else if (known.getProgram() != note.getProgram()
+        || known.getPath() != note.getPath()
+        || (known.getOperation() == 0 && note.getOperation() != 0)) {
       notes.add(note.toBuilder().setOrder(known.getOrder()).build());
     }
   }
@@ -352,9 +356,9 @@ final class CutOffCalls {
   private CallNote note(Branch branch, Wait wait, Intent intent) {
     var note = CallNote.newBuilder().setCall(intent.getCall());
     if (intent.getKind() != Intent.Kind.TIMER) {
-      var request = Keys.derive(secret, 0, Requests.signature(intent), intent.getRequest());
       note.setOperation(notes.isFull() ? Requests.operation(intent) : 0);
-      return note.setRequest(Keys.number(request)).setPath(branch.path).build();
+      note.addAllDraws(branch.recentDraws.asList());
+      return note.setRequest(Keys.request(secret, intent)).setPath(branch.path).build();
     }
     int match = wait instanceof Wait.Matching ? wait.event().getDigest() : 0;
     return note.setRequest(Keys.mix(intent.getTimeoutMillis(), match))

@@ -96,6 +96,14 @@ public final class Execution {
 
   private Consumer<ByteString> keyListener = _ -> {};
 
+  /** Null in the check of a migration, which sends nothing. */
+  private @Nullable RepeatCheck repeatCheck;
+
+  private @Nullable DrawSearch search;
+
+  /** The memos to store with a pause for possible repeats, so that a resume lets those calls go. */
+  private List<ByteString> pausedFor = List.of();
+
   private Execution(
       Program program,
       Start start,
@@ -111,6 +119,7 @@ public final class Execution {
     this.checkpoint = checkpoint;
     this.journal = journal;
     this.calls = calls;
+    repeatCheck = new RepeatCheck(start.getSecret(), journal.length());
     replayed = (int) journal.sinceCheckpoint();
     started = checkpoint.getAt() > 0;
     interpreter = restore(start, calls);
@@ -132,14 +141,15 @@ public final class Execution {
     var log = new ProgramLog(replays ? history.getUntil() : -1);
     var edition =
         history.getLargeCheckpoints() ? Edition.LATEST : Encoding.of(history.getStart()).edition();
-    var execution = new Execution(
-        program,
-        history.getStart(),
-        history.getCheckpoint(),
-        JournalTail.of(history),
-        calls,
-        log,
-        edition);
+    var execution =
+        new Execution(
+            program,
+            history.getStart(),
+            history.getCheckpoint(),
+            JournalTail.of(history),
+            calls,
+            log,
+            edition);
     execution.rewindTo = history.hasRewindTo() ? history.getRewindTo() : -1;
     return execution;
   }
@@ -166,9 +176,14 @@ public final class Execution {
     if (end != null) {
       return end;
     }
-    Frames.logTo((level, text) -> log.add(journal.position(), wallMillis, level, text));
+    Frames.logTo(
+        (level, text) -> {
+          if (search == null) {
+            log.add(journal.position(), wallMillis, level, text);
+          }
+        });
     try {
-      return interpreter.encoding().edition().run(() -> slice(wallMillis, shouldYield));
+      return interpreter.encoding().edition().run(() -> checkedSlice(wallMillis, shouldYield));
     } catch (Throwable thrown) {
       var stop = Stop.between(thrown);
       if (stop == null) {
@@ -183,7 +198,11 @@ public final class Execution {
 
   /** Supplies the page that {@link Pause.Looking} asked for. */
   public void found(Found found) {
-    pageCache().found(found);
+    if (search != null) {
+      search.found(found);
+    } else {
+      pageCache().found(found);
+    }
   }
 
   /** Makes the branches that are blocked on the space read it again. */
@@ -230,6 +249,7 @@ public final class Execution {
         takeCheckpoint(progress);
       }
     }
+    pausedFor.forEach(key -> calls.memo(key, ByteString.EMPTY));
     // An ended run can still be rewound, after a conflict or a pause, and then needs its memos.
     progress.addAllIntents(calls.drainMemos());
     return progress.build();
@@ -307,6 +327,7 @@ public final class Execution {
 
   /** Tells the listener every key that the program derives from now on. */
   void reportKeysTo(Consumer<ByteString> listener) {
+    repeatCheck = null;
     keyListener = listener;
     interpreter.keyListener = listener;
   }
@@ -396,6 +417,64 @@ public final class Execution {
     start();
   }
 
+  /** Runs a slice, and then makes sure that it sends no cut-off call again with other draws. */
+  private Pause checkedSlice(long wallMillis, BooleanSupplier shouldYield) {
+    var check = repeatCheck;
+    while (true) {
+      if (search != null && check != null) {
+        var pause = search.run(wallMillis, shouldYield);
+        if (pause != null) {
+          return pause;
+        }
+        var suspects = check.suspects(search, calls);
+        if (!suspects.isEmpty()) {
+          pausedFor = suspects.stream().map(check::keyOfPause).toList();
+          search = null;
+          end = pauseAsRepeat(suspects.getFirst());
+          return end;
+        }
+        long event = check.finish(search, calls.notes(), interpreter.names());
+        search = null;
+        preempted = true; // The slice goes on, so that it ends as it would have.
+        if (event >= 0) {
+          calls.notes().dropProvisional();
+          rewindInPlace(event);
+        }
+      }
+      var pause = slice(wallMillis, shouldYield);
+      if (check == null || !(pause instanceof Pause.Waiting || pause instanceof Pause.Yielded)) {
+        return pause;
+      }
+      search = check.searchBeforeDrain(calls, interpreter.names(), this::rehearsal);
+      if (search == null) {
+        return pause;
+      }
+    }
+  }
+
+  private Rehearsal rehearsal(long event) {
+    var copy =
+        new Execution(
+            program,
+            interpreter.start(),
+            checkpoint,
+            journal.before(event),
+            calls.detachedCopy(),
+            log,
+            edition);
+    copy.start();
+    return new Rehearsal(copy.interpreter, copy.calls, copy.journal);
+  }
+
+  private static Pause pauseAsRepeat(Rehearsal.Call call) {
+    var detail =
+        ("After a rewind, it was about to make the call %s again, with other values from now() or"
+                + " random(). The old values cannot be given back. Nothing was sent twice or"
+                + " committed. Resume the workflow to let it make that call, or cancel it.")
+            .formatted(call.text());
+    return new Stop(Stop.POSSIBLE_REPEAT, detail).pause(true);
+  }
+
   private Pause slice(long wallMillis, BooleanSupplier shouldYield) {
     start();
     if (rewindTo >= 0) {
@@ -404,6 +483,7 @@ public final class Execution {
       }
       rewindInPlace(rewindTo);
       rewindTo = -1;
+      repeatCheck = new RepeatCheck(interpreter.start().getSecret(), journal.length());
     }
     if (!preempted) {
       // A worker that runs on without draining gets another whole slice.
@@ -525,6 +605,7 @@ public final class Execution {
     journal.checkpointed();
     whyUnsaved = null;
     pauseAt = MAX_UNSAVED_EVENTS;
+    interpreter.names().draws.clear();
     if (program.resumesAtEveryWait()) {
       progress.setWarning(reloadCheckpoint());
     }

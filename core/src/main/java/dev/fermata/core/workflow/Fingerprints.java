@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import dev.fermata.api.Flow;
+import dev.fermata.continuations.runtime.Frames;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -9,24 +10,18 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.net.URI;
 import java.nio.charset.Charset;
-import dev.fermata.continuations.runtime.Frames;
 import java.time.temporal.WeekFields;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Iterator;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.Currency;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,15 +30,21 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes what a fork is given, so that the fork can be recognized after a rewind. The hash is the
- * same in every JVM. It reads fields, in place of calling the program's {@code hashCode}, and leaves
- * out flows and handles. {@link #of} looks only at the first values, and {@link #ofAll} at all.
+ * same in every JVM. It reads fields, in place of calling the program's {@code hashCode}, and
+ * leaves out flows and handles. {@link #of} looks only at the first values, and {@link #ofAll} at
+ * all.
  */
 final class Fingerprints {
   private static final int MAX_VALUES = 256;
@@ -119,7 +120,9 @@ final class Fingerprints {
         Object value = next.next();
         var contents = value == null ? null : contentsOf(value);
         var done = contents == null ? null : known.putIfAbsent(value, 0L);
-        if (value == null || contents == null) {
+        if (value == null) {
+          mix(0);
+        } else if (contents == null) {
           addLeaf(value);
         } else if (done != null) {
           mix(done);
@@ -166,7 +169,7 @@ final class Fingerprints {
     return Stream.of(entry.getKey(), entry.getValue());
   }
 
-  private void addLeaf(@Nullable Object value) {
+  private void addLeaf(Object value) {
     switch (value) {
       case String text -> {
         long sum = text.length();
@@ -175,10 +178,15 @@ final class Fingerprints {
         }
         mix(sum);
       }
-      case StringBuilder _, BitSet _, AtomicInteger _, AtomicLong _, AtomicBoolean _, WeekFields _ ->
+      case StringBuilder _,
+          BitSet _,
+          AtomicInteger _,
+          AtomicLong _,
+          AtomicBoolean _,
+          WeekFields _ ->
           addLeaf(value.toString());
       case URI _, Pattern _ -> addLeaf(value.toString());
-      case null, default -> {
+      default -> {
         values = 0;
         add(value, 0);
       }

@@ -9,6 +9,7 @@ import dev.fermata.continuations.runtime.Location;
 import dev.fermata.continuations.runtime.Step;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.journal.SavedChannels;
 import dev.fermata.core.workflow.binding.Encoder;
@@ -16,6 +17,7 @@ import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,9 @@ final class Interpreter {
   long observedBytes;
 
   Consumer<ByteString> keyListener = _ -> {};
+
+  /** Hears of each call that the program makes. */
+  BiConsumer<Branch, Intent> callListener = (_, _) -> {};
 
   Interpreter(Program program, Start start, KnownCalls calls, JournalTail journal) {
     this.program = program;
@@ -244,6 +249,11 @@ final class Interpreter {
     names.derivesKey(running());
     var key = Keys.next(start.getSecret(), running(), purpose, ByteString.EMPTY);
     return names.draw(running(), key, unique);
+  }
+
+  void calling(Intent call) {
+    names.actsOnDraws(running());
+    callListener.accept(running(), call);
   }
 
   long nextPrivateChannel() {

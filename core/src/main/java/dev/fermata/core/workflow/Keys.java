@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.tuple.Digests;
 import java.nio.ByteBuffer;
 
@@ -31,6 +32,11 @@ final class Keys {
     text.putLong(number).putInt(name.length).put(name);
     request.copyTo(text);
     return ByteString.copyFrom(Digests.sha256().digest(text.array()), 0, KEY_BYTES);
+  }
+
+  /** Hashes a call's operation and request, whichever branch makes it. */
+  static long request(ByteString secret, Intent call) {
+    return number(derive(secret, 0, Requests.signature(call), call.getRequest()));
   }
 
   static long number(ByteString key) {

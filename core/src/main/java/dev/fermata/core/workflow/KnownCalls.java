@@ -262,6 +262,18 @@ final class KnownCalls {
     return any(unrecorded, entry -> entry.needsIntent() && !entry.isTimer());
   }
 
+  /** Returns the calls that the next drain would send for the first time. */
+  List<Intent> unsentCalls() {
+    return unrecorded.stream()
+        .filter(entry -> entry.needsIntent() && !entry.isTimer() && !entry.recorded)
+        .map(entry -> Objects.requireNonNull(entry.intent))
+        .toList();
+  }
+
+  int size() {
+    return entries.size();
+  }
+
   boolean hasUrgentChanges() {
     return any(unrecorded, Entry::needsIntent) || any(abandoned, entry -> entry.answer == null);
   }

@@ -5,13 +5,16 @@ import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.NameNote;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,19 @@ import org.jspecify.annotations.Nullable;
 final class Names {
   record Saved(long[] used, long[] taken, int latestOnPrivateChannels, ByteString lastAnswer) {}
 
-  /** A branch's later draws are known by their position alone, since finding a line is slow. */
+  /**
+   * A draw of this run.
+   *
+   * @param event how many events came before it
+   * @param isNew whether no draw had its key before
+   */
+  record Draw(NameNote note, boolean unique, long event, boolean isNew) {
+    Notes.Identity identity() {
+      return Notes.identity(note);
+    }
+  }
+
+  /** Further draws in a row are known by their position alone, since finding a line is slow. */
   private static final int MAX_NOTED_DRAWS = 200;
 
   private final Notes notes;
@@ -37,7 +52,19 @@ final class Names {
   private final ByteString secret;
   private final int program;
 
-  /** The noted paths and call keys that this run has used. All others were cut off. */
+  /** The noted draws since the last checkpoint. */
+  final List<Draw> draws = new ArrayList<>(0);
+
+  /** In a {@link Rehearsal}, the keys that draws must take. */
+  private Map<Notes.Identity, ByteString> imposed = Map.of();
+
+  /** The imposed keys that draws would not have had otherwise, or that several are given. */
+  private final Set<Long> shifted = new HashSet<>(0);
+
+  /** Whether an imposed key has made two random numbers the same. */
+  boolean hasTwinDraws;
+
+  /** The noted paths and keys that this run has used. All others were cut off. */
   private final Set<Long> used = new LinkedHashSet<>();
 
   /** The names that this run has given by an event. They are skipped as usual names. */
@@ -98,8 +125,11 @@ final class Names {
       child.site = Keys.mix(0, task.getClass().getName().hashCode());
       child.hasItem = given != task;
       var fingerprint = Fingerprints.of(given, task);
-      long whole = notes.isFullFromTheStart() ? Fingerprints.ofAll(given, task) : fingerprint.whole();
-      int repeats = parent.repeatsOf(Keys.mix(child.site, whole));
+      long whole =
+          notes.isFullFromTheStart() ? Fingerprints.ofAll(given, task) : fingerprint.whole();
+      int repeats = parent.repeatsOf(Keys.mix(child.site, whole), this::isSiteOfDraws);
+      actsOnDraws(parent);
+      child.recentDraws = parent.recentDraws;
       child.content = Keys.mix(whole, repeats);
       child.item = child.hasItem ? Long.hashCode(child.content) : parent.item;
       child.parts = Arrays.copyOf(fingerprint.parts(), fingerprint.parts().length + 1);
@@ -126,9 +156,7 @@ final class Names {
     unstarted.remove(identity(wanted));
     var usual = untaken(wanted.getName(), Names::nextPath);
     var name =
-        journal.expected() == null && branch.site != 0
-            ? choosePath(wanted, usual, branch.hasItem)
-            : usual;
+        journal.expected() == null && branch.site != 0 ? choosePath(wanted, usual, branch) : usual;
     name = settle(branch, usual, name);
     branch.path = Keys.number(name);
     if (!notes.usesOf(name).isEmpty()) {
@@ -149,7 +177,17 @@ final class Names {
       next.noted = true;
       if (next.site != 0) {
         var note = note(next.parent, next);
-        notes.add(note);
+        var uses = notes.usesOf(note.getName());
+        // It may have taken over a path only because it was given another item's draws.
+        if (next.recentDraws.keys().length > 0
+            && journal.expected() == null
+            && notes.isFullFromTheStart()
+            && !uses.isEmpty()
+            && uses.stream().allMatch(use -> use.getProgram() == program)) {
+          notes.addProvisionally(note);
+        } else {
+          notes.add(note);
+        }
         if (!notes.usesOf(note.getName()).isEmpty()) {
           use(note.getName());
         }
@@ -170,15 +208,65 @@ final class Names {
     }
     branch.draws++;
     long site = Keys.mix(Keys.mix(program, unique ? 1 : 0), Location.hashOfStack());
-    var wanted = note(branch.path, site, branch.repeatsOf(site), usual);
-    var name = usual;
-    var own = notes.namesOf(wanted);
-    if (journal.expected() == null && !own.contains(usual)) {
-      name = !own.isEmpty() ? own.getFirst() : unique ? unnoted(usual, this::successor) : usual;
+    var wanted = note(branch.path, site, branch.repeatsOf(site, this::isSiteOfDraws), usual);
+    long event = journal.position();
+    var name =
+        settle(branch, usual, journal.expected() == null ? chooseKey(wanted, unique) : usual);
+    var note = wanted.toBuilder().setName(name).build();
+    draws.add(new Draw(note, unique, event, notes.usesOf(name).isEmpty()));
+    notes.add(note);
+    if (notes.isFull()) {
+      branch.recentDraws = branch.recentDraws.with(site, Keys.number(name));
     }
-    name = settle(branch, usual, name);
-    notes.add(wanted.toBuilder().setName(name).build());
+    if (unique && !notes.usesOf(name).isEmpty()) {
+      hasTwinDraws |= !imposed.isEmpty() && isUsed(name);
+      use(name);
+    }
     return name;
+  }
+
+  void impose(Map<Notes.Identity, ByteString> keys) {
+    imposed = keys;
+    var seen = new HashSet<ByteString>();
+    for (var key : keys.values()) {
+      if (!seen.add(key)) {
+        shifted.add(Keys.number(key));
+      }
+    }
+  }
+
+  /** The branch makes a call or a fork, so its next draws may matter to another one. */
+  void actsOnDraws(Branch branch) {
+    branch.recentDraws = branch.recentDraws.afterACallOrFork();
+    if (notes.isFullFromTheStart() && !notes.isHalfFull()) {
+      branch.draws = 0;
+    }
+  }
+
+  private boolean isSiteOfDraws(long hash) {
+    return notes.isFullFromTheStart() && !notes.drawsAt(hash).isEmpty();
+  }
+
+  private ByteString chooseKey(NameNote wanted, boolean unique) {
+    var own = ownKey(wanted, unique);
+    var key = imposed.getOrDefault(Notes.identity(wanted), own);
+    if (!key.equals(own)) {
+      shifted.add(Keys.number(key));
+    }
+    return key;
+  }
+
+  private ByteString ownKey(NameNote wanted, boolean unique) {
+    var usual = wanted.getName();
+    var own = notes.namesOf(wanted);
+    return Stream.of(
+            Stream.ofNullable(notes.movedTo(wanted)),
+            own.stream().filter(usual::equals),
+            own.stream())
+        .flatMap(names -> names)
+        .filter(name -> !unique || !isUsed(name))
+        .findFirst()
+        .orElseGet(() -> unique ? unnoted(usual, this::successor) : usual);
   }
 
   Saved save() {
@@ -205,7 +293,7 @@ final class Names {
    * value singles out, since the others may have changed with the match. An item must also resemble
    * the old one, or it is another item.
    */
-  private ByteString choosePath(NameNote wanted, ByteString usual, boolean hasItem) {
+  private ByteString choosePath(NameNote wanted, ByteString usual, Branch branch) {
     var own = notes.namesOf(wanted);
     // After a migration a lambda may have another name or other captures, and be the same fork.
     var uses = notes.usesOf(usual);
@@ -222,22 +310,27 @@ final class Names {
     if (migrated) {
       return isSpare(usual) ? usual : unnoted(nextPath(usual), Names::nextPath);
     }
+    // A shifted draw among its values must not be all that makes it look like another.
+    boolean doubtful = Arrays.stream(branch.recentDraws.keys()).anyMatch(shifted::contains);
     for (int part : wanted.getPartsList()) {
       var name = notes.onlyNameWith(wanted, part);
-      if (name != null && isSpare(name) && (!hasItem || resembles(wanted, name))) {
+      if (name != null
+          && isSpare(name)
+          && ((!branch.hasItem && !doubtful) || resembles(wanted, name, doubtful))) {
         return name;
       }
     }
     return unnoted(usual, Names::nextPath);
   }
 
-  /** Whether at least half of the values are the same. The last part is no value. */
-  private boolean resembles(NameNote wanted, ByteString name) {
+  /** Whether half of the values are the same, or strictly more. The last part is no value. */
+  private boolean resembles(NameNote wanted, ByteString name, boolean strictly) {
     var values = wanted.getPartsList().subList(0, wanted.getPartsCount() - 1);
     return notes.usesOf(name).stream()
         .anyMatch(
             use ->
-                2 * values.stream().filter(use.getPartsList()::contains).count() >= values.size());
+                2 * values.stream().filter(use.getPartsList()::contains).count()
+                    >= values.size() + (strictly ? 1 : 0));
   }
 
   /** Whether the path is free, and no sibling that is about to start has had it. */

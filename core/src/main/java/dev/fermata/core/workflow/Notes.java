@@ -11,6 +11,7 @@ import dev.fermata.core.schema.journal.NoteBatch;
 import dev.fermata.core.schema.journal.Overtaking;
 import dev.fermata.core.tuple.Digests;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,8 @@ public final class Notes {
   /** A branch, a lambda that it forks, and one of the values given to that. */
   private record Place(long scope, long site, int part) {}
 
-  private record Identity(long scope, long site, long content) {}
+  /** A fork or a draw: its branch, its code, and what it was given or how often it came before. */
+  record Identity(long scope, long site, long content) {}
 
   private final Map<ByteString, CallNote> calls = new HashMap<>();
   private final Map<Long, List<ByteString>> callsByRequest = new HashMap<>();
@@ -43,13 +45,20 @@ public final class Notes {
   private final Map<Identity, List<ByteString>> namesByIdentity = new HashMap<>();
   private final Map<Place, Optional<ByteString>> onlyNames = new HashMap<>();
   private final Map<ByteString, List<NameNote>> usesByName = new HashMap<>();
+  private final Map<Identity, ByteString> moves = new HashMap<>();
+
+  /** The first note of each draw's key, by site and in the order in which they were taken. */
+  private final Map<Long, List<NameNote>> drawsBySite = new HashMap<>();
+
   private final Map<Long, MatchNote> matches = new HashMap<>();
+  private final List<NameNote> provisional = new ArrayList<>(0);
   private final NoteBatch.Builder undrained = NoteBatch.newBuilder();
   private int count;
   private int lastOrder;
   private boolean enabled;
   private boolean full;
   private boolean fullFromTheStart;
+  private boolean frozen;
 
   /**
    * @param enabled whether the cluster's format allows notes
@@ -86,6 +95,7 @@ public final class Notes {
       batch.getCallsList().forEach(this::index);
       batch.getMatchesList().forEach(this::index);
       batch.getNamesList().forEach(this::index);
+      batch.getMovesList().forEach(this::indexMove);
       fullFromTheStart = batch.getFullFromTheStart();
       full |= fullFromTheStart;
       return batch;
@@ -94,10 +104,25 @@ public final class Notes {
     }
   }
 
+  /** While the notes are frozen, nothing is added to them. */
+  void setFrozen(boolean frozen) {
+    this.frozen = frozen;
+  }
+
+  boolean isHalfFull() {
+    return count >= MAX_NOTES / 2;
+  }
+
+  private boolean hasRoom() {
+    return !frozen && count < MAX_NOTES;
+  }
+
   /** Returns the memo that holds the new notes, if there are any. */
   @Nullable Intent drain() {
+    provisional.forEach(this::add);
+    provisional.clear();
     if (undrained.getCallsCount() + undrained.getNamesCount() + undrained.getMatchesCount() == 0
-        && undrained.getOvertakingsCount() == 0) {
+        && undrained.getOvertakingsCount() + undrained.getMovesCount() == 0) {
       return null;
     }
     var memo = undrained.setFullFromTheStart(fullFromTheStart).build().toByteString();
@@ -110,6 +135,10 @@ public final class Notes {
     return calls.get(key);
   }
 
+  Collection<CallNote> calls() {
+    return calls.values();
+  }
+
   List<ByteString> callsAsking(long request) {
     return callsByRequest.getOrDefault(request, List.of());
   }
@@ -120,7 +149,7 @@ public final class Notes {
   }
 
   void add(CallNote call) {
-    if (count < MAX_NOTES || !calls.containsKey(call.getCall())) {
+    if (hasRoom() || (!frozen && !calls.containsKey(call.getCall()))) {
       index(call);
       undrained.addCalls(call);
     }
@@ -132,7 +161,8 @@ public final class Notes {
   }
 
   void add(Overtaking overtaking) {
-    if (full && count++ < MAX_NOTES) {
+    if (full && hasRoom()) {
+      count++;
       undrained.addOvertakings(overtaking);
     }
   }
@@ -142,7 +172,7 @@ public final class Notes {
   }
 
   void add(MatchNote match) {
-    if (count < MAX_NOTES && !match.equals(matches.get(match.getMatch()))) {
+    if (hasRoom() && !match.equals(matches.get(match.getMatch()))) {
       index(match);
       undrained.addMatches(match);
     }
@@ -162,15 +192,54 @@ public final class Notes {
     return onlyNames.getOrDefault(place, Optional.empty()).orElse(null);
   }
 
+  /** Returns one note for each key that was ever drawn at this site. */
+  List<NameNote> drawsAt(long site) {
+    return drawsBySite.getOrDefault(site, List.of());
+  }
+
+  /** Returns the key that a {@link DrawSearch} has given to this draw, if any. */
+  @Nullable ByteString movedTo(NameNote draw) {
+    return moves.get(identity(draw));
+  }
+
+  /** Makes sure that the draw takes this key, whichever others it has had. */
+  void move(NameNote draw) {
+    var moved = movedTo(draw);
+    if (!List.of(draw.getName()).equals(moved == null ? namesOf(draw) : List.of(moved))) {
+      undrained.addMoves(draw).setSequence(count);
+      indexMove(draw);
+    }
+  }
+
+  private void indexMove(NameNote draw) {
+    moves.put(identity(draw), draw.getName());
+    if (usesOf(draw.getName()).contains(draw)) {
+      count++;
+    } else {
+      index(draw);
+    }
+  }
+
   List<NameNote> usesOf(ByteString name) {
     return usesByName.getOrDefault(name, List.of());
   }
 
   void add(NameNote name) {
-    if (count < MAX_NOTES && !usesOf(name.getName()).contains(name)) {
+    if (hasRoom() && !usesOf(name.getName()).contains(name)) {
       index(name);
       undrained.addNames(name);
     }
+  }
+
+  /** Adds a note with the next drain, unless a {@link DrawSearch} undoes the step that took it. */
+  void addProvisionally(NameNote name) {
+    if (hasRoom() && !usesOf(name.getName()).contains(name)) {
+      provisional.add(name);
+    }
+  }
+
+  void dropProvisional() {
+    provisional.clear();
   }
 
   private void index(MatchNote match) {
@@ -194,6 +263,10 @@ public final class Notes {
 
   private void index(NameNote name) {
     count++;
+    if (name.getPartsCount() == 0
+        && usesOf(name.getName()).stream().noneMatch(use -> use.getSite() == name.getSite())) {
+      drawsBySite.computeIfAbsent(name.getSite(), _ -> new ArrayList<>(1)).add(name);
+    }
     namesByIdentity.computeIfAbsent(identity(name), _ -> new ArrayList<>(1)).add(name.getName());
     name.getPartsList().forEach(part -> index(name, part));
     usesByName.computeIfAbsent(name.getName(), _ -> new ArrayList<>(1)).add(name);
@@ -206,7 +279,7 @@ public final class Notes {
         (one, other) -> one.equals(other) ? one : Optional.empty());
   }
 
-  private static Identity identity(NameNote name) {
+  static Identity identity(NameNote name) {
     return new Identity(name.getScope(), name.getSite(), name.getContent());
   }
 }

@@ -60,7 +60,9 @@ final class ReadOrder {
         !earlier.getAfter().isEmpty()
             && nextAnswer != Integer.MAX_VALUE
             && nextAnswer <= calls.answeredAs(earlier.getAfter());
-    if (behind || cutOffCalls.lostToARunningTimer(earlier) || cutOffCalls.winners().outrun(branch, earlier)) {
+    if (behind
+        || cutOffCalls.lostToARunningTimer(earlier)
+        || cutOffCalls.winners().outrun(branch, earlier)) {
       return Turn.AFTER_THE_NEXT_ANSWER;
     }
     return earlier.getCancelled() ? Turn.LAST : Turn.AFTER_OTHER_READS;

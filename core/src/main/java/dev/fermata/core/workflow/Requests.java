@@ -112,7 +112,8 @@ final class Requests {
 
   /** Hashes a call's service and operation. The hash is never 0. */
   static int operation(IntentOrBuilder call) {
-    return Long.hashCode(Keys.mix(call.getService().hashCode(), call.getOperation().hashCode())) | 1;
+    return Long.hashCode(Keys.mix(call.getService().hashCode(), call.getOperation().hashCode()))
+        | 1;
   }
 
   private static RetryPolicy.Builder policy(Retry retry) {

@@ -186,6 +186,7 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   @Override
   public <Q extends Record, A extends Record> A call(Operation<Q, A> operation, Q request) {
     var intent = withKey("call", Requests.call(operation, request, interpreter.encoding()));
+    interpreter.calling(intent);
     return interpreter.suspend(new Wait.Calling(intent, operation.answer()));
   }
 

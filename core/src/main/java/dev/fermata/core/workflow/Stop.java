@@ -23,6 +23,9 @@ final class Stop extends Halt {
   /** It has held something that no checkpoint can save for too long. Always a pause. */
   static final String UNSAVABLE = "unsavable";
 
+  /** A call may be one that was sent before a rewind, with other draws. Always a pause. */
+  static final String POSSIBLE_REPEAT = "possible-repeat";
+
   static final String DEADLOCK = "deadlock";
   static final String DIVERGED = "diverged";
 

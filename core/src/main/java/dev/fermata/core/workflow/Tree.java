@@ -55,6 +55,7 @@ final class Tree {
             ? new Branch(forked++, Branch.NO_PARENT, 0, routine)
             : new Branch(forked++, parent.number(), parent.nextChildPath(), routine);
     branch.follow(parent == null ? 0 : parent.latestCall);
+    branch.place = parent == null ? 0 : parent.placeOfLastChild();
     add(branch);
     queues.makeReady(branch);
     return branch;

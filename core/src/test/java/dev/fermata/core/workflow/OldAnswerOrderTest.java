@@ -17,7 +17,8 @@ class OldAnswerOrderTest {
   /** Versions before format 7 could store two answers in another order than the worker had them. */
   @ParameterizedTest
   @ValueSource(strings = {"in memory", "by a load", "after a failover"})
-  void aRaceWhoseAnswersWereStoredInTheWrongOrderKeepsItsWinner(String rewind) throws Program.Refused {
+  void aRaceWhoseAnswersWereStoredInTheWrongOrderKeepsItsWinner(String rewind)
+      throws Program.Refused {
     var program = Program.load(Program.pack(List.of(Race.class)));
     var start =
         Start.newBuilder()

@@ -16,7 +16,10 @@ final class Race {
 
   @Workflow
   static void race(Flow flow, Word input) {
-    var racers = flow.forkEach(List.of("a", "b"), (branch, it) -> branch.call(ASK, new Word(it)));
-    flow.call(TELL, racers.first(1).getFirst());
+    var answers = flow.privateChannel(Word.class);
+    for (var text : List.of("a", "b")) {
+      var _ = flow.spawn(branch -> branch.put(answers, branch.call(ASK, new Word(text))));
+    }
+    flow.call(TELL, flow.take(answers));
   }
 }

@@ -32,7 +32,8 @@ class AnswerOrderTest {
   @Test
   void soItDoesUnderFormat6() {
     int format = Formats.STABLE_REWINDS - 1;
-    closeRacesKeepTheirWinners(new ScriptedCluster(1, Budgets.DEFAULT, Isolation.NONE, format), true);
+    closeRacesKeepTheirWinners(
+        new ScriptedCluster(1, Budgets.DEFAULT, Isolation.NONE, format), true);
   }
 
   private static void closeRacesKeepTheirWinners(ScriptedCluster cluster, boolean failsOver) {

@@ -5,13 +5,9 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
-/** Pays invoices in ways that a rewind still repeats. */
+/** Pays invoices in a way that a rewind still repeats. */
 final class Invoices {
   record Invoice(int number) {}
 
@@ -19,6 +15,7 @@ final class Invoices {
 
   static final Channel<Invoice> DUE = Channels.named("invoices", Invoice.class).at("due");
   static final Operation<Payment, Payment> PAY = Operation.of("bank", "pay", Payment.class);
+  static final Operation<Payment, Payment> CHECK = Operation.of("bank", "check", Payment.class);
   static final Operation<Invoice, Invoice> SIGN = Operation.of("boss", "sign", Invoice.class);
 
   private Invoices() {}
@@ -27,7 +24,9 @@ final class Invoices {
   static int payAll(Flow flow, Invoice summary) {
     var numbers = due(flow);
     for (int number : numbers) {
-      flow.call(PAY, new Payment(number, flow.random(Long.MAX_VALUE)));
+      long reference = flow.random(Long.MAX_VALUE);
+      var checked = flow.call(CHECK, new Payment(number, numbers.size()));
+      flow.call(PAY, new Payment(checked.invoice(), reference));
     }
     flow.call(SIGN, summary);
     return numbers.size();

@@ -1,0 +1,131 @@
+package dev.fermata.testkit.rewinds;
+
+import static dev.fermata.testkit.rewinds.Invoices.CHECK;
+import static dev.fermata.testkit.rewinds.Invoices.DUE;
+import static dev.fermata.testkit.rewinds.Invoices.PAY;
+import static dev.fermata.testkit.rewinds.Invoices.SIGN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.rewinds.Invoices.Invoice;
+import dev.fermata.testkit.rewinds.Invoices.Payment;
+import dev.fermata.testkit.rewinds.Invoices.Way;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A time or a random number stays with its item, though the program never says which that is. */
+@ParameterizedClass(name = "with checkpoints: {0}")
+@ValueSource(booleans = {false, true})
+class ShiftedDrawsTest {
+  private final boolean checkpoints;
+  private final TestCluster cluster;
+  private final Stub<Payment, Payment> bank;
+  private final Stub<Payment, Payment> boss;
+  private final Set<Integer> due = new HashSet<>();
+
+  ShiftedDrawsTest(boolean checkpoints) {
+    this.checkpoints = checkpoints;
+    cluster =
+        checkpoints
+            ? TestCluster.resumingAtEveryWait(Invoices.class)
+            : TestCluster.of(Invoices.class);
+    bank = cluster.stub(PAY, Payment.class).answer(payment -> payment);
+    boss = cluster.stub(SIGN, Payment.class);
+    cluster.stub(CHECK, Payment.class).answer(payment -> payment);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"loop", "index", "uuid", "upfront", "sometimes", "reads", "looked up"})
+  void eachInvoiceIsPaidOnceWhereverItMoves(String way) {
+    var run =
+        rewound(
+            way,
+            List.of(List.of(4), List.of(2, 8), List.of(1, 6, 9), List.of(2), List.of(2, 4, 10)));
+
+    assertPaidOnce(run);
+  }
+
+  @Test
+  void soItIsIfAForkIsGivenItsParentsDraws() {
+    assertPaidOnce(rewound("captured", List.of(List.of(4, 7, 9, 11), List.of(7), List.of(8))));
+  }
+
+  @Test
+  void soItIsInALongList() {
+    var many = IntStream.range(0, 250).mapToObj(i -> 2 * i + 10).toList();
+
+    assertPaidOnce(rewound("loop", List.of(many, List.of(1, 301))));
+  }
+
+  @Test
+  void manyForksInALoopGetNoRandomNumberTwice() {
+    var numbers = cluster.start("drawsAndForks", new Way("")).result(Integer.class);
+
+    assertThat(numbers).isEqualTo(150);
+  }
+
+  @Test
+  void requestsThatRightlyChangeAreSentAndKeepTheirDraws() {
+    rewound("changed", List.of(List.of(1, 2), List.of(3))).committed();
+
+    var references = bank.requests().stream().map(it -> it.reference().split("\\[")[0]).toList();
+    assertThat(references).hasSize(5).startsWith(references.get(2), references.get(3));
+  }
+
+  /** The new invoice is paid with the old one's number before the answer that would show that. */
+  @Test
+  void aRepeatThatCannotBeAvoidedWaitsForAnOperator() {
+    assumeFalse(checkpoints, "the open rest of bug 1");
+    var run = rewound("checked", List.of(List.of(3, 4), List.of(1)));
+
+    assertThat(run.paused().getReason()).isEqualTo("possible-repeat");
+    assertThat(run.paused().getDetail()).contains("bank/pay {\"invoice\":3,");
+    assertThat(bank.requests()).extracting(Payment::invoice).doesNotHaveDuplicates();
+    run.resume();
+    run.committed();
+  }
+
+  private void assertPaidOnce(Run run) {
+    var paid = run.result(Invoices.Paid.class).payments();
+    assertThat(bank.requests()).extracting(Payment::invoice).doesNotHaveDuplicates();
+    assertThat(bank.requests()).containsAll(paid);
+    assertThat(paid).extracting(Payment::invoice).containsExactlyInAnyOrderElementsOf(due);
+    assertThat(paid).extracting(it -> it.reference().split(" ")[0]).doesNotHaveDuplicates();
+  }
+
+  /** Runs the workflow once for each change, which puts or takes the invoices that it lists. */
+  private Run rewound(String way, List<List<Integer>> changes) {
+    change(changes.getFirst());
+    var run = cluster.start("payAll", new Way(way));
+    for (var change : changes.subList(1, changes.size())) {
+      var held = boss.next();
+      cluster.skip(Duration.ofMinutes(1));
+      change(change);
+      cluster.failOver();
+      held.answer(held.request());
+    }
+    boss.answer(payment -> payment);
+    return run;
+  }
+
+  private void change(List<Integer> numbers) {
+    for (int number : numbers) {
+      if (due.add(number)) {
+        cluster.put(DUE, new Invoice(number));
+      } else {
+        due.remove(number);
+        cluster.take(DUE, new Invoice(number), 1);
+      }
+    }
+  }
+}
