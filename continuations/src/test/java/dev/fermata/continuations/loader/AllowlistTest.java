@@ -35,6 +35,9 @@ import org.junit.jupiter.api.io.TempDir;
  * settings. For other trials, run it with {@code -Dallowlist.seed=2}.
  */
 class AllowlistTest {
+  /** Tells the findings from whatever else a JVM prints. */
+  private static final String DIFFERENCE = "Differs, ";
+
   private static final Pattern IDENTITY =
       Pattern.compile("[\\w;]@\\p{XDigit}+(?<!\\[B@12)|\\$\\$Lambda");
 
@@ -92,9 +95,9 @@ class AllowlistTest {
     command.addAll(List.of(arguments));
     var process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try (var output = process.inputReader()) {
-      var lines = output.lines().filter(line -> !line.startsWith("SLF4J")).toList();
+      var lines = output.lines().toList();
       assertThat(process.waitFor()).as(String.join("\n", lines)).isZero();
-      return lines;
+      return lines.stream().filter(line -> line.startsWith(DIFFERENCE)).toList();
     }
   }
 
@@ -122,7 +125,7 @@ class AllowlistTest {
         }
       }
     }
-    jvm.differences.forEach((what, example) -> System.out.println(what + example));
+    jvm.differences.forEach((what, example) -> System.out.println(DIFFERENCE + what + example));
   }
 
   private static final class Jvm {
