@@ -16,7 +16,7 @@ The deploy accepts types that a checkpoint cannot save, and a workflow that hold
    In the last 1,000 of those events a checkpoint is tried every 37, in case only some waits hold the object.
 4. From format 8 on, a checkpoint of 10 to 64 MiB is compressed, and old workflows get the newest shapes. Whatever still has no checkpoint is paused too: a workflow that holds too much, a read-only one, and an old one.
 5. The pause comes at each multiple of 9,000 events, in the append that reaches it. So a resumed workflow goes on for 9,000 more, and an upgrade does not at once pause every workflow that is already long.
-6. From 1,000 events on, each checkpoint is restored once before it is kept. One that could be saved but not restored, such as a `subList` inside its own list, had also meant a replay from the start.
+6. From 2,000 events on, each checkpoint is restored once before it is kept. One that could be saved but not restored, such as a `subList` inside its own list, had also meant a replay from the start.
 
 ## Test
 

@@ -47,7 +47,7 @@ public final class Execution {
    * In a journal this long, each checkpoint is restored once before it is kept. One that can be
    * saved but not restored would replace a good one, and leave the replay without a bound.
    */
-  private static final int TRIED_FROM_EVENTS = CHECKPOINT_EVENTS;
+  private static final int TRIED_FROM_EVENTS = 2 * CHECKPOINT_EVENTS;
 
   /** How often the last attempts come. A prime, so that they meet different waits of a loop. */
   private static final int LAST_ATTEMPTS_EVENTS = 37;
