@@ -9,6 +9,7 @@ import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.schema.Chunk;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Fetch;
+import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.StateHead;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class CopyReceiver {
   private String lastSender;
   private long asksAllAt;
   private Fetch wanted;
-  private long appliedIndex;
+  private Point applied = Point.getDefaultInstance();
   private long progressAt;
   private long retryAt;
   private long receivedBytes;
@@ -85,13 +86,14 @@ public final class CopyReceiver {
         || chunk.getNumber() != wanted.getNumber()
         || (chunk.getNumber() == 0 && !sender.equals(source))
         // A stand-in may be at another index, and so may a source that has restarted.
-        || (chunk.getNumber() > 0 && chunk.getApplied().getIndex() != appliedIndex)) {
+        || (chunk.getNumber() > 0 && !isAtTheSamePoint(chunk.getApplied()))) {
       return;
     }
-    appliedIndex = chunk.getApplied().getIndex();
+    applied = chunk.getApplied();
     lastSender = sender;
     if (receivedBytes == 0) {
-      LOG.info("Group {}: copying the state at index {} from {}", group, appliedIndex, source);
+      LOG.info(
+          "Group {}: copying the state at index {} from {}", group, applied.getIndex(), source);
       host.count(ReplicaEvent.COPY_STARTED);
     }
     receivedBytes += sealed.size();
@@ -102,6 +104,11 @@ public final class CopyReceiver {
     }
     writing = true;
     host.disk.writeState(changes, () -> onWritten(chunk));
+  }
+
+  /** The terms can differ only if an operator has trusted the wrong disk. */
+  private boolean isAtTheSamePoint(Point other) {
+    return other.getIndex() == applied.getIndex() && other.getTerm() == applied.getTerm();
   }
 
   private void onWritten(Chunk chunk) {
