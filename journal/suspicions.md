@@ -20,3 +20,7 @@
 - **Without direct I/O, a restart after a failed sync counts the page cache as durable.** True by reading, and [fixed](bugs/gap-in-a-trusted-log.md).
 - **A bad sector in the node's records or in `slow-workflows` keeps it from starting.** True, and [fixed](bugs/53-damage-ends-the-node.md).
 - **A replica with a gap in its log can be merely unproven, and then be trusted.** True, and [fixed](bugs/gap-in-a-trusted-log.md).
+
+## Rewinds
+
+- **With over 64 reads in a row, a rewind lets a loser go before the winner has reached its call.** True, and fixed with [bug 9](bugs/09-rewind-flips-a-race.md).

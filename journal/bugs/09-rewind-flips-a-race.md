@@ -21,9 +21,11 @@ and a cancelled call or match waits while a winner, or the parent that cancelled
 
 A fourth: the previous version had already stored the wrong order. A replay now takes the order from the journal, before a rewind cuts that, and notes where it differs from the table's.
 
+A fifth: after 64 reads in a row, a loser got its turn though the winner was still reading its way to its call. While calls are cut off, a run may now read 20,000 times more before that.
+
 ## Test
 
-`AnswerOrderTest`, also under format 6, `OldAnswerOrderTest`, and in `RewindsTest` `aTakeThatLostARaceLosesItAgain` and `aWinnerThatMustFirstMakeANewCallWinsAgain`.
+`AnswerOrderTest`, also under format 6, `OldAnswerOrderTest`, and in `RewindsTest` `aTakeThatLostARaceLosesItAgain`, `aWinnerThatReadsALotWinsAgain` and `aWinnerThatMustFirstMakeANewCallWinsAgain`.
 
 ## Cost
 

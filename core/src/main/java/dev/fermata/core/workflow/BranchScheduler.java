@@ -135,7 +135,9 @@ final class BranchScheduler {
 
   private boolean outer() throws PageWanted {
     // A branch that polls must not keep the others waiting for ever, whatever their turns are.
-    boolean polls = interpreter.readsInARow >= MAX_READS_IN_A_ROW;
+    boolean polls =
+        interpreter.readsInARow >= MAX_READS_IN_A_ROW
+            && !interpreter.cutOffCalls().allowsAnotherRead(interpreter.readsInARow);
     var reader = queues.nextToRead(true);
     if (polls
         && reader != null

@@ -48,6 +48,9 @@ final class CutOffCalls {
 
   private record Offer(ByteString key, long request, int answeredAs) {}
 
+  /** How many more reads than usual may go before answers, while calls are still cut off. */
+  private static final int MAX_EXTRA_READS = 20_000;
+
   private final KnownCalls calls;
   private final Notes notes;
   private final Names names;
@@ -69,6 +72,11 @@ final class CutOffCalls {
 
   private final PriorityQueue<Offer> offers =
       new PriorityQueue<>(Comparator.comparingInt(Offer::answeredAs));
+
+  /** The calls that this run may not have made yet. Null until that is first asked. */
+  private @Nullable Deque<CallNote> unclaimed;
+
+  private int extraReads;
 
   CutOffCalls(KnownCalls calls, Names names, ByteString secret) {
     this.calls = calls;
@@ -135,6 +143,22 @@ final class CutOffCalls {
   /** Whether a wait was cancelled when a timer ended, and that timer has been started again. */
   boolean lostToARunningTimer(MatchNote wait) {
     return wait.getCancelled() && losers.containsKey(wait.getAfter());
+  }
+
+  /**
+   * Whether a long row of reads may go on. It may lead to a cut-off call that had won a race, which
+   * an answer in between would take from it.
+   */
+  boolean allowsAnotherRead(int readsInARow) {
+    if (unclaimed == null) {
+      unclaimed = new ArrayDeque<>(notes.calls());
+    }
+    while (!unclaimed.isEmpty()
+        && (names.isUsed(unclaimed.element().getCall())
+            || !calls.isRecorded(unclaimed.element().getCall()))) {
+      unclaimed.remove();
+    }
+    return !unclaimed.isEmpty() && readsInARow < MAX_EXTRA_READS && extraReads++ < MAX_EXTRA_READS;
   }
 
   /** Notes that the branch has had the answer to this call or timer. */

@@ -58,7 +58,7 @@ final class Names {
   /** In a {@link Rehearsal}, the keys that draws must take. */
   private Map<Notes.Identity, ByteString> imposed = Map.of();
 
-  /** The imposed keys that draws would not have had otherwise, or that several are given. */
+  /** The keys of draws that a rehearsal is trying in other places. */
   private final Set<Long> shifted = new HashSet<>(0);
 
   /** Whether an imposed key has made two random numbers the same. */
@@ -311,7 +311,9 @@ final class Names {
       return isSpare(usual) ? usual : unnoted(nextPath(usual), Names::nextPath);
     }
     // A shifted draw among its values must not be all that makes it look like another.
-    boolean doubtful = Arrays.stream(branch.recentDraws.keys()).anyMatch(shifted::contains);
+    boolean doubtful =
+        Arrays.stream(branch.recentDraws.keys())
+            .anyMatch(key -> shifted.contains(key) || notes.wasMoved(key));
     for (int part : wanted.getPartsList()) {
       var name = notes.onlyNameWith(wanted, part);
       if (name != null

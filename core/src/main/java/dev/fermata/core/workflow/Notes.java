@@ -13,9 +13,11 @@ import dev.fermata.core.tuple.Digests;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ public final class Notes {
   private final Map<Place, Optional<ByteString>> onlyNames = new HashMap<>();
   private final Map<ByteString, List<NameNote>> usesByName = new HashMap<>();
   private final Map<Identity, ByteString> moves = new HashMap<>();
+  private final Set<Long> movedKeys = new HashSet<>(0);
 
   /** The first note of each draw's key, by site and in the order in which they were taken. */
   private final Map<Long, List<NameNote>> drawsBySite = new HashMap<>();
@@ -211,8 +214,13 @@ public final class Notes {
     }
   }
 
+  boolean wasMoved(long key) {
+    return movedKeys.contains(key);
+  }
+
   private void indexMove(NameNote draw) {
     moves.put(identity(draw), draw.getName());
+    movedKeys.add(Keys.number(draw.getName()));
     if (usesOf(draw.getName()).contains(draw)) {
       count++;
     } else {

@@ -201,6 +201,22 @@ class RewindsTest {
     assertThat(bank.requests()).containsExactly(new Ask("winner"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"call", "take"})
+  void aWinnerThatReadsALotWinsAgain(String rival) {
+    var agency = cluster.stub(AGENCY, Ask.class);
+    cluster.put(SEATS, new Item(1));
+    Runnable change =
+        () -> {
+          swapSeat();
+          agency.answer(ask -> ask);
+          cluster.put(FIRST, new Item(0));
+        };
+
+    assertThat(rewound("racesAReader", rival, change).result(String.class)).isEqualTo("winner");
+    assertThat(agency.requests()).hasSizeLessThan(2);
+  }
+
   @Test
   void aRaceIsOpenAgainIfTheCallThatWonItHasChanged() {
     var run = rewoundRace("nothing", cluster.stub(REMIND, Ask.class));

@@ -45,7 +45,8 @@ class ShiftedDrawsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"loop", "index", "uuid", "upfront", "sometimes", "reads", "looked up"})
+  @ValueSource(
+      strings = {"loop", "index", "uuid", "upfront", "captured", "sometimes", "reads", "looked up"})
   void eachInvoiceIsPaidOnceWhereverItMoves(String way) {
     var run =
         rewound(

@@ -277,7 +277,30 @@ final class Theatre {
     return pass(flow, flow.call(PAY, new Ask(racers.first(1).getFirst())).text());
   }
 
-  /** The same race, with a private channel and a timeout. */
+  /** The loser gets to its wait first, since the winner reads a lot. */
+  @Workflow
+  static String racesAReader(Flow flow, Show show) {
+    flow.take(SEATS);
+    var racers =
+        flow.forkEach(
+            List.of("loser", "winner"),
+            (branch, name) -> {
+              for (int i = name.equals("winner") ? 100 : 0; i > 0; i--) {
+                branch.count(LIST);
+              }
+              if (name.equals("winner")) {
+                branch.call(QUOTE, new Ask(""));
+              } else if (show.variant().equals("take")) {
+                branch.take(FIRST);
+              } else {
+                branch.call(AGENCY, new Ask("approve"));
+              }
+              return name;
+            });
+    return pass(flow, flow.call(PAY, new Ask(racers.first(1).getFirst())).text());
+  }
+
+  /** Races a call against a timeout, with a private channel. */
   @Workflow
   static String racesItsOwnFork(Flow flow, Show show) {
     var seat = new Ask("" + flow.take(SEATS));
