@@ -130,9 +130,6 @@ public final class Formats {
   /** A cluster that was never restored adds a random offset to its positions too. */
   public static final int OFFSET_AT_FOUNDING = 8;
 
-  /** An append says how many bytes of requests its workflow may have open. */
-  public static final int BOUNDED_OPEN_CALLS = 8;
-
   /** A contender may renew an exclusive reservation. */
   public static final int RENEWED_TURNS = 8;
 
