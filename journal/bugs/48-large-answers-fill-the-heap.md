@@ -26,3 +26,7 @@ The wait counts towards a call's timeout. A workflow with many large answers may
 
 A second reviewer ran the simulation, with its faults, 178 times with a budget for a heap of 4 KiB to 512 KiB. No run failed, and no account fell below zero. Charges left over at the end were not checked.
 The share of unlogged answers was spent in some runs. The reading of large answers from sockets is not simulated, and was not tried.
+
+A third reviewer let some answers stall after 100 KB, on real nodes. They kept their room, so six healthy answers of that service had not been read after 45 s, and never would have been. That came with the fix.
+An answer that is silent for 10 s while others of its service wait now counts as a broken connection. So a keyed call is sent again, and a once call is `lost`.
+`HttpCallTransportTest.anAnswerThatStallsHoldsUpTheOthersOfItsServiceOnlyForAWhile` failed before.

@@ -15,7 +15,8 @@ import java.util.Set;
  * answers come no faster than their homes log them.
  *
  * <p>Each service may always have one answer being read, so that one which stalls in the middle of
- * its answers holds up no other.
+ * its answers holds up no other. An answer that stalls while others of its service wait is given up,
+ * as if its connection had broken.
  */
 final class AnswerGate {
   /** This much of each answer is read without asking. */
@@ -23,6 +24,9 @@ final class AnswerGate {
 
   /** Other lanes and the homes give memory back without telling. */
   private static final long POLL_MILLIS = 5;
+
+  /** Ten seconds. They are counted in polls, so that a pause of this process is no stall. */
+  private static final long MAX_SILENT_POLLS = 10_000 / POLL_MILLIS;
 
   private static final class Service {
     final Set<PendingCall> reading = new HashSet<>();
@@ -82,6 +86,17 @@ final class AnswerGate {
 
   private void poll() {
     pollIsDue = false;
+    services.values().forEach(AnswerGate::failStalled);
     List.copyOf(services.values()).forEach(this::admit);
+  }
+
+  private static void failStalled(Service service) {
+    if (!service.waiting.isEmpty()) {
+      for (var call : service.reading) {
+        if (call.countSilentPoll() > MAX_SILENT_POLLS) {
+          call.fail("its answer stalled, while others waited to be read");
+        }
+      }
+    }
   }
 }

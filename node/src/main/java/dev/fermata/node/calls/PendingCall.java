@@ -57,6 +57,7 @@ final class PendingCall {
   private int refusals;
   private boolean over;
   private boolean atGate;
+  private int silentPolls;
 
   /** Timeouts count from {@code decidedAtMillis}, when the core asked for the call to be sent. */
   PendingCall(
@@ -93,6 +94,7 @@ final class PendingCall {
       finish(new Responded(status, answer, headers, true, false));
       return false;
     }
+    silentPolls = 0;
     answer = answer.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
     return true;
   }
@@ -100,6 +102,11 @@ final class PendingCall {
   /** Whether the answer has just grown so large that the rest must {@link #awaitRoom}. */
   boolean needsRoom() {
     return !atGate && !over && answer.size() > AnswerGate.FREE_BYTES;
+  }
+
+  /** Counts one of the gate's polls, and returns how many there were since the last chunk. */
+  int countSilentPoll() {
+    return ++silentPolls;
   }
 
   void awaitRoom(Runnable readOn) {

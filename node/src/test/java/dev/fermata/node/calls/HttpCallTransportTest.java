@@ -73,6 +73,7 @@ class HttpCallTransportTest {
       case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
       case "huge" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES + 1]));
       case "large" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES]));
+      case "stall" -> response.setChunked(true).write(Buffer.buffer(new byte[100_000]));
       case "drop" -> request.connection().shutdown(0, SECONDS);
       case "cut" ->
           response
@@ -145,6 +146,24 @@ class HttpCallTransportTest {
     assertThat(large.stream().map(CompletableFuture::join)).containsOnly(whole);
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
     assertThat(memory.used(MemoryBudget.Use.ANSWERS_BEING_READ)).isZero();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anAnswerThatStallsHoldsUpTheOthersOfItsServiceOnlyForAWhile() {
+    var beingRead = memory.open(MemoryBudget.Use.ANSWERS_BEING_READ);
+    beingRead.add(HEAP_BYTES);
+    var schemes = List.of("http", "h2c");
+    var stalled = schemes.stream().map(it -> call(it, url(it), "stall", 0)).toList();
+    while (memory.used(MemoryBudget.Use.ANSWERS_BEING_READ)
+        < HEAP_BYTES + 2L * PendingCall.MAX_ANSWER_BYTES) {
+      assertThat(call("http", "echo")).isEqualTo(ECHO);
+    }
+
+    var large = schemes.stream().map(it -> call(it, url(it), "large", 0)).toList();
+
+    assertThat(large.stream().map(CompletableFuture::join)).hasOnlyElementsOfType(Responded.class);
+    assertThat(stalled.stream().map(CompletableFuture::join)).hasOnlyElementsOfType(Broken.class);
   }
 
   @ParameterizedTest
