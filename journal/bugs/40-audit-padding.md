@@ -24,4 +24,7 @@ While the log's disk hangs, admins are refused after some 2,500 requests.
 
 ## Review
 
-A second reviewer read the change and found nothing. Padded exports were run too, but showed only that a GET's query is never recorded. That is by design, and the guide now says so.
+A second reviewer read the change and found nothing. Padded exports were run too, but showed only that a GET's query is never recorded.
+
+A third reviewer exported a journal through 12 odd targets: escapes, doubled slashes, fragments, and absolute URLs with a `?` in the host. Each that was served is in the log with its path.
+The guide's exception for a GET's query hides nothing that matters: neither of the two admin routes that take a GET reads its query. But the guide had promised that query at `ed741bd2`, so it is now recorded (`OpenNodeIT.theAuditLogHasTheQueryOfAGet`).

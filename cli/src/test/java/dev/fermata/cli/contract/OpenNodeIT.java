@@ -82,6 +82,19 @@ class OpenNodeIT {
   }
 
   @Test
+  void theAuditLogHasTheQueryOfAGet() throws Exception {
+    client.transact("exported", new Transaction().put("tags", "exported", Map.of(), 1));
+    assertThat(statusOf("GET /v1/admin/journals/exported?ticket=7", "Host: localhost"))
+        .isEqualTo(200);
+
+    var log = Path.of(cluster.members().getFirst().data(), "audit", "actions.jsonl");
+    while (!Files.readString(log).matches("(?s).*\"answered\"[^\n]*/exported\"[^\n]*\n")) {
+      Thread.sleep(50);
+    }
+    assertThat(Files.readAllLines(log).getLast()).contains("\"query\":\"ticket=7\"");
+  }
+
+  @Test
   void aLongFieldNameCanBeReadAndFollowed() {
     var name = "n".repeat(60_000);
     client.transact("long-name", new Transaction().put("tags", "k", Map.of(name, 1), 1));

@@ -55,8 +55,8 @@ final class RequestAudit {
         response -> {
           ObjectNode record = AuditLog.newRecord("answered").setAll(facts);
           record.put("status", response.status());
-          // Details are left out for a refusal, whose query may hold a password, and for a GET.
-          if (response.status() < 300 && !route.method().name().equals("GET")) {
+          // Details are left out for a refusal, whose query may hold a password.
+          if (response.status() < 300) {
             addDetails(record, target, response);
           }
           logs.actions().add(record);
