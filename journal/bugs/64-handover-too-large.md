@@ -12,7 +12,7 @@ A reclaim answered with all requests at once.
 
 A reclaim assigns requests only until they make 8 MiB. The other keyed calls wait in the queue, and claims from there have the same bound.
 
-Left: the calls that rewinds have cut off still count towards no limit in bytes.
+The calls that rewinds have cut off count towards no limit in bytes, so their large requests [stay in the store](memory-beyond-the-budget.md).
 
 ## Test
 
@@ -25,3 +25,6 @@ Format 7. A large handover takes several log entries.
 ## Review
 
 A second reviewer read the change and saw nothing, but ran no case against it.
+
+A third reviewer rewound one such workflow again and again, on real nodes with heaps of 1 GB, while its service answered 503. After 136 rewinds, two nodes had run out of memory.
+With large requests left in the store, the same run made 150 rewinds, with over 1 GB of requests open, and no node exited.

@@ -23,3 +23,6 @@ None.
 ## Review
 
 A second reviewer read the change and found nothing, but ran no case against it.
+
+A third reviewer revoked tokens at a real node: of a holder named `certificate`, with CRLF, after a line without its end, beside a damaged certificate or key, and across `certify` and a restart. Each got 401 within 3.5 s.
+A file that is not UTF-8, and a line behind a byte order mark, are not obeyed, and the node warns of both.

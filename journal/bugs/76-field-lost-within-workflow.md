@@ -49,3 +49,5 @@ A third reviewer ran 20,000 random programs that move tuples with narrow, wide a
 Three lost a field. Each took a bare letter, and put an equal one on *another* channel, whose recipient came from a tuple with `email`. The check for that
 covered only a put that cancels a take. It now covers every put, and counts what was put back inside other tuples. `TwoRecordsTest` has the case, and the random programs lose nothing.
 That check reads the taken tuples once more, in a commit that has undeclared fields.
+
+That reviewer also ran the quadratic look on real nodes: 2,000 puts and reads took 10 s, and 7,000 took 100 s. The workflow moved to a sandbox and kept going, while no other commit waited for over 0.1 s. So it is slow, but no bug.

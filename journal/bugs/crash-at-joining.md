@@ -23,4 +23,6 @@ None.
 
 ## Review
 
-The reviewer who found it also fixed it. Nobody else has attacked the fix.
+The reviewer who found it also fixed it.
+
+Another put random pauses of up to 60 ms after every read of the saved view, and had clients ask seven routes throughout. Three real nodes were founded, and then wiped six times. None exited or answered 500.

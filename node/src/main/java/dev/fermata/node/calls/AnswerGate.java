@@ -15,8 +15,8 @@ import java.util.Set;
  * answers come no faster than their homes log them.
  *
  * <p>Each service may always have one answer being read, so that one which stalls in the middle of
- * its answers holds up no other. An answer that stalls while others of its service wait is given up,
- * as if its connection had broken.
+ * its answers holds up no other. An answer that stalls while others of its service wait is given
+ * up, as if its connection had broken.
  */
 final class AnswerGate {
   /** This much of each answer is read without asking. */
