@@ -19,12 +19,13 @@ Every replica kept each open attempt whole.
   of the share is free. Their checks, loads and callbacks are cancelled, or they would keep the run on the heap.
 - **Assignments are charged.** When their share is spent, starts get 429. At twice the share a home keeps nothing of a runnable workflow, and finds it again in its index (`Overflow`). Reminders are sent 8 MiB at a time.
 - **A saved attempt is an outline in memory.** A new leader resumes the attempts that fit, and aborts the others, whose workflows then wait their turn.
+- **Holds are charged**, since all homes may turn to one shard. Claims and deltas count by their number too, since small ones take several times their bytes once parsed.
 - **Large requests stay in the store** until they are sent, and those in flight are charged.
 - A start or a run that waits for a program which cannot be loaded no longer keeps its input after it was given up.
 
 ## Test
 
-Five new cases of `MemoryBudgetTest`, from `runsThatWaitForAShardThatIsDownGiveWay` on. The last item has no test of its own.
+Five new cases of `MemoryBudgetTest`, from `runsThatWaitForAShardThatIsDownGiveWay` on, and `HoldMemoryTest`. The last item has no test of its own.
 The simulation now shrinks the budget, and checks at its end that no charge is left. `verification/reproductions/mixed_load.py` runs all loads together.
 
 ## Cost

@@ -26,6 +26,9 @@ public final class MemoryBudget {
     CACHED_WORKFLOWS(16),
     /** Open attempts to commit. Only leaders are charged, though followers hold them too. */
     ATTEMPTS(16),
+    /** The holds that shards' leaders have granted. */
+    HOLDS(16),
+
     /** The histories of large workflows that have been woken. Each is held several times over. */
     WOKEN_WORKFLOWS(32),
     /** Large answers that services are sending. Each is charged as the largest possible. */
@@ -75,6 +78,21 @@ public final class MemoryBudget {
       return used.get(use.ordinal()) >= share(use);
     }
 
+    /**
+     * How much each of the holder's peers may have even when the share is spent, so that one which
+     * is stuck stops no other.
+     */
+    public long reserve() {
+      return Math.clamp(share(use) / RESERVES_IN_A_SHARE, 1, MAX_RESERVE_BYTES);
+    }
+
+    /** Makes this the holder's whole charge. */
+    public void set(long total) {
+      if (total != bytes) {
+        add(total - bytes);
+      }
+    }
+
     /** How much of the share is left. */
     public long free() {
       return Math.max(0, share(use) - used(use));
@@ -95,6 +113,9 @@ public final class MemoryBudget {
       closed = true;
     }
   }
+
+  private static final int RESERVES_IN_A_SHARE = 256;
+  private static final int MAX_RESERVE_BYTES = 256 << 10;
 
   private final long heapBytes;
   private final AtomicLongArray used = new AtomicLongArray(Use.values().length);

@@ -64,16 +64,12 @@ public final class Coordinator {
   /** The approximate memory of an open attempt's part, besides its message. */
   private static final int PART_BYTES = 2 << 10;
 
-  /** How much may be open at a shard when memory is spent, so that healthy shards go on. */
-  private static final int MAX_RESERVED_BYTES = 256 << 10;
-
-  /** On a small heap, the reserves at this many shards make one more share. */
-  private static final int RESERVES_IN_A_SHARE = 256;
+  /** The same for each claim or delta. Parsed, a small one takes several times its bytes. */
+  private static final int ENTRY_BYTES = 256;
 
   private static final int MAX_ABORTS_IN_A_TICK = 256;
 
   private final MemoryBudget.Account memory;
-  private final long reservedBytes;
   private final Map<Integer, Long> bytesByShard = new HashMap<>();
   private final int home;
   private final long term;
@@ -125,9 +121,6 @@ public final class Coordinator {
       MemoryBudget budget,
       Consumer<HomeCommand> propose) {
     this.memory = budget.open(MemoryBudget.Use.ATTEMPTS);
-    this.reservedBytes =
-        Math.clamp(
-            budget.share(MemoryBudget.Use.ATTEMPTS) / RESERVES_IN_A_SHARE, 1, MAX_RESERVED_BYTES);
     this.home = home;
     this.term = term;
     this.attempts = attempts;
@@ -186,7 +179,7 @@ public final class Coordinator {
 
   /** Whether there is memory for another attempt with a part at this shard. */
   public boolean hasRoomAt(int shard) {
-    return !memory.isSpent() || bytesByShard.getOrDefault(shard, 0L) < reservedBytes;
+    return !memory.isSpent() || bytesByShard.getOrDefault(shard, 0L) < memory.reserve();
   }
 
   /** How long the last attempt took from its beginning until its decision could be proposed. */
@@ -291,7 +284,8 @@ public final class Coordinator {
 
   private void charge(OpenCommit open, int sign) {
     for (var part : open.attempt.getPartsList()) {
-      long ownBytes = (long) PART_BYTES + part.getSerializedSize();
+      long entries = (long) part.getClaimsCount() + part.getDeltasCount();
+      long ownBytes = PART_BYTES + ENTRY_BYTES * entries + part.getSerializedSize();
       long bytes = sign * (ownBytes + open.endingBytes / open.attempt.getPartsCount());
       bytesByShard.merge(part.getShard(), bytes, Long::sum);
       memory.add(bytes);

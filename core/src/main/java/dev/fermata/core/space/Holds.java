@@ -36,6 +36,9 @@ public final class Holds {
   private static final Comparator<ChannelPart> UNCONDITIONAL_LAST =
       Comparator.comparing(ChannelPart::isUnconditional);
 
+  /** The approximate memory of a hold for each claim or delta, besides its message. */
+  private static final int ENTRY_BYTES = 512;
+
   private final Store store;
   private final Channels channels;
   private final NavigableMap<AttemptId, Hold> byAttempt = new TreeMap<>(AttemptIds.ORDER);
@@ -46,6 +49,8 @@ public final class Holds {
   private final NavigableMap<AttemptId, CommitProgress> committing =
       new TreeMap<>(AttemptIds.ORDER);
 
+  private final Map<Integer, Long> bytesByHome = new HashMap<>();
+  private long bytes;
   private long lastNumber;
   private long lastSaved;
 
@@ -75,6 +80,23 @@ public final class Holds {
           return true;
         });
     lastSaved = lastNumber;
+  }
+
+  /** The approximate memory of all holds. */
+  public long bytes() {
+    return bytes;
+  }
+
+  /** The same for those of one home's attempts. */
+  public long bytesOf(int home) {
+    return bytesByHome.getOrDefault(home, 0L);
+  }
+
+  private void weigh(Prepare prepare, int sign) {
+    long entries = (long) prepare.getPart().getClaimsCount() + prepare.getPart().getDeltasCount();
+    long more = sign * (ENTRY_BYTES * entries + prepare.getSerializedSize());
+    bytes += more;
+    bytesByHome.merge(prepare.getAttempt().getHome(), more, Long::sum);
   }
 
   public int size() {
@@ -146,6 +168,7 @@ public final class Holds {
     var earlier = byAttempt.put(hold.attempt(), hold);
     invariant(earlier == null, "attempt %s holds twice", hold.attempt());
     byNumber.put(hold.number(), hold);
+    weigh(prepare, 1);
     for (var channelPart : channelParts) {
       escrows
           .computeIfAbsent(channelPart.channel(), channel -> new Escrow(channel, channels))
@@ -158,6 +181,7 @@ public final class Holds {
     var held = byAttempt.remove(hold.attempt());
     invariant(held != null, "the hold of attempt %s is released twice", hold.attempt());
     byNumber.remove(hold.number());
+    weigh(held.prepare(), -1);
     if (hold.number() <= lastSaved) {
       store.delete(keyOf(Tables.HOLDS, hold.attempt()));
     }

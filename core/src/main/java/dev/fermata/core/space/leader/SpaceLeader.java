@@ -1,5 +1,6 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
@@ -69,6 +70,7 @@ public final class SpaceLeader {
   private final ConflictQueue conflictQueue;
   private final LargeCommits largeCommits;
   private final Deque<Release> releases = new ArrayDeque<>();
+  private final MemoryBudget.Account holdMemory;
   private boolean closed;
 
   public SpaceLeader(
@@ -93,6 +95,8 @@ public final class SpaceLeader {
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
     this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);
     this.largeCommits = new LargeCommits(space.holds, deadlines, router, scheduler.budgets(), host);
+    this.holdMemory = scheduler.memory().open(MemoryBudget.Use.HOLDS);
+    holdMemory.set(space.holds.bytes());
     space.observe(events);
   }
 
@@ -130,6 +134,7 @@ public final class SpaceLeader {
   /** Drops every open request. Their senders retry with the next leader. */
   public void close() {
     watchers.close();
+    holdMemory.close();
     closed = true;
     space.observe(Space.NOBODY);
     indexer.close();
@@ -237,11 +242,21 @@ public final class SpaceLeader {
     var knownVerdict = space.knownVerdict(prepare.getAttempt());
     if (knownVerdict != null) {
       reply.accept(knownVerdict);
+    } else if (!hasRoomFor(prepare)) {
+      // The home aborts the attempt, and its worker makes another at once, so this paces them.
+      loop.after(
+          loop.timings().commit().queueRefusedMillis, () -> reply.accept(Verdict.UNREACHABLE));
     } else if (conflictQueue.admits(prepare)) {
       host.propose(SpaceCommand.newBuilder().setPrepare(prepare).build(), judged);
     } else {
       judged.accept(Verdict.BUSY);
     }
+  }
+
+  private boolean hasRoomFor(Prepare prepare) {
+    holdMemory.set(space.holds.bytes());
+    return !holdMemory.isSpent()
+        || space.holds.bytesOf(prepare.getAttempt().getHome()) < holdMemory.reserve();
   }
 
   private SpaceResponse vote(Prepare prepare, Verdict verdict) {
@@ -297,12 +312,14 @@ public final class SpaceLeader {
         changeWaiters.committed(release.hold());
       }
     }
+    holdMemory.set(space.holds.bytes());
     conflictQueue.advance();
   }
 
   private final class Events implements Space.Observer, InDoubtResolver.Listener {
     @Override
     public void granted() {
+      holdMemory.set(space.holds.bytes());
       inDoubtResolver.scheduleSweep();
     }
 
