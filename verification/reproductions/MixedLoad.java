@@ -22,6 +22,7 @@ public final class MixedLoad {
   private static final Operation<Doc, Doc> FETCH = Operation.of("docs", "fetch", Doc.class);
   private static final Operation<Doc, Doc> STORE = Operation.of("docs", "store", Doc.class);
   private static final Channels<Doc> DOCS = Channels.named("docs", Doc.class);
+  private static final Channels<Doc> CRUMBS = Channels.named("crumbs", Doc.class);
   private static final Channels<Doc> GATES = Channels.named("gates", Doc.class);
   private static final Channels<Coin> COINS = Channels.named("coins", Coin.class);
   private static final Channels<Receipt> RECEIPTS = Channels.named("receipts", Receipt.class);
@@ -85,6 +86,16 @@ public final class MixedLoad {
     flow.read(GATES.at("go"));
     for (int i = 0; i < 7; i++) {
       flow.put(DOCS.at(flow.id()), new Doc(i + "x".repeat(job.bytes())));
+    }
+    return book(flow, job, job.bytes());
+  }
+
+  /** Puts many small tuples, which take far more of the heap than their bytes. */
+  @Workflow
+  public static int crumbs(Flow flow, Job job) {
+    flow.read(GATES.at("go"));
+    for (int i = 0; i < job.bytes(); i++) {
+      flow.put(CRUMBS.at(flow.id()), new Doc(String.valueOf(i)));
     }
     return book(flow, job, job.bytes());
   }

@@ -2,7 +2,7 @@
 """Every kind of load that has filled a heap, all at once, on the Helm chart's heap, with a kill.
 
 Workflows wait with large claims, inputs and arrays, fetch and send large documents, and then all
-wake together to put large tuples, start large successors and return large results. Meanwhile
+wake together to put large or many tuples, start large successors and return large results. Meanwhile
 clients poll for those results, read statuses and follow the change feed. Most sizes are close to
 the documented limits, and the sum is several times the heap. In the rush a leader is killed, and
 comes back half a minute later. With --replicas 1, its shards are down for that time.
@@ -37,6 +37,7 @@ LOADS = {
     "upload": (100, LARGE),
     "split": (150, LARGE),
     "bulk": (50, LARGE),
+    "crumbs": (40, 50_000),
     "render": (200, LARGE),
 }
 
@@ -182,7 +183,7 @@ def check_books(clients, jobs):
     return len(named)
 
 
-def reproduce(scale, heap, shards, replicas, minutes):
+def reproduce(scale, heap, shards, replicas, minutes, count):
     serve_documents()
     cluster = Cluster(cores=6, heap=heap).found(shards=shards, replicas=replicas)
     deploy(cluster)
@@ -190,8 +191,9 @@ def reproduce(scale, heap, shards, replicas, minutes):
     coin = {"channel": "coins", "tuple": {"kind": "gold"}, "count": COINS_AT_A_KEY}
     clients.put("mint", *({**coin, "key": key} for key in KEYS))
 
-    counts = {kind: max(1, int(count * scale)) for kind, (count, _) in LOADS.items()}
-    evenly = sorted((i / count, kind, i) for kind, count in counts.items() for i in range(count))
+    counts = {kind: max(1, int(usual * scale)) for kind, (usual, _) in LOADS.items()}
+    counts.update((kind, int(number)) for kind, number in count)
+    evenly = sorted((i / many, kind, i) for kind, many in counts.items() for i in range(many))
     jobs = [(f"{kind}-{i}", kind, KEYS[i % len(KEYS)]) for _, kind, i in evenly]
     of_kind = {kind: [it for it, its, _ in jobs if its == kind] for kind in LOADS}
     threading.Thread(target=clients.follow_feed, daemon=True).start()
@@ -230,4 +232,5 @@ if __name__ == "__main__":
     parser.add_argument("--shards", type=int, default=6)
     parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--minutes", type=int, default=30, help="the time for all the work")
+    parser.add_argument("--count", nargs=2, action="append", default=[], metavar=("TYPE", "NUMBER"))
     main(reproduce, parser)
