@@ -35,4 +35,4 @@ Large starts and those of triggers are as before. No format or protocol changed.
 
 ## Review
 
-Not yet.
+A second reviewer ran the test with twelve seeds, which left 149 to 162 requests waiting, and read that no 429 can follow a send.

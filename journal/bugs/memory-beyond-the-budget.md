@@ -25,7 +25,7 @@ Every replica kept each open attempt whole.
 
 ## Test
 
-Five new cases of `MemoryBudgetTest`, from `runsThatWaitForAShardThatIsDownGiveWay` on, and `HoldMemoryTest`. The last item has no test of its own.
+Eight new cases of `MemoryBudgetTest`, from `runsThatWaitForAShardThatIsDownGiveWay` on, and `HoldMemoryTest`. The last item has no test of its own.
 The simulation now shrinks the budget, and checks at its end that no charge is left. `verification/reproductions/mixed_load.py` runs all loads together.
 
 ## Cost
@@ -35,4 +35,6 @@ A retry or a handover reads its request from the store. No format or protocol ch
 
 ## Review
 
-Not yet.
+A second reviewer found two faults in the first version, which are fixed and have tests. Large requests that hung at one service left another a single call at a time, so each service now has an equal part.
+Stuck workflows that watches had woken never gave way, so healthy ones starved; their watches are now sent again. Deferred commits had the same fault.
+Large after-commit requests kept their bytes through retries and three failovers. The charge on holds came after that review.

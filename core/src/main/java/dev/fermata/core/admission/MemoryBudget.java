@@ -64,6 +64,9 @@ public final class MemoryBudget {
     /** Charges these bytes, or returns them if the number is negative. */
     public void add(long more) {
       if (!closed) {
+        if ((bytes == 0) != (bytes + more == 0)) {
+          holders.addAndGet(use.ordinal(), bytes == 0 ? 1 : -1);
+        }
         bytes += more;
         used.addAndGet(use.ordinal(), more);
       }
@@ -93,9 +96,13 @@ public final class MemoryBudget {
       }
     }
 
-    /** How much of the share is left. */
-    public long free() {
-      return Math.max(0, share(use) - used(use));
+    /**
+     * How much more this holder may take: what is left of the share, or else of an equal part of
+     * it. So those that came first and keep their bytes cannot shut it out.
+     */
+    public long room() {
+      long equalPart = share(use) / Math.max(1, holders.get(use.ordinal()) + (isEmpty() ? 1 : 0));
+      return Math.max(0, Math.max(share(use) - used(use), equalPart - bytes));
     }
 
     /** Whether they have used twice the share. The second half is for work that was let in. */
@@ -119,6 +126,9 @@ public final class MemoryBudget {
 
   private final long heapBytes;
   private final AtomicLongArray used = new AtomicLongArray(Use.values().length);
+
+  /** How many accounts are not empty. */
+  private final AtomicLongArray holders = new AtomicLongArray(Use.values().length);
 
   public MemoryBudget(long heapBytes) {
     this.heapBytes = heapBytes;

@@ -181,7 +181,7 @@ public final class Holds {
     var held = byAttempt.remove(hold.attempt());
     invariant(held != null, "the hold of attempt %s is released twice", hold.attempt());
     byNumber.remove(hold.number());
-    weigh(held.prepare(), -1);
+    weigh(hold.prepare(), -1);
     if (hold.number() <= lastSaved) {
       store.delete(keyOf(Tables.HOLDS, hold.attempt()));
     }

@@ -14,11 +14,14 @@ public final class Hoarding {
 
   public record Report(long dueMillis, String text) {}
 
+  public record Gated(String gate, String key) {}
+
   public record Filing(String key, int bytes) {}
 
   private static final Channels<Doc> DOCS = Channels.named("docs", Doc.class);
   private static final Channels<Doc> APPROVALS = Channels.named("approvals", Doc.class);
 
+  private static final Operation<Doc, Doc> PAY = Operation.of("bank", "pay", Doc.class);
   private static final Operation<Doc, Doc> STORE = Operation.of("archive", "store", Doc.class);
 
   private Hoarding() {}
@@ -81,6 +84,25 @@ public final class Hoarding {
             (branch, i) -> branch.call(STORE.keyed(), new Doc(i + "x".repeat(filing.bytes()))))
         .join();
     return "uploaded";
+  }
+
+  @Workflow
+  public static String pay(Flow flow, Filing filing) {
+    flow.call(PAY.keyed().within(Duration.ofSeconds(30)), new Doc("x".repeat(filing.bytes())));
+    return "paid";
+  }
+
+  @Workflow
+  public static long gatedAudit(Flow flow, Gated gated) {
+    flow.read(APPROVALS.at(gated.gate()));
+    return flow.count(DOCS.at(gated.key()));
+  }
+
+  @Workflow
+  public static String lateApprove(Flow flow, Report report) {
+    flow.sleep(Duration.between(flow.now(), Instant.ofEpochMilli(report.dueMillis())));
+    flow.put(APPROVALS.at(report.text()), new Doc("yes"));
+    return "approved";
   }
 
   @Workflow

@@ -231,8 +231,62 @@ class MemoryBudgetTest {
     assertThat(cluster.readBytes - before).isBetween(1L, (long) BYTES);
   }
 
+  @Test
+  void aServiceThatKeepsLargeRequestsDoesNotHoldUpAnother() {
+    serveArchive(1_000_000);
+    start("up", "upload", filing("", BYTES));
+    cluster.pass(Duration.ofSeconds(2));
+    cluster.latencyMillis = 1_000;
+    var ids = namesOn(0).limit(100).toList();
+    ids.forEach(id -> start(id, "pay", filing("", 3_000)));
+
+    assertThat(results(ids)).containsOnly("paid");
+  }
+
+  @Test
+  void workflowsThatWatchesHaveWokenAndThatAreStuckGiveWayToHealthyOnes() {
+    var names = namesOn(0).limit(604).toList();
+    var down = namesOn(1).findFirst().orElseThrow();
+    var stuck = names.subList(0, 600);
+    for (var id : stuck) {
+      start(id, "gatedAudit", gated(names.get(0), down));
+      cluster.pass(Duration.ofMillis(50));
+    }
+    start(names.get(600), "gatedAudit", gated(names.get(1), names.get(1)));
+    start(names.get(601), "lateApprove", report(wallMillis() + 60_000, names.get(1)));
+    start(names.get(602), "due", report(wallMillis() + 100_000, "x"));
+    cluster.pass(Duration.ofSeconds(10));
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    start(names.get(603), "approve", filing(names.get(0), 0));
+
+    assertThat(results(names.subList(600, 603))).containsExactlyInAnyOrder("0", "approved", "1");
+    cluster.failOver();
+    assertThat(results(stuck)).containsOnly("0");
+  }
+
+  @Test
+  void commitsThatWaitForAShardThatIsDownLeaveRoomForHealthyWorkflows() {
+    var names = namesOn(0).limit(601).toList();
+    var input = report(wallMillis() + 50_000, namesOn(1).findFirst().orElseThrow());
+    var stuck = names.subList(0, 600);
+    for (var id : stuck) {
+      start(id, "lateApprove", input);
+      cluster.pass(Duration.ofMillis(50));
+    }
+    start(names.get(600), "due", report(wallMillis() + 30_000, "x"));
+    cluster.lane().router().unhost(Groups.ofShard(1));
+
+    assertThat(results(names.subList(600, 601))).containsOnly("1");
+    cluster.failOver();
+    assertThat(results(stuck)).containsOnly("approved");
+  }
+
+  private static String gated(String gate, String key) {
+    return "{\"gate\":\"" + gate + "\",\"key\":\"" + key + "\"}";
+  }
+
   private void serveArchive(long latencyMillis) {
-    var services = Map.of("archive", "http://archive");
+    var services = Map.of("archive", "http://archive", "bank", "http://bank");
     cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(JAR, services, then));
     cluster.latencyMillis = latencyMillis;
     cluster.service =

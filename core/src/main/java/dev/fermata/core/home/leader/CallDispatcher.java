@@ -78,6 +78,8 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     /** The sizes of the large requests that are being sent. */
     final Map<ByteString, Integer> charged = new HashMap<>();
 
+    final MemoryBudget.Account memory = budget.open(MemoryBudget.Use.REQUESTS_IN_FLIGHT);
+
     /** The next requests are expected to be as large. */
     int lastRequestBytes;
 
@@ -121,9 +123,9 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     long room() {
       long room = limitOf(name) - inFlight() - admitted - offers.size();
       if (lastRequestBytes < MIN_CHARGED_BYTES) {
-        return charged.isEmpty() || !memory.isSpent() ? room : Math.min(room, 0);
+        return charged.isEmpty() || memory.room() > 0 ? room : Math.min(room, 0);
       }
-      long affordable = memory.free() / lastRequestBytes + (charged.isEmpty() ? 1 : 0);
+      long affordable = memory.room() / lastRequestBytes + (charged.isEmpty() ? 1 : 0);
       return Math.min(room, affordable - admitted - offers.size());
     }
 
@@ -156,7 +158,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private final Router router;
   private final Loop loop;
   private final Monitor monitor;
-  private final MemoryBudget.Account memory;
+  private final MemoryBudget budget;
   private final int shard;
   private final Map<String, Service> services = new LinkedHashMap<>();
   private boolean dispatchIsDue;
@@ -171,7 +173,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
       Loop loop,
       MemoryBudget budget,
       Monitor monitor) {
-    this.memory = budget.open(MemoryBudget.Use.REQUESTS_IN_FLIGHT);
+    this.budget = budget;
     this.shard = shard;
     this.queue = queue;
     this.workerPool = workerPool;
@@ -285,7 +287,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   @Override
   public void close() {
     closed = true;
-    memory.close();
+    services.values().forEach(service -> service.memory.close());
     queue.listen(CallQueue.Listener.NONE);
   }
 

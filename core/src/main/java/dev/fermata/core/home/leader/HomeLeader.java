@@ -88,7 +88,8 @@ public final class HomeLeader implements Home.Listener {
             router.pinger(),
             loop,
             lane.memory(),
-            coordinator::hasRoomAt);
+            coordinator::hasRoomAt,
+            this::watchAgain);
     slices = new Slices(loop, lane, shard);
     timers = new TimerQueue(home.workflows, homeLog, loop, slices, this::changed);
     watches =
@@ -100,7 +101,7 @@ public final class HomeLeader implements Home.Listener {
             loop,
             slices,
             scheduler::readAgain,
-            scheduler::isOverdrawn);
+            scheduler::mustWatchesWait);
     longPolls = new LongPolls(home.workflows, homeLog, loop);
     homeMetrics = new HomeMetrics(loop, monitor);
 
@@ -355,6 +356,10 @@ public final class HomeLeader implements Home.Listener {
                   current ? home.workflows.find(started.getStatus().getWorkflow()) : null;
               reply.accept(workflow == null ? started : Home.statusOf(workflow));
             });
+  }
+
+  private void watchAgain(String workflow) {
+    watches.sendAgain(workflow);
   }
 
   private Reclaim bounded(Reclaim reclaim) {

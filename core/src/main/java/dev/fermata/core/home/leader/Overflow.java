@@ -17,6 +17,7 @@ final class Overflow {
 
   private final WorkflowTable workflows;
   private boolean needsPass;
+  private boolean mayBeginPass;
 
   /** The last entry that the current pass has visited; null between passes. */
   private @Nullable Due cursor;
@@ -30,6 +31,11 @@ final class Overflow {
     needsPass = true;
   }
 
+  /** Passes are paced, since one may only find that its workflows must be left out again. */
+  void allowPass() {
+    mayBeginPass = true;
+  }
+
   boolean isEmpty() {
     return !needsPass && cursor == null;
   }
@@ -38,7 +44,11 @@ final class Overflow {
   void visitSome(Predicate<String> visitor) {
     var after = cursor;
     if (after == null) {
+      if (!needsPass || !mayBeginPass) {
+        return;
+      }
       needsPass = false;
+      mayBeginPass = false;
       after = new Due(SuspendedIndex.NOW, "");
       // The index may not list these yet. By the next pass it does.
       if (!workflows.unwritten().stream().allMatch(it -> visitor.test(it.id()))) {

@@ -242,6 +242,14 @@ final class Watches implements LeaderTask, WatchStream.Listener {
     slices.next(this::scanSlice);
   }
 
+  /** Sends a workflow's watches again, if it is blocked on the space. */
+  void sendAgain(String workflow) {
+    workflows
+        .suspendedIndex()
+        .waitOf(workflow)
+        .ifPresent(wait -> watchesOf(wait, true).forEach(this::send));
+  }
+
   private void sendAgain(Wait wait, Set<Integer> shards) {
     if (workflows.isOwn(wait.getWorkflow())) {
       var watches = watchesOf(wait, !recent.containsKey(wait.getWorkflow()));

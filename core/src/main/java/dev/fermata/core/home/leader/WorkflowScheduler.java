@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,7 @@ final class WorkflowScheduler implements LeaderTask {
 
   private final MemoryBudget.Account entryMemory;
   private final Overflow overflow;
+  private final Consumer<String> watchAgain;
   private long readBytes;
   private boolean owesReminders;
   private long ticks;
@@ -96,7 +98,9 @@ final class WorkflowScheduler implements LeaderTask {
       Pinger pinger,
       Loop loop,
       MemoryBudget budget,
-      IntPredicate hasRoomToCommit) {
+      IntPredicate hasRoomToCommit,
+      Consumer<String> watchAgain) {
+    this.watchAgain = watchAgain;
     this.deferred = new DeferredWorkflows(budget);
     this.memory = budget.open(MemoryBudget.Use.WOKEN_WORKFLOWS);
     this.entryMemory = budget.open(MemoryBudget.Use.ASSIGNED_WORKFLOWS);
@@ -160,11 +164,8 @@ final class WorkflowScheduler implements LeaderTask {
   void deferCommit(Append append, int shard) {
     var id = append.getWorkflow();
     var old = remove(id);
-    if (old != null && !old.readAgain && deferred.isOverdrawn()) {
-      overflow.add();
-    } else if (old != null) {
-      deferred.add(
-          new DeferredWorkflows.Entry(id, shard, append.getSerializedSize(), old.readAgain));
+    if (old != null) {
+      defer(new DeferredWorkflows.Entry(id, shard, append.getSerializedSize(), old.readAgain));
     }
   }
 
@@ -179,9 +180,16 @@ final class WorkflowScheduler implements LeaderTask {
     return deferred.isFull() || (!entryMemory.isEmpty() && entryMemory.isSpent());
   }
 
-  /** Whether there is no room to note one more runnable workflow. */
-  boolean isOverdrawn() {
-    return deferred.isOverdrawn() || (!entryMemory.isEmpty() && entryMemory.isOverdrawn());
+  /** Whether there is no room to assign one more workflow. If so, stuck ones soon give way. */
+  boolean mustWatchesWait() {
+    if (isOverdrawn()) {
+      overflow.add();
+    }
+    return isOverdrawn();
+  }
+
+  private boolean isOverdrawn() {
+    return !entryMemory.isEmpty() && entryMemory.isOverdrawn();
   }
 
   @Override
@@ -192,14 +200,28 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private void wakeOrDefer(WorkflowState workflow, boolean readAgain) {
-    // The index does not show that a watch has fired, so the watches wait for room themselves.
-    if (!readAgain && isOverdrawn() && !hasEntry(workflow.id())) {
-      overflow.add();
+    if (isOverdrawn() && !hasEntry(workflow.id())) {
+      leaveOut(workflow.id(), readAgain);
     } else if (mustWait(workflow)) {
-      deferred.add(
-          new DeferredWorkflows.Entry(workflow.id(), TO_RUN, largeBytes(workflow), readAgain));
+      defer(new DeferredWorkflows.Entry(workflow.id(), TO_RUN, largeBytes(workflow), readAgain));
     } else {
       wake(workflow, readAgain);
+    }
+  }
+
+  private void defer(DeferredWorkflows.Entry entry) {
+    if (deferred.isOverdrawn() && !deferred.contains(entry.workflow())) {
+      leaveOut(entry.workflow(), entry.readAgain());
+    } else {
+      deferred.add(entry);
+    }
+  }
+
+  /** Keeps nothing of a workflow. A watch that had fired is sent again, and so fires again. */
+  private void leaveOut(String id, boolean readAgain) {
+    overflow.add();
+    if (readAgain) {
+      watchAgain.accept(id);
     }
   }
 
@@ -300,7 +322,11 @@ final class WorkflowScheduler implements LeaderTask {
     workerPool.tick();
     deferred.release(this::hasRoom, entry -> wakeIfNeeded(entry.workflow(), entry.readAgain()));
     readBytes = 0;
-    if (!overflow.isEmpty() && !isOverdrawn()) {
+    boolean remind = ++ticks % loop.timings().workflow().remindSweepTicks == 0;
+    if (remind) {
+      overflow.allowPass();
+    }
+    if (!isOverdrawn()) {
       overflow.visitSome(this::takeIn);
     }
     var suspected = new HashSet<String>();
@@ -310,7 +336,6 @@ final class WorkflowScheduler implements LeaderTask {
             suspected.add(worker);
           }
         });
-    boolean remind = ++ticks % loop.timings().workflow().remindSweepTicks == 0;
     if (remind || owesReminders || !suspected.isEmpty()) {
       workers.keySet().removeAll(suspected);
       reassign(suspected);
@@ -344,10 +369,13 @@ final class WorkflowScheduler implements LeaderTask {
   private void remind(String id, Assignment old) {
     remove(id);
     var workflow = read(id);
+    boolean isLongStuck = old.timeoutMillis >= loop.timings().workflow().maxRemindMillis;
     if (workflow != null && workflow.hasEnded()) {
       unassign(workflow);
-    } else if (!overflow.isEmpty() && !old.readAgain && isBacklogged()) {
-      overflow.add(); // It is stuck, so those that were left out get a turn.
+    } else if (!overflow.isEmpty() && entryMemory.isSpent()) {
+      leaveOut(id, old.readAgain); // It is stuck, so those that were left out get a turn.
+    } else if (workflow != null && isLongStuck && mustWait(workflow)) {
+      defer(new DeferredWorkflows.Entry(id, TO_RUN, largeBytes(workflow), old.readAgain));
     } else {
       wakeIfNeeded(id, old.readAgain);
     }

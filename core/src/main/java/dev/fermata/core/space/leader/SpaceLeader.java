@@ -1,7 +1,7 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
