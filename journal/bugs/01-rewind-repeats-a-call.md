@@ -73,3 +73,7 @@ The independent check found that workflows which stayed in a worker's memory acr
 A further review found that items which are a `URI`, a `Currency`, a `Locale` or an `OptionalInt` all looked alike, so one more item repeated the payments of the others.
 That is fixed (`itemsOfOtherShapesAreKnownToo`). Items that differ only far inside were left at first. Enums, equal items, channels, operations, nested groups and 600 generated programs held.
 The reload at the switch of the format was only read.
+
+A second reviewer attacked format 8 with `now()` alone, sleeps, a reversed list, a new operation, a blocking read, nested draws and 1,100 events for each item. Nothing was sent twice.
+But a loop that checks its receipts, or that draws a varying number of times, is paused after one new item, which the documents now say. Items that are exceptions, joiners or subclasses of the JDK's entries
+looked alike, and 9,000 forks that shared a string of 900 KB took 12 s. Both are fixed. Not tried: a guessed answer that sends a rehearsal into a long loop inside the JDK, which would pause the workflow as a runaway.

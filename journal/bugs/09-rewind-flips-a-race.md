@@ -31,7 +31,7 @@ A fifth: after 64 reads in a row, a loser got its turn though the winner was sti
 
 Format 7: a flag in each append, and a note for each match that waited while an answer came or that was cancelled.
 Until that format is on, no answer is shown to a worker ahead of the log, which delays an ack by one replicated write.
-Format 8: a note for each winner and loser, and for each answer that was stored out of order. A loser waits for as long as its winner's new call is unanswered, even if that is for ever.
+Format 8: a note for each winner and loser, and for each answer that was stored out of order. A loser waits for as long as its winner's new call is unanswered, even if that is for ever. So does a watcher that its parent had cancelled.
 
 ## Review
 
@@ -40,6 +40,9 @@ Calls and takes that lost to a timer now wait for its successor (`aTimerThatHasW
 The independent check saw races flip that had run during an upgrade, under the old format. Hence the rule above.
 
 A further review found the flip behind a new call, and the independent check that of the old order (18 of 335 races in its upgrade). Two races in a row, a race for each item, and a race against a once call held.
+
+A second reviewer flipped a race whose winner waited on a private channel for a helper's new call. A winner that waits for a match now counts as held up while any call is open
+that began after the race and belongs to no loser. Nested races and a loser whose call is in its own fork held. The audit's parts `parked` and `old-backup` pass.
 
 ## What no fix can cover
 

@@ -27,3 +27,4 @@ A second reviewer found two early timers: a sleep in a helper method that was re
 The note now has the whole stack and the item. Both cases are in `aNewWaitTakesItsWholeTime`.
 
 A further review found that a new item skipped its sleep if the items were URIs. That is fixed with [bug 1](01-rewind-repeats-a-call.md). So is the same for items that differ only far inside, from format 8 (`itemsThatDifferOnlyFarInsideAreToldApart`).
+A second reviewer then found that entries, joiners and exceptions still looked alike. They are in that test now. Items that are only handles of forks, or comparators of the JDK, are told apart by their order.

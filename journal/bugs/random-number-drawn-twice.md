@@ -22,4 +22,4 @@ Eight bytes in a checkpoint for each noted random number.
 
 ## Review
 
-None yet.
+It was not attacked on its own.

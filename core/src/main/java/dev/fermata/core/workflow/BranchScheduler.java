@@ -134,6 +134,7 @@ final class BranchScheduler {
   }
 
   private boolean outer() throws PageWanted {
+    interpreter.cutOffCalls().winners().lookAfresh();
     // A branch that polls must not keep the others waiting for ever, whatever their turns are.
     boolean polls =
         interpreter.readsInARow >= MAX_READS_IN_A_ROW

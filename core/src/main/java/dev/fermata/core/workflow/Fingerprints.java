@@ -1,7 +1,9 @@
 package dev.fermata.core.workflow;
 
 import dev.fermata.api.Flow;
+import dev.fermata.continuations.library.Messages;
 import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Thrown;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -11,6 +13,7 @@ import java.math.MathContext;
 import java.net.URI;
 import java.nio.charset.Charset;
 import java.time.temporal.WeekFields;
+import java.util.AbstractMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,14 +24,17 @@ import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.Currency;
 import java.util.IdentityHashMap;
+import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -71,6 +77,7 @@ final class Fingerprints {
       };
 
   private final @Nullable ClassLoader program;
+  private Map<String, Long> longTexts = Map.of();
   private int values;
   private long hash;
   private final IntStream.Builder parts = IntStream.builder();
@@ -97,9 +104,14 @@ final class Fingerprints {
     return new Fingerprint(fingerprint.hash, fingerprint.parts.build().toArray());
   }
 
-  /** Hashes all that a value holds. That takes about as long as the fork's copy of it. */
-  static long ofAll(@Nullable Object value, Object task) {
+  /**
+   * Hashes all that a value holds. That takes about as long as the fork's copy of it.
+   *
+   * @param longTexts remembers the hashes of long strings, which many forks may share at no cost
+   */
+  static long ofAll(@Nullable Object value, Object task, Map<String, Long> longTexts) {
     var all = new Fingerprints(task.getClass().getClassLoader());
+    all.longTexts = longTexts;
     try {
       all.addAll(value);
     } catch (ConcurrentModificationException _) {
@@ -152,8 +164,19 @@ final class Fingerprints {
         for (; type != null && isReadByFields(type); type = type.getSuperclass()) {
           forEachField(value, type, fields::add);
         }
+        if (value instanceof AbstractMap.SimpleEntry
+            || value instanceof AbstractMap.SimpleImmutableEntry) {
+          halves((Map.Entry<?, ?>) value).forEach(fields::add);
+        } else if (value instanceof Throwable thrown) {
+          partsOf(thrown).forEach(fields::add);
+        }
         yield fields.iterator();
       }
+      case Throwable thrown -> partsOf(thrown).iterator();
+      case IntSummaryStatistics it ->
+          List.of(it.getCount(), it.getSum(), it.getMin(), it.getMax()).iterator();
+      case LongSummaryStatistics it ->
+          List.of(it.getCount(), it.getSum(), it.getMin(), it.getMax()).iterator();
       case Map<?, ?> map -> map.entrySet().stream().flatMap(Fingerprints::halves).iterator();
       case Map.Entry<?, ?> entry -> halves(entry).iterator();
       case Collection<?> collection -> collection.iterator();
@@ -169,28 +192,38 @@ final class Fingerprints {
     return Stream.of(entry.getKey(), entry.getValue());
   }
 
+  private static Stream<?> partsOf(Throwable thrown) {
+    return Stream.of(
+        thrown.getClass().getName(), Messages.portable(thrown, Thrown.messageOf(thrown)));
+  }
+
   private void addLeaf(Object value) {
     switch (value) {
-      case String text -> {
-        long sum = text.length();
-        for (int i = 0; i < text.length(); i++) {
-          sum = Long.rotateLeft((sum + text.charAt(i)) * 0x9e3779b97f4a7c15L, 29);
-        }
-        mix(sum);
-      }
+      case String text when text.length() > MAX_CHARS ->
+          mix(longTexts.computeIfAbsent(text, Fingerprints::hashOf));
+      case String text -> mix(hashOf(text));
       case StringBuilder _,
+          StringBuffer _,
+          StringJoiner _,
           BitSet _,
-          AtomicInteger _,
-          AtomicLong _,
-          AtomicBoolean _,
-          WeekFields _ ->
+          WeekFields _,
+          URI _,
+          Pattern _ ->
           addLeaf(value.toString());
-      case URI _, Pattern _ -> addLeaf(value.toString());
+      case AtomicInteger _, AtomicLong _, AtomicBoolean _ -> addLeaf(value.toString());
       default -> {
         values = 0;
         add(value, 0);
       }
     }
+  }
+
+  private static long hashOf(String text) {
+    long sum = text.length();
+    for (int i = 0; i < text.length(); i++) {
+      sum = Long.rotateLeft((sum + text.charAt(i)) * 0x9e3779b97f4a7c15L, 29);
+    }
+    return sum;
   }
 
   /** A group is known by its members, wherever they stand in it. */

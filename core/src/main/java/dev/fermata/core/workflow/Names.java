@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,7 @@ final class Names {
   private final Set<Long> unstarted = new HashSet<>();
 
   private final Map<Long, Branch> byPath = new HashMap<>();
+  private final Map<String, Long> longTexts = new WeakHashMap<>(0);
 
   /** The highest {@link Branch#latestCall} of any branch at a put on a private channel. */
   int latestOnPrivateChannels;
@@ -126,7 +128,9 @@ final class Names {
       child.hasItem = given != task;
       var fingerprint = Fingerprints.of(given, task);
       long whole =
-          notes.isFullFromTheStart() ? Fingerprints.ofAll(given, task) : fingerprint.whole();
+          notes.isFullFromTheStart()
+              ? Fingerprints.ofAll(given, task, longTexts)
+              : fingerprint.whole();
       int repeats = parent.repeatsOf(Keys.mix(child.site, whole), this::isSiteOfDraws);
       actsOnDraws(parent);
       child.recentDraws = parent.recentDraws;

@@ -138,6 +138,10 @@ public final class Notes {
     return calls.get(key);
   }
 
+  int lastOrder() {
+    return lastOrder;
+  }
+
   Collection<CallNote> calls() {
     return calls.values();
   }

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.journal.MatchNote;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class Winners {
 
   /** Whether the space was read since the last answer. */
   boolean afterARead;
+
+  /** The highest order of an open call outside the losers, or -1 if that is not known. */
+  private int latestOpenCall = -1;
 
   Winners(KnownCalls calls, Names names) {
     this.calls = calls;
@@ -56,8 +60,9 @@ final class Winners {
       }
     }
     for (var loser : losers) {
-      if (loser.outcome == null) {
-        notes.add(MatchNote.newBuilder().setMatch(identity(loser)).setCancelled(true).build());
+      if (loser.outcome == null && !hadLost(loser)) {
+        var note = MatchNote.newBuilder().setMatch(identity(loser)).setCancelled(true);
+        notes.add(note.setLastOrder(notes.lastOrder()).build());
       }
     }
   }
@@ -82,12 +87,50 @@ final class Winners {
         }
       }
       for (Branch branch; (branch = pending.poll()) != null; pending.addAll(branch.children())) {
-        if (isHeldUp(branch, decider)) {
+        if (isHeldUp(branch, decider)
+            || (branch.waitingFor instanceof Wait.Matching && mayBeHelped(side))) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** Forgets what it has found out about the open calls. Called before each outer move. */
+  void lookAfresh() {
+    latestOpenCall = -1;
+  }
+
+  /**
+   * Whether a call is open that came after the race. Its branch may put what a winner waits for.
+   */
+  private boolean mayBeHelped(Branch loser) {
+    if (latestOpenCall < 0) {
+      latestOpenCall = 0;
+      var root = loser;
+      while (root.parent != null) {
+        root = root.parent;
+      }
+      var pending = new ArrayDeque<>(List.of(root));
+      for (Branch branch; (branch = pending.poll()) != null; ) {
+        if (branch.waitingFor instanceof Wait.Calling(var intent, _)
+            && !heldBack.contains(intent.getCall())
+            && notes.match(Keys.number(intent.getCall())) == null) {
+          var note = notes.call(intent.getCall());
+          latestOpenCall =
+              Math.max(latestOpenCall, note == null ? Integer.MAX_VALUE : note.getOrder());
+        }
+        branch.children().stream()
+            .filter(child -> child.outcome == null && !isRacingLoser(child))
+            .forEach(pending::add);
+      }
+    }
+    return latestOpenCall > Objects.requireNonNull(notes.match(identity(loser))).getLastOrder();
+  }
+
+  /** A helper that is cancelled once it has done its work is no loser of a race. */
+  private boolean isRacingLoser(Branch branch) {
+    return branch.hasItem && hadLost(branch);
   }
 
   private boolean hadWon(Branch branch) {

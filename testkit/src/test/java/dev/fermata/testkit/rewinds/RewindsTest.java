@@ -191,7 +191,8 @@ class RewindsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sleep", "call", "take", "child", "against a take", "its parent"})
+  @ValueSource(
+      strings = {"sleep", "call", "take", "child", "helper", "against a take", "its parent"})
   void aWinnerThatMustFirstMakeANewCallWinsAgain(String variant) {
     var reminders = cluster.stub(REMIND, Ask.class);
     var run = rewoundRace(variant, reminders);
@@ -234,7 +235,7 @@ class RewindsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"long", "deep", "text", "bits"})
+  @ValueSource(strings = {"long", "deep", "text", "bits", "entry", "joiner", "exception"})
   void itemsThatDifferOnlyFarInsideAreToldApart(String variant) {
     list(2, 3);
     var run = rewound("sleepsForPaddedItems", variant, () -> list(1));

@@ -8,6 +8,7 @@ import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.net.URI;
 import java.time.Duration;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,6 +30,13 @@ final class Theatre {
   record Leg(String name, Item seat) {}
 
   record Ask(String text) {}
+
+  @SuppressWarnings("serial")
+  static final class Pair extends AbstractMap.SimpleImmutableEntry<String, Item> {
+    Pair(Item item) {
+      super("item", item);
+    }
+  }
 
   static final Channels<Item> ITEMS = Channels.named("items", Item.class);
   static final Channel<Item> SEATS = ITEMS.at("seats");
@@ -254,12 +263,25 @@ final class Theatre {
   @Workflow
   static String racesABusyWinner(Flow flow, Show show) {
     var seat = new Ask("" + flow.take(SEATS));
+    var reminded = flow.privateChannel(Ask.class);
+    var helper =
+        flow.spawn(
+            branch -> {
+              if (show.variant().equals("helper")) {
+                branch.put(reminded, branch.call(REMIND, seat));
+                rest(branch);
+                rest(branch);
+              }
+            });
     var racers =
         flow.forkEach(
             List.of("loser", "winner"),
             (branch, name) -> {
               if (name.equals("winner")) {
-                branch.call(REMIND, seat);
+                var _ =
+                    show.variant().equals("helper")
+                        ? branch.take(reminded)
+                        : branch.call(REMIND, seat);
                 switch (show.variant()) {
                   case "call" -> branch.call(REMIND, new Ask("again"));
                   case "take" -> branch.take(SECOND);
@@ -274,7 +296,9 @@ final class Theatre {
               }
               return name;
             });
-    return pass(flow, flow.call(PAY, new Ask(racers.first(1).getFirst())).text());
+    var winner = racers.first(1).getFirst();
+    helper.cancel();
+    return pass(flow, flow.call(PAY, new Ask(winner)).text());
   }
 
   /** The loser gets to its wait first, since the winner reads a lot. */
@@ -328,6 +352,9 @@ final class Theatre {
       case "long" -> IntStream.range(0, 400).mapToObj(i -> i == 399 ? item.number() : 0).toList();
       case "deep" -> Stream.<Object>iterate(item, Optional::of).skip(12).findFirst().orElseThrow();
       case "text" -> "-".repeat(2_000) + List.of("", "AaAa", "AaBB", "BBAa").get(item.number());
+      case "entry" -> new Pair(item);
+      case "joiner" -> new StringJoiner(",").add("" + item);
+      case "exception" -> new Exception("" + item);
       default -> BitSet.valueOf(new long[] {item.number()});
     };
   }
