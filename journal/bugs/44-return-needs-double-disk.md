@@ -15,7 +15,7 @@ Each copy is written beside the old state, up to eight ran on each lane, and not
   and says that a majority of the voters is up and sound now, and holds all that was trimmed. The replica keeps its log and its vote. A state that cannot be read is never deleted for room.
 - The size is only an estimate, so a copy is abandoned when the disk comes within its slack of being full: 32 MB and a twentieth of the states. It is tried again later, alone (`CopyAdmission`).
 - The log that is kept for a follower is trimmed once it is larger than the spare room.
-- A replica that has been told that it needs a copy says so until it has one, so its node is not ready. A learner below the log's floor is not promoted.
+- A replica that has been told that it needs a copy says so until it has one, so its node is not ready. A learner below the log's floor is not promoted, unless it is [a dropped voter on a proven disk](61-dropped-voter-cannot-stand-in.md).
 
 What is left: for a moment after its start, before a leader's first append, such a node can still say that it is ready. It answers nothing from its old state.
 A large compaction needs more room than the slack, with or without a copy.

@@ -44,4 +44,4 @@ A group still waits if fewer than three of its five voters are proven and up, an
 
 ## Review
 
-Not yet attacked.
+A second reviewer ran 60 random walks of whole clusters through kills, wipes and power cuts, and by reading tried twins, wiped witnesses and stop tokens. It held.

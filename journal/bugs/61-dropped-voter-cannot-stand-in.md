@@ -48,4 +48,5 @@ None. A node whose machine has rebooted must still catch up before it is taken b
 
 ## Review
 
-Not yet attacked.
+A second reviewer found that, merged with another change, it also promoted a blank learner. That is fixed (`RebootTest.oneOnABlankDiskIsNot`).
+It held when either other voter was lost at nine moments of the catching up. The reviewer also checked the argument above, and those of T3 and T4.

@@ -26,7 +26,7 @@ A shard is not moved away from it for the sake of load, since the two might chas
 
 ## What is left
 
-The property can lapse between a shard's move and the control group's, or while a node that the control group would move to is down.
+The property can lapse while a shard is copied, since the control group moves ahead of it, or while a node that the control group would move to is down.
 The planner restores it by itself. A second loss in that time can still stop the cluster, until one of the nodes is back
 (`KnownClusterBugsTest.aShardThatHasMovedCanBeReadBeforeTheControlGroupHasFollowed`, expected to fail). To close it, a shard would have to keep
 its old voter beside the new one until the control group has moved. That was not tried.
@@ -39,9 +39,9 @@ The control group is no harder to lose than before: three nodes of five still st
 
 ## Cost
 
-In a cluster with more nodes than replicas, the control group no longer has idle nodes to itself. Its voters also lead shards, so positions may be slower at that size. That was not measured.
+In a cluster with more nodes than replicas, the control group no longer has idle nodes to itself. Its voters also lead shards, so positions may be slower at that size. That was not measured. A plan for 300 nodes and 1,024 shards takes about twice as long (147 ms against 75).
 A cluster may move its control group once after the upgrade, and once more after some rebuilds.
 
 ## Review
 
-Not yet attacked.
+A second reviewer ran 3,000 random walks of the planner, with uneven zones, weights, losses and drains. It always came to rest with the property restored. The length of the lapse and the cost of a plan are that reviewer's findings.

@@ -188,7 +188,8 @@ final class MembershipChanger {
    * group of two needs two votes either way, and with a third voter it survives a loss.
    */
   private boolean mayVoteAtOnce(String learner) {
-    return engine.voters().size() == 2 && leadership.follower(learner).isSound(host);
+    FollowerProgress follower = leadership.follower(learner);
+    return engine.voters().size() == 2 && follower.proven && follower.isSound(host);
   }
 
   /**

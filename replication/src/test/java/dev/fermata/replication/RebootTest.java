@@ -148,6 +148,22 @@ class RebootTest {
   }
 
   @Test
+  void oneOnABlankDiskIsNot() {
+    s.c.stop(MemoryDisk::wipe);
+    s.dropAbsent(s.a, s.c);
+    for (int key = 100; key < 200; key++) {
+      s.a.hashMachine.write(key, 4000);
+    }
+    s.runFor(3000);
+    s.keepMovingTo("ABC");
+    s.c.start(false);
+    s.runFor(1000);
+
+    assertThat(s.c.isProven()).isFalse();
+    assertThat(s.a.report().voters()).containsExactlyInAnyOrder("A", "B");
+  }
+
+  @Test
   void aVoterThatLeavesAgainBeforeItsPromotionIsNotWaitedFor() {
     s.c.stop(MemoryDisk::crash);
     s.dropAbsent(s.a, s.c);
