@@ -52,3 +52,7 @@ The later shapes are written for every workflow once format 8 is on. Changes tha
 
 It held against a second reviewer, who kept exceptions, entries, singletons with nulls, empty `nCopies` and statistics through a checkpoint and a failover.
 The cursor of enums was not attacked.
+
+A further review of the later fixes found that a restore ran a program's own `initCause` again, and that an old workflow's fork copied a view of a `SortedSet` in the new way, which changed its replay.
+Both are fixed, with cases in `ExactnessTest`. Cycles of causes, views of views, 30,000 nested maps, cached numbers and the formatters' constants held.
+Workflows that the two previous versions had parked committed after a rolling upgrade and a kill of each node.

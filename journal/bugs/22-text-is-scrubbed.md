@@ -38,3 +38,5 @@ One small object for each container that is printed. Not measured.
 A second reviewer ran about 50 expressions on the previous version, on this one, and as an old workflow. No identity got into text, and old workflows differed only in the two ways above,
 and in the hash of a `MathContext`, which had differed between JVMs. An unmodifiable view of a program's own collection had lost that collection's `toString`, which is fixed (`ExactnessTest`).
 Two small differences from Java are left, and are the same in every JVM: a *synchronized* view still ignores such a `toString`, and the message for a list given to `%d` names `Printed`.
+
+A further review found that the fields were sorted in the message of any exception. That now needs a `DateTimeException` among its causes. Text like a loader's identity, and literals with quotes, held.

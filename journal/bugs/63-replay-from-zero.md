@@ -34,3 +34,5 @@ A long workflow's checkpoints take about twice the time. Compressing counts as t
 A second reviewer found that a deploy refused waits that cannot repeat: one that is followed by a `return` inside a loop, and one in a `switch` with a guard.
 A loop is now found by the flow of control (`ExactnessTest.aWaitThatCannotRepeatIsNoLoop`). Workflows of 10,500 events that held caught exceptions or joiners were saved, and not paused.
 One that held a `TreeSet` copied from a descending view was paused, since the JDK's reversed comparator cannot be saved.
+
+A further review found that a workflow which is loaded again at each wait could pass a multiple of 9,000 unpaused, since it had not yet tried a checkpoint in that load. It now tries one first (`UnsavedHistoryTest`).

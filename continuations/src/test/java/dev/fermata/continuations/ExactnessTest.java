@@ -3,10 +3,13 @@ package dev.fermata.continuations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
 import dev.fermata.continuations.library.Edition;
 import dev.fermata.continuations.runtime.Step;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +45,7 @@ class ExactnessTest {
           new RuntimeException("[B@1").getMessage()                | [B@1
           new RuntimeException("loader 'program' @1f $$Lambda/0x1f").getMessage() | loader 'program' @1f $$Lambda/0x1f
           "" + new java.time.format.DateTimeFormatterBuilder().appendLiteral("$DefaultValueParser@1f").parseDefaulting(java.time.temporal.ChronoField.YEAR, 1).toFormatter().toString().endsWith("$DefaultValueParser@1f'java.time.format.DateTimeFormatterBuilder$DefaultValueParser") | true
+          new Error("TemporalAccessor: {b, a},ISO of type java.time.format.Parsed").getMessage().substring(18, 24) | {b, a}
           new Own().toString()                                     | Sample$Own!
           new Bag().toString()                                     | bag[[I]
           "" + Collections.unmodifiableList(new Bag())             | bag[[I]
@@ -87,6 +91,28 @@ class ExactnessTest {
   }
 
   @Test
+  void anOldWorkflowsForkCopiesAViewOfASortedSetAsItDidBefore() {
+    var program =
+        Source.load(
+            "",
+            "SortedSet<Integer> s = new TreeSet<>(List.of(1)); return List.of(s, s.headSet(9));");
+    var both = ((Step.Returned) Run.straight(program, "run")).value();
+
+    for (var edition : Edition.values()) {
+      var host =
+          new HostObjects() {
+            @Override
+            public Edition editionOfCopies() {
+              return edition;
+            }
+          };
+      var copy = (List<?>) program.copy(both, host);
+      ((Set<?>) copy.getFirst()).clear();
+      assertThat((Set<?>) copy.getLast()).hasSize(edition.isBefore(Edition.THIRD) ? 1 : 0);
+    }
+  }
+
+  @Test
   void anOldWorkflowMakesTheTextThatItMadeBefore() {
     var program =
         Source.load(MEMBERS, "return \"\" + new R(\"[B@12\", List.of(new int[0], \"[I@1\"), 1);");
@@ -117,6 +143,7 @@ class ExactnessTest {
           var v = new Exception("a", new Error("b"), false, false) {}; host.take(); v.addSuppressed(new Error()); return v.getSuppressed().length + v.getCause().getMessage(); | 0b
           var v = new Exception("a", null, false, false) {}; var c = host.fork(v); c.addSuppressed(new Error()); return c.getSuppressed().length; | 0
           var a = new Exception("a"); var b = new Exception("b", a, false, true) {}; a.initCause(b); host.echo(b); return b.getCause().getCause() == b; | true
+          var v = new Exception() { int n; public Throwable initCause(Throwable t) { n++; return super.initCause(t); } }; v.initCause(new Error()); host.take(); return v.n; | 1
           var v = new StringBuffer("a"); host.take(); return v.append(1);                     | a1
           var v = IntStream.of(1, 5).summaryStatistics(); host.take(); v.accept(9); return v.getSum(); | 15
           var s = EnumSet.of(E.A, E.B, E.C); var t = ""; for (E e : s) { t += e; s.remove(e); s.add(E.D); host.take(); } return t + s; | ABC[D]

@@ -67,7 +67,7 @@ final class ExceptionShapes {
           var thrown = (Throwable) value;
           int own = parts.size() - 3;
           if (parts.<Boolean>get(own) && !ThrowableState.of(thrown).hasCause()) {
-            thrown.initCause(parts.get(own + 1));
+            ObjectShapes.initCause(thrown, parts.get(own + 1));
           }
           Arrays.stream(parts.<Throwable[]>get(own + 2)).forEach(thrown::addSuppressed);
         });

@@ -9,6 +9,7 @@ import static java.lang.invoke.MethodType.methodType;
 import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.runtime.Location;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -178,19 +179,34 @@ final class ObjectShapes {
 
   /** Calls a getter of {@code Throwable} without going through an override that would add to it. */
   private static @Nullable Object asTheJdkSees(Throwable thrown, String getter, Class<?> result) {
-    Class<?> first = thrown.getClass();
-    if (Shapes.isJdk(first)) {
+    if (Shapes.isJdk(thrown.getClass())) {
       return result == String.class ? thrown.getMessage() : thrown.getCause();
     }
+    return callTheJdks(thrown, getter, methodType(result));
+  }
+
+  /** Sets the cause without going through an override, which the program has run already. */
+  static void initCause(Throwable thrown, @Nullable Throwable cause) {
+    if (Shapes.isJdk(thrown.getClass())) {
+      thrown.initCause(cause);
+    } else {
+      var _ = callTheJdks(thrown, "initCause", methodType(Throwable.class, Throwable.class), cause);
+    }
+  }
+
+  private static @Nullable Object callTheJdks(
+      Throwable thrown, String method, MethodType type, @Nullable Object... arguments) {
+    Class<?> first = thrown.getClass();
     while (!Shapes.isJdk(first.getSuperclass())) {
       first = first.getSuperclass();
     }
     try {
       return MethodHandles.privateLookupIn(first, MethodHandles.lookup())
-          .findSpecial(first.getSuperclass(), getter, methodType(result), first)
-          .invoke(thrown);
+          .findSpecial(first.getSuperclass(), method, type, first)
+          .bindTo(thrown)
+          .invokeWithArguments(arguments);
     } catch (Throwable e) {
-      throw new IllegalStateException("cannot read " + thrown.getClass(), e);
+      throw new IllegalStateException("cannot call " + method + " of " + thrown.getClass(), e);
     }
   }
 

@@ -79,7 +79,7 @@ public final class Derived implements InvocationHandler {
   }
 
   /** The JDK's object to which a derived value passes its calls. */
-  static Object behind(Object value) {
+  public static Object behind(Object value) {
     return ((Derived) Proxy.getInvocationHandler(value)).made;
   }
 

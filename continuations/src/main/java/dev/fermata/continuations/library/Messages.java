@@ -1,5 +1,6 @@
 package dev.fermata.continuations.library;
 
+import java.time.DateTimeException;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
@@ -49,18 +50,22 @@ public final class Messages {
     if (Edition.current().isBefore(Edition.THIRD)) {
       return LOADER.matcher(message).replaceAll("$1");
     }
-    String anonymous = LOADER.matcher(message).replaceAll(it -> isOurs(it.group(2)) ? "$1" : "$0");
-    String portable = PARSED_FIELDS.matcher(anonymous).replaceAll(Messages::sorted);
-    if (NUMBER_OF_A_CLASS.matcher(portable).find() && isFromFailedCast(thrown)) {
+    String portable = LOADER.matcher(message).replaceAll(it -> isOurs(it.group(2)) ? "$1" : "$0");
+    if (PARSED_FIELDS.matcher(portable).find() && isCausedBy(thrown, DateTimeException.class)) {
+      portable = PARSED_FIELDS.matcher(portable).replaceAll(Messages::sorted);
+    }
+    if (NUMBER_OF_A_CLASS.matcher(portable).find()
+        && (isCausedBy(thrown, ClassCastException.class)
+            || isCausedBy(thrown, ArrayStoreException.class))) {
       portable = NUMBER_OF_A_CLASS.matcher(portable).replaceAll("");
     }
     return portable.equals(message) ? message : portable;
   }
 
-  private static boolean isFromFailedCast(Throwable thrown) {
+  private static boolean isCausedBy(Throwable thrown, Class<?> kind) {
     return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
         .limit(MAX_CAUSES)
-        .anyMatch(it -> it instanceof ClassCastException || it instanceof ArrayStoreException);
+        .anyMatch(kind::isInstance);
   }
 
   private static boolean isOurs(String identity) {

@@ -91,6 +91,8 @@ public final class Execution {
    */
   private long pauseAt;
 
+  private boolean hasYieldedForLastChance;
+
   /** The event to rewind to once the whole journal is replayed, or -1. */
   private long rewindTo = -1;
 
@@ -507,6 +509,13 @@ public final class Execution {
       if (find != null) {
         return new Pause.Reading(find);
       }
+      if (!isReplaying() && !hasYieldedForLastChance && isCloseToPause()) {
+        // An execution that was just loaded must learn whether it can be saved before it gets
+        // there.
+        hasYieldedForLastChance = true;
+        checkpointSoon();
+        return new Pause.Yielded();
+      }
       if (journal.expected() == null && (effort() >= sliceEnd || sliceMoves >= SLICE_MOVES)) {
         return new Pause.Yielded();
       }
@@ -622,9 +631,13 @@ public final class Execution {
       return;
     }
     whyUnsaved = why;
-    if (cheap && journal.sinceCheckpoint() >= pauseAt - CHECKPOINT_EVENTS) {
+    if (cheap && isCloseToPause()) {
       checkpointDue = Math.min(checkpointDue, effort() + LAST_ATTEMPTS_EVENTS);
     }
+  }
+
+  private boolean isCloseToPause() {
+    return journal.sinceCheckpoint() >= pauseAt - CHECKPOINT_EVENTS;
   }
 
   private Interpreter restore(Start start, KnownCalls known) {

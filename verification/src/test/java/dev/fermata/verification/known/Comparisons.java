@@ -45,6 +45,12 @@ final class Comparisons {
   }
 
   @Workflow
+  static boolean keepsQuotedName(Flow flow, None none) {
+    String quoted = "Other$$Lambda/0x1f";
+    return quoted.equals(new ClassCastException(quoted).getMessage());
+  }
+
+  @Workflow
   static boolean findsEqualList(Flow flow, None none) {
     return new HashSet<>(List.of(List.of(DayOfWeek.MONDAY))).contains(new Mondays());
   }

@@ -42,6 +42,14 @@ class KnownBugsTest {
   }
 
   @Test
+  @KnownBug(number = 22, failsWith = "a quoted name is kept")
+  void aFailedCastsMessageKeepsTheNameOfALambdaThatItQuotes() {
+    var run = TestCluster.of(Comparisons.class).start("keepsQuotedName", new Comparisons.None());
+
+    assertThat(run.result(Boolean.class)).as("a quoted name is kept").isTrue();
+  }
+
+  @Test
   @KnownBug(number = 20, failsWith = "an equal list is found")
   void aListOfEnumsFindsAnEqualListThatHashesForItself() {
     var run = TestCluster.of(Comparisons.class).start("findsEqualList", new Comparisons.None());

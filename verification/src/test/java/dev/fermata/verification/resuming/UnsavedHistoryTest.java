@@ -34,7 +34,27 @@ class UnsavedHistoryTest {
             Pause.Aborted.class, it -> assertThat(it.ending().getPause()).isTrue());
   }
 
-  private Pause runOld(String type, boolean upgraded) throws Program.Refused {
+  /** As in a sandbox, no execution lives long enough to drain twice with new events. */
+  @Test
+  void aWorkflowThatIsLoadedAgainAndAgainIsPausedInTime() throws Program.Refused {
+    var program = Program.load(Program.pack(List.of(Holders.class)));
+    var history = oldHistory("hide", true);
+    var execution = Execution.resume(program, history.build());
+    while (execution.run(0) instanceof Pause.Yielded) {
+      var segment = execution.drain().getSegment();
+      if (segment.getCount() > 0) {
+        history.addSegments(segment).setUntil(segment.getFrom() + segment.getCount());
+        execution = Execution.resume(program, history.build());
+      }
+    }
+
+    assertThat(execution.run(0))
+        .isInstanceOfSatisfying(
+            Pause.Aborted.class, it -> assertThat(it.ending().getPause()).isTrue());
+    assertThat(history.getUntil()).isLessThanOrEqualTo(9_000);
+  }
+
+  private static History.Builder oldHistory(String type, boolean upgraded) {
     var start =
         Start.newBuilder()
             .setWorkflow("old")
@@ -42,7 +62,11 @@ class UnsavedHistoryTest {
             .setEncoding(Encoding.V1.number())
             .setInput(ByteString.copyFromUtf8("{}"))
             .setSecret(ByteString.copyFromUtf8("sixteen bytes..."));
-    var history = History.newBuilder().setStart(start).setLargeCheckpoints(upgraded).build();
+    return History.newBuilder().setStart(start).setLargeCheckpoints(upgraded);
+  }
+
+  private Pause runOld(String type, boolean upgraded) throws Program.Refused {
+    var history = oldHistory(type, upgraded).build();
     var execution = Execution.resume(Program.load(Program.pack(List.of(Holders.class))), history);
     var pause = execution.run(0);
     for (; pause instanceof Pause.Yielded; pause = execution.run(0)) {
