@@ -30,8 +30,9 @@ One small object for each container that is printed. Not measured.
 
 - The message of a failed cast, or of an exception that it caused, loses the numbers in names such as `$$Lambda/0x1f`. In the message of a failed parse, the fields are sorted.
   The JDK writes both differently in each JVM. Data is changed only if it quotes those very words in such a message.
-- Old workflows still lose such text. Static initializers are shared by old and new workflows, and follow the new rule, so an old workflow whose *constant* was damaged now sees it whole, and its replay can differ.
-  So can one that uses the JVM's message for a `toString` on null, which now names `Printed`.
+- Old workflows still lose such text. If a program's static initializers make any, it is loaded a second time under the old rule, and old workflows run on that copy (`OldConstantsTest`).
+- An old workflow that uses the JVM's message for a `toString` on null can replay differently, since that message now names `Printed`. `KnownTextBugsTest` shows it, and is expected to fail.
+  The JVM makes the message from the bytecode, so a fix needs a branch before each `toString` of every program. That was not tried.
 
 ## Review
 

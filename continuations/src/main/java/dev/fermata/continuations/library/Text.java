@@ -4,6 +4,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,16 +20,27 @@ public final class Text {
               + "|loader 'program' )"
               + "(?:/0x\\p{XDigit}+)?@\\p{XDigit}{1,8}\\b");
 
+  private static final ScopedValue<Runnable> ON_LOOKALIKE = ScopedValue.newInstance();
+
   private Text() {}
+
+  /** Runs code, and reports whenever it makes text that the first edition would have changed. */
+  public static <T> T noticingLookalikes(Runnable report, Supplier<T> code) {
+    return ScopedValue.where(ON_LOOKALIKE, report).call(code::get);
+  }
 
   /**
    * Removes whatever looks like an identity hash, even from data. Only the first {@link Edition}
    * does this; for all others, {@link Printed} keeps those hashes from getting into text.
    */
   public static String scrub(String text) {
-    return text == null || text.indexOf('@') < 0 || Edition.current() != Edition.FIRST
-        ? text
-        : IDENTITY.matcher(text).replaceAll("$1");
+    if (text == null || text.indexOf('@') < 0) {
+      return text;
+    }
+    if (ON_LOOKALIKE.isBound() && IDENTITY.matcher(text).find()) {
+      ON_LOOKALIKE.get().run();
+    }
+    return Edition.current() == Edition.FIRST ? IDENTITY.matcher(text).replaceAll("$1") : text;
   }
 
   /** The {@code toString} of an object that has none. */

@@ -145,7 +145,7 @@ public final class Execution {
         history.getLargeCheckpoints() ? Edition.LATEST : Encoding.of(history.getStart()).edition();
     var execution =
         new Execution(
-            program,
+            program.seenBy(history.getStart()),
             history.getStart(),
             history.getCheckpoint(),
             JournalTail.of(history),

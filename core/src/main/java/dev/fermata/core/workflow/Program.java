@@ -6,6 +6,8 @@ import dev.fermata.api.Fork;
 import dev.fermata.api.Waits;
 import dev.fermata.api.Workflow;
 import dev.fermata.continuations.Suspendable;
+import dev.fermata.continuations.library.Edition;
+import dev.fermata.continuations.library.Text;
 import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.loader.Host;
 import dev.fermata.continuations.loader.HostCall;
@@ -14,6 +16,7 @@ import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Thrown;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.binding.Decoder;
@@ -34,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +52,7 @@ public final class Program {
 
   /** The built-in program. Its one type takes the body of a transaction as its input. */
   public static final Program TRANSACTIONS =
-      new Program(ByteString.EMPTY, ByteString.EMPTY, null, new TreeMap<>(), false);
+      new Program(ByteString.EMPTY, ByteString.EMPTY, null, new TreeMap<>(), false, null);
 
   private static final Host HOST =
       new Host(
@@ -82,12 +86,17 @@ public final class Program {
   private final Set<String> readOnlyTypes = new HashSet<>();
   private final boolean resumesAtEveryWait;
 
+  /** The same JAR with the constants that the first edition gave it, if those are others. */
+  private final @Nullable Program firstEdition;
+
   private Program(
       ByteString hash,
       ByteString jar,
       @Nullable Suspendable code,
       SortedMap<String, Entry> workflows,
-      boolean resumesAtEveryWait) {
+      boolean resumesAtEveryWait,
+      @Nullable Program firstEdition) {
+    this.firstEdition = firstEdition;
     this.hash = hash;
     this.jar = jar;
     this.code = code;
@@ -117,11 +126,11 @@ public final class Program {
 
   private static Program load(ByteString jar, Host host) throws Refused {
     try {
-      var code = Suspendable.load(ClassFiles.ofJar(jar.toByteArray()), host);
-      var workflows = new TreeMap<String, Entry>();
-      workflowsIn(code.classes())
-          .forEach((type, method) -> workflows.put(type, code.entry(method)));
-      return new Program(Digests.sha256(jar), jar, code, workflows, false);
+      Supplier<Suspendable> loading =
+          () -> Suspendable.load(ClassFiles.ofJar(jar.toByteArray()), host);
+      var differs = new AtomicBoolean();
+      var code = Text.noticingLookalikes(() -> differs.set(true), loading);
+      return of(jar, code, differs.get() ? loadFirstEdition(jar, loading) : null);
     } catch (ProgramRefusedException e) {
       throw new Refused(e.problems().stream().map(Problem::toString).toList());
     } catch (LinkageError | TypeNotPresentException e) {
@@ -134,6 +143,29 @@ public final class Program {
     }
   }
 
+  private static @Nullable Program loadFirstEdition(ByteString jar, Supplier<Suspendable> loading)
+      throws Refused {
+    try {
+      return of(jar, Edition.FIRST.run(loading), null);
+    } catch (ProgramRefusedException _) {
+      return null; // Then no workflow of that edition has ever run on it.
+    }
+  }
+
+  private static Program of(ByteString jar, Suspendable code, @Nullable Program firstEdition)
+      throws Refused {
+    var workflows = new TreeMap<String, Entry>();
+    workflowsIn(code.classes()).forEach((type, method) -> workflows.put(type, code.entry(method)));
+    return new Program(Digests.sha256(jar), jar, code, workflows, false, firstEdition);
+  }
+
+  /** Returns the program as this workflow must see it, so that its replay does not change. */
+  Program seenBy(Start start) {
+    return firstEdition != null && Encoding.of(start).edition() == Edition.FIRST
+        ? firstEdition
+        : this;
+  }
+
   /** A JAR of these classes from the class path, with all that they use. For tests. */
   public static ByteString pack(Collection<? extends Class<?>> classes) {
     return ByteString.copyFrom(ClassFiles.reachableFrom(classes, HOST).toJar());
@@ -144,7 +176,7 @@ public final class Program {
    * from that alone. Tests use this to find state that cannot be saved.
    */
   public Program resumingAtEveryWait() {
-    return new Program(hash, jar, code, workflows, code != null);
+    return new Program(hash, jar, code, workflows, code != null, firstEdition);
   }
 
   /** Why it must not be deployed now. If it was deployed by an earlier version, it still runs. */

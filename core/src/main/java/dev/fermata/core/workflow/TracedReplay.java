@@ -72,7 +72,7 @@ public final class TracedReplay {
 
   /** Replays to the end of the history, and describes the last {@code maxEntries} events. */
   public static TracedReplay of(Program program, History history, int maxEntries) {
-    var tracedReplay = new TracedReplay(program, history, maxEntries);
+    var tracedReplay = new TracedReplay(program.seenBy(history.getStart()), history, maxEntries);
     tracedReplay.run();
     return tracedReplay;
   }
