@@ -44,7 +44,7 @@ public final class Supervision {
     type = history.getStart().getType();
     builtIn = program.jar().isEmpty();
     usage.clearBytes();
-    sandboxed |= supervisor.suspects.contains(usage.workflow());
+    sandboxed |= supervisor.needsSandbox(usage.workflow());
     var sandbox = supervisor.isolation.sandbox();
     if (sandboxed && sandbox != null) {
       return new RemoteExecution(sandbox, this, program, history);
@@ -93,6 +93,7 @@ public final class Supervision {
       sandboxed = true;
       usage.clearBytes();
       supervisor.addStrike(type);
+      supervisor.noteOverrun(usage.workflow());
       throw new ExecutionHandle.Lost();
     }
   }

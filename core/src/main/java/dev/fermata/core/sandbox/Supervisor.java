@@ -10,8 +10,10 @@ import dev.fermata.core.schema.sandbox.SandboxResponse;
 import dev.fermata.core.workflow.MigrationCheck;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,9 @@ public final class Supervisor {
   private static final int MAX_STRIKES = 4;
   private static final long STRIKE_MILLIS = 1_000;
 
+  private static final int MAX_RECENT_OVERRUNS = 256;
+  private static final long RECENT_MILLIS = 30_000;
+
   final Isolation isolation;
   final CrashSuspects suspects;
   final Loop loop;
@@ -47,6 +52,12 @@ public final class Supervisor {
 
   /** By the name of a deployed type. */
   private final Map<String, Strikes> strikes = new HashMap<>();
+
+  /**
+   * When each workflow last overran, oldest first. An overrun on a busy machine can cost the node
+   * its leads. The workflow then comes back as a new run, and must not cost them again.
+   */
+  private final SequencedMap<String, Long> recentOverruns = new LinkedHashMap<>();
 
   public Supervisor(Isolation isolation, CrashSuspects suspects, Loop loop) {
     this.isolation = isolation;
@@ -191,6 +202,19 @@ public final class Supervisor {
                 default -> Optional.empty();
               });
         });
+  }
+
+  void noteOverrun(String workflow) {
+    recentOverruns.putLast(workflow, loop.millis());
+    if (recentOverruns.size() > MAX_RECENT_OVERRUNS) {
+      recentOverruns.pollFirstEntry();
+    }
+  }
+
+  boolean needsSandbox(String workflow) {
+    Long overranAt = recentOverruns.get(workflow);
+    return suspects.contains(workflow)
+        || (overranAt != null && loop.millis() - overranAt < RECENT_MILLIS);
   }
 
   long cpuLimit(String type) {

@@ -1,0 +1,65 @@
+package dev.fermata.testkit.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fermata.core.sandbox.CrashSuspects;
+import dev.fermata.core.sandbox.ExecutionHandle;
+import dev.fermata.core.sandbox.Guard;
+import dev.fermata.core.sandbox.Isolation;
+import dev.fermata.core.sandbox.Overrun;
+import dev.fermata.core.sandbox.Sandbox;
+import dev.fermata.core.sandbox.Supervisor;
+import dev.fermata.core.sandbox.Usage;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.memory.Scheduler;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** An overrun can cost a node its leads, and the workflow then comes back as a new run. */
+class OverrunsTest {
+  private final Scheduler scheduler = new Scheduler(1);
+  private int overruns;
+
+  private final Guard stopsEverything =
+      new Guard() {
+        @Override
+        public <T> T call(Usage usage, Limits limits, Supplier<T> code) {
+          overruns++;
+          throw new Overrun(false, Overrun.NOWHERE, "its time");
+        }
+      };
+
+  private final Sandbox unused =
+      _ -> {
+        throw new AssertionError("nothing is run");
+      };
+
+  private final Supervisor supervisor =
+      new Supervisor(
+          new Isolation(stopsEverything, unused, Long.MAX_VALUE),
+          new CrashSuspects(),
+          scheduler.newLoop());
+
+  private void openAnew(String workflow) {
+    var _ = supervisor.supervise(workflow).open(Program.TRANSACTIONS, History.getDefaultInstance());
+  }
+
+  @Test
+  void aWorkflowThatHasJustOverrunDoesNotBlockTheLaneAgain() {
+    assertThatThrownBy(() -> openAnew("a")).isInstanceOf(ExecutionHandle.Lost.class);
+    scheduler.runFor(10_000);
+    openAnew("a");
+
+    assertThat(overruns).isOne();
+  }
+
+  @Test
+  void othersAreTriedOnTheLaneAndSoIsThatOneLater() {
+    assertThatThrownBy(() -> openAnew("a")).isInstanceOf(ExecutionHandle.Lost.class);
+    assertThatThrownBy(() -> openAnew("b")).isInstanceOf(ExecutionHandle.Lost.class);
+    scheduler.runFor(60_000);
+    assertThatThrownBy(() -> openAnew("a")).isInstanceOf(ExecutionHandle.Lost.class);
+  }
+}
