@@ -6,23 +6,22 @@ The independent check gave a client a patience of 5 s and a frozen node. The cal
 
 ## Cause
 
-A call tried every node once, whatever its patience.
+A call tried every node once, and gave each 15 s, whatever its patience.
 
 ## Fix
 
 No try begins after the patience has run out, or 3 s later if a node is still untried. So a short patience still gets past nodes that are down.
 
-A try that has begun is not cut short, so the check's own case still takes 16 s. That is meant: the patience is documented as the time after which the client stops *repeating*,
-and one try may be a long poll, or a large body on a slow link. docs/java-client.md now gives both times.
+A try has only the patience that is left, but at least 2 s, on top of a poll's own wait. A body that keeps arriving is not cut off. The exception also says what a node had answered before.
 
 ## Test
 
-`ClientTest.silentNodesAreNotAllTriedOncePatienceHasRunOut`.
+`ClientTest.silentNodesAreNotAllTriedOncePatienceHasRunOut` and `aSilentNodeDoesNotHoldACallBeyondItsPatience`.
 
 ## Cost
 
-With a patience of under 12 s, a call whose first node is frozen fails as unknown, where it would have reached the next node after 15 s.
+With a short patience, a call that a slow node would have answered within 15 s now ends as unknown.
 
 ## Review
 
-Not yet attacked.
+The first fix left a try uncut. The independent check held that this still broke the promise, and it was right.

@@ -1,10 +1,12 @@
 package dev.fermata.client;
 
+import static dev.fermata.client.Requests.TO_ANSWER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fermata.client.json.JsonValues;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,9 @@ final class Nodes implements AutoCloseable {
 
   /** Beyond the patience, so that even a short one gets past nodes that are down. */
   private static final Duration FOR_UNTRIED_NODES = Duration.ofSeconds(3);
+
+  /** A try gets this long, however little patience is left. */
+  private static final Duration SHORTEST_TRY = Duration.ofSeconds(2);
 
   private static final long FIRST_PAUSE_MILLIS = 20;
   private static final int MAX_DOUBLINGS = 6;
@@ -97,6 +102,9 @@ final class Nodes implements AutoCloseable {
 
     private boolean told;
 
+    /** What a node has last said, which explains more than a last try that was cut short. */
+    private String lastSaid = "";
+
     Call(Request request) {
       this.request = request;
     }
@@ -104,7 +112,7 @@ final class Nodes implements AutoCloseable {
     void begin() {
       endpoints
           .begin(request.workflow())
-          .ifPresentOrElse(home -> follow(home, home.sendShortcut(request)), this::tryNext);
+          .ifPresentOrElse(home -> follow(home, home.sendShortcut(withinPatience())), this::tryNext);
     }
 
     void end() {
@@ -116,8 +124,26 @@ final class Nodes implements AutoCloseable {
       if (!answer.isDone()) {
         tries++;
         var node = endpoints.current();
-        follow(node, node.send(request));
+        follow(node, node.send(withinPatience()));
       }
+    }
+
+    /**
+     * Cuts a node's usual time to the patience that is left. What the request allows on top of
+     * that, such as a poll's wait, stays. No patience at all asks for one whole try.
+     */
+    private Request withinPatience() {
+      var left = Collections.max(List.of(patience.minus(spent()), SHORTEST_TRY));
+      if (patience.isZero()
+          || left.compareTo(TO_ANSWER) >= 0
+          || request.timeout().compareTo(TO_ANSWER) < 0) {
+        return request;
+      }
+      return request.withTimeout(request.timeout().minus(TO_ANSWER).plus(left));
+    }
+
+    private Duration spent() {
+      return Duration.ofNanos(System.nanoTime() - beganNanos);
     }
 
     private void follow(Endpoint node, CompletableFuture<HttpResponse<byte[]>> response) {
@@ -147,6 +173,7 @@ final class Nodes implements AutoCloseable {
       } else if (status / 100 == 4 && status != 429) {
         answer.completeExceptionally(new RefusedException(status, detail(response)));
       } else {
+        lastSaid = node.url + ": " + detail(response);
         retry(node, detail(response), status == 429 ? retryAfterMillis(response) : 0);
       }
     }
@@ -155,10 +182,11 @@ final class Nodes implements AutoCloseable {
       endpoints.failed(node);
       var trouble = node.url + ": " + why;
       var pause = Duration.ofMillis(backoffMillis() + retryAfterMillis);
-      var spent = Duration.ofNanos(System.nanoTime() - beganNanos);
+      var spent = spent();
       var allowed = tries < endpoints.size() ? patience.plus(FOR_UNTRIED_NODES) : patience;
       if (spent.plus(pause).compareTo(allowed) > 0) {
-        answer.completeExceptionally(new UnknownOutcomeException(trouble));
+        var earlier = lastSaid.isEmpty() || lastSaid.equals(trouble) ? "" : " Earlier, " + lastSaid;
+        answer.completeExceptionally(new UnknownOutcomeException(trouble + earlier));
         return;
       }
       if (!told && spent.compareTo(UNTIL_DELAYED) > 0) {

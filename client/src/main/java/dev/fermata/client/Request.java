@@ -21,4 +21,8 @@ record Request(
   static Request get(String path, Duration timeout) {
     return new Request("GET", path, "application/json", new byte[0], timeout, null);
   }
+
+  Request withTimeout(Duration other) {
+    return new Request(method, path, type, body, other, workflow);
+  }
 }

@@ -138,6 +138,18 @@ class ClientTest {
   }
 
   @Test
+  void aSilentNodeDoesNotHoldACallBeyondItsPatience() throws IOException {
+    try (var silent = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+        var client =
+            Client.of(List.of("http://127.0.0.1:" + silent.getLocalPort()), Duration.ofSeconds(1))) {
+      assertThat(client.async().cancel("a"))
+          .failsWithin(Duration.ofSeconds(13))
+          .withThrowableThat()
+          .withCauseInstanceOf(UnknownOutcomeException.class);
+    }
+  }
+
+  @Test
   void aLongDelayIsToldOnceAndInWords() throws IOException {
     var url = node(200, RUNNING);
     stop();
