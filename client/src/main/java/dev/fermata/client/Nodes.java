@@ -112,7 +112,8 @@ final class Nodes implements AutoCloseable {
     void begin() {
       endpoints
           .begin(request.workflow())
-          .ifPresentOrElse(home -> follow(home, home.sendShortcut(withinPatience())), this::tryNext);
+          .ifPresentOrElse(
+              home -> follow(home, home.sendShortcut(withinPatience())), this::tryNext);
     }
 
     void end() {

@@ -141,7 +141,8 @@ class ClientTest {
   void aSilentNodeDoesNotHoldACallBeyondItsPatience() throws IOException {
     try (var silent = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
         var client =
-            Client.of(List.of("http://127.0.0.1:" + silent.getLocalPort()), Duration.ofSeconds(1))) {
+            Client.of(
+                List.of("http://127.0.0.1:" + silent.getLocalPort()), Duration.ofSeconds(1))) {
       assertThat(client.async().cancel("a"))
           .failsWithin(Duration.ofSeconds(13))
           .withThrowableThat()
