@@ -45,3 +45,5 @@ n1 reboots on the copy while n2 is cut off, and both lead.
 That presumption is removed. The disk, the seeds and the silence are the same in both cases, so the node must do the same in both, and only waiting is safe.
 The other way was to forbid the control group ever to move to a node that was once drained. It lost, because the operator would then add a new node, and the old disk would pass over the drained one that could have told it so.
 The broken links (also seed 2176) are cured by relaying the question. For machines that are gone, the simulation's operator now follows the runbook.
+
+Another reviewer read this change and its argument, and found no hole. They ran nothing.

@@ -31,4 +31,5 @@ A repair freezes three states in place of one, and gets two needless chunks ever
 
 ## Review
 
-Not yet reviewed.
+A second reviewer ran 480 random histories with up to three damaged keys on every replica, load that reads them, crashes and broken links. None gave a wrong value or lost a write. Two were never repaired,
+both with a machine that shares no diffs, which is probably what is left above. On real nodes, taking each damaged tuple under load also held.

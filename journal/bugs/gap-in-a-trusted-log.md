@@ -11,7 +11,8 @@ A lone voter then goes on, and so does any replica with `--trust-disk-after`.
 
 ## Fix
 
-A lone voter without a mark counts as lost if records are missing after its last head (`Disk.headPrecedesGap`). `--trust-disk-after` does not trust a disk whose log has a gap.
+A replica without a mark counts as lost if records are missing after its last head (`Disk.headPrecedesGap`), and it is a lone voter or has `--trust-disk-after`. That flag trusts no disk whose log has a gap.
+After such a gap the log is not cleaned until the process has written a whole segment, so that the gap stays in sight.
 
 Damage to the very last batch of a node's log looks like a write that a power cut tore, and so like no loss. With one replica and no mark, nothing can tell the two apart.
 
@@ -28,4 +29,4 @@ With one replica a shard, damage to the log and a reboot now stop every group th
 
 ## Review
 
-Not yet reviewed.
+A second reviewer lost the write all the same, with starts that ended before the replica opened: the cleaner had dropped the damaged segment meanwhile. That is fixed, and the test now has such starts.

@@ -106,8 +106,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     lastCommandAtMillis = host.loop.millis();
     damage = recovery.damage();
     guard = new Guard(host, group, log, this);
-    // No peer will show a lone voter what it lacks.
-    if (log.standing() == Standing.UNPROVEN && isLoneVoter() && host.disk.headPrecedesGap(group)) {
+    // These would go on without a peer that could show them what they lack.
+    boolean trustsItself = isLoneVoter() || host.settings.trustDiskAfterMillis() > 0;
+    if (log.standing() == Standing.UNPROVEN && trustsItself && host.disk.headPrecedesGap(group)) {
       distrust("its node's log has lost records, which may have been its latest");
     }
     if (recovery.bootstraps() && !guard.engine.voters().getFirst().equals(host.self)) {

@@ -67,7 +67,7 @@ final class LogCleaner implements AutoCloseable {
       while (!closing) {
         if (log.needsNextSegment()) {
           log.setNextSegment(files.create());
-        } else if (!dropOldest()) {
+        } else if (log.keepsEvidenceOfAGap() || !dropOldest()) {
           deleteSpare();
           LockSupport.parkNanos(MILLISECONDS.toNanos(MILLIS_BETWEEN_DELETIONS));
         }

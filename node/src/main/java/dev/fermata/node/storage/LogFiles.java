@@ -244,6 +244,15 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     return writtenBytes.sum();
   }
 
+  /**
+   * Whether old segments must stay as they are. Only they show that a head came before a gap, and a
+   * process may end before its replicas have seen that. One that has filled a segment runs them
+   * all.
+   */
+  boolean keepsEvidenceOfAGap() {
+    return !groupsBeforeAGap.isEmpty() && writtenBytes() < segmentBytes;
+  }
+
   boolean needsNextSegment() {
     return next == null && (nextIsWanted || writer.segment().damaged.get());
   }

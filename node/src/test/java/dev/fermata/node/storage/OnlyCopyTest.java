@@ -124,6 +124,13 @@ class OnlyCopyTest {
     Arrays.fill(bytes, lost, bytes.length, (byte) 0);
     Files.write(segment, bytes);
 
+    // Each start adds a segment, so the cleaner soon wants to drop the damaged one.
+    for (int failedStart = 0; failedStart < 4; failedStart++) {
+      try (var _ =
+          new LogFiles(before.resolve("log"), LogFiles.SEGMENT_BYTES, new DamageReports())) {
+        Thread.sleep(100);
+      }
+    }
     Path after = Files.move(before, root.resolve("after"));
     try (var replica = new SingleReplica("a", after, group, List.of("a"), false)) {
       await(() -> replica.leads() || replica.report().waitingFor().contains("no other replica"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
+import dev.fermata.verification.known.KnownBug;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,15 @@ class NewcomerTest {
     replaceN1();
     fleet.scheduler.runFor(60_000);
     fleet.cutOff.clear();
+    expectAdmitted();
+  }
+
+  @Test
+  @KnownBug(number = 71, failsWith = "the new node is admitted")
+  void itAlsoJoinsIfThatMemberRestartsBeforeThereIsAnother() {
+    fleet.kill("n1");
+    fleet.start("n1");
+    replaceN1();
     expectAdmitted();
   }
 
