@@ -139,7 +139,7 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's `ReadOnlyPeriod` (no test had failed) | A commit is no longer excused by its type alone. The model of that type must also find that this very commit changed no tuple. | **Stricter.** Awaits a second reader. |
 | The checker's `MAJORITY`, in simulated runs that reshard (no test had failed) | A key or a home that moves now counts on the shard that had it at both ends of a loss of majority. | **Stricter.** Awaits a second reader. |
 | The simulation's `EXACT_BACKUP` ([T15](limits/T15-ending-below-a-backup.md); no test had failed) | It excused all aborts, and nine types of workflow. It now excuses only a read-only workflow that was not seen to end before the backup's position was asked for. | **Stricter.** Awaits a second reader. |
-| Two tests of `KnownBugsTest`, and one of `ExactnessTest` (bugs [20](bugs/20-resumed-programs-differ.md) and [63](bugs/63-replay-from-zero.md)) | The first two pass now, and moved to `ResumingTest`. The second also demands a commit. The third calls `Edition.FIRST.run`, which was `Legacy.run`. | **As strict.** Awaits a second reader. |
+| Two tests of `KnownBugsTest`, and one of `ExactnessTest` (bugs [20](bugs/20-resumed-programs-differ.md) and [63](bugs/63-replay-from-zero.md)) | The first two pass now, and moved to `ResumingTest`. The second also demands a commit. The third calls `Edition.FIRST.run`, which was `Legacy.run`. | **As strict,** judged by a second reviewer by reading. |
 | `RulesTest`, the stories of `ADMISSION_HEARS_EVERYONE` and `FENCES_REACH_LATER_MEMBERS` ([bug 60](bugs/60-power-cuts-with-one-of-five-gone.md)) | A new rule prevents each harm too, so each story now runs with that rule off, as on an older build. The first story also runs unchanged for the new rule. | Not yet checked. |
 | `ReplacementTest.fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed`, `ReplicasTest.fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown`, and the replication simulation (bug 60; no check was changed) | The first two run as before format 8, since only then does a group of five pass through four voters. Each has a new case for format 8. The simulation runs as with format 8. | Not yet checked. |
 | `KnownClusterBugsTest.aShardThatKeepsItsMajorityCanBeReadWithoutMostOfTheControlGroup` ([bug 62](bugs/62-control-group-without-majority.md)) | It lost a majority of the control group that was a minority of the shard, and no such nodes exist now. Its successor in `MinoritiesTest` loses as many voters as leaves each shard its majority, in five layouts, and also demands a commit. | Not yet checked. |

@@ -33,6 +33,7 @@ One small object for each container that is printed. Not measured.
 - Old workflows still lose such text. If a program's static initializers make any, it is loaded a second time under the old rule, and old workflows run on that copy (`OldConstantsTest`).
 - An old workflow that uses the JVM's message for a `toString` on null can replay differently, since that message now names `Printed`. `KnownTextBugsTest` shows it, and is expected to fail.
   The JVM makes the message from the bytecode, so a fix needs a branch before each `toString` of every program. That was not tried.
+  By reading, the same holds from format 8 for the message of `getName` or `headSet` on null, which have stand-ins too.
 
 ## Review
 
