@@ -2,6 +2,7 @@ package dev.fermata.cli.backup;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.client.Client;
+import dev.fermata.client.UnknownOutcomeException;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import java.io.UncheckedIOException;
@@ -21,6 +22,8 @@ record Steps(Client client) {
    */
   private static final Duration FOR_A_PIECE = Duration.ofMinutes(5);
 
+  private static final int TRIES_FOR_A_PIECE = 3;
+
   static BackupRequest.Builder on(int shard) {
     return BackupRequest.newBuilder().setShard(shard);
   }
@@ -30,11 +33,22 @@ record Steps(Client client) {
     boolean movesPiece = step.hasLoad() || (step.hasFetch() && step.getFetch().getNumber() >= 0);
     try {
       return BackupResponse.parseFrom(
-          movesPiece
-              ? client.admin().backupStep(bytes, FOR_A_PIECE)
-              : client.admin().backupStep(bytes));
+          movesPiece ? movePiece(bytes) : client.admin().backupStep(bytes));
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("That is not a Fermata node's answer: " + e.getMessage(), e);
+    }
+  }
+
+  /** A piece may outlast the client's patience, which then leaves it no second attempt. */
+  private byte[] movePiece(byte[] step) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return client.admin().backupStep(step, FOR_A_PIECE);
+      } catch (UnknownOutcomeException e) {
+        if (tries == TRIES_FOR_A_PIECE) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -28,6 +29,29 @@ class RestoreTest {
         exchange -> {
           Await.sleep(Duration.ofSeconds(17));
           exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    node.start();
+    var urls = List.of("http://localhost:" + node.getAddress().getPort());
+    try (var client = Client.of(urls, Duration.ZERO)) {
+      var step = Steps.on(0).setLoad(Piece.newBuilder().setLast(true));
+      assertThatCode(() -> new Steps(client).take(step)).doesNotThrowAnyException();
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  /** On a slow link, the client's patience is over before a piece has arrived. */
+  @Test
+  void aPieceIsSentAgainThoughItsConnectionBrokeAfterThePatienceWasOver() throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var broken = new AtomicBoolean();
+    node.createContext(
+        "/v1/admin/backups",
+        exchange -> {
+          if (broken.getAndSet(true)) {
+            exchange.sendResponseHeaders(200, -1);
+          }
           exchange.close();
         });
     node.start();
