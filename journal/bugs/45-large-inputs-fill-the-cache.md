@@ -26,3 +26,5 @@ Large workflows are read from the store more often. When many wake together, the
 
 A second reviewer ran the simulation, with its faults, 178 times with a budget for a heap of 4 KiB to 512 KiB. No run failed, and no account fell below zero. Charges left over at the end were not checked.
 The shares of cached and of woken workflows were never spent, so these runs say little about this fix.
+
+A third reviewer put 1,500 sleeping workflows with inputs of 900 KB on real nodes with heaps of 1 GB. Then 500 clients at once sent wrong repeats, inspections, exports, long polls, pauses, resumes and cancels. Some got 429, and no node exited.

@@ -29,4 +29,4 @@ The share of unlogged answers was spent in some runs. The reading of large answe
 
 A third reviewer let some answers stall after 100 KB, on real nodes. They kept their room, so six healthy answers of that service had not been read after 45 s, and never would have been. That came with the fix.
 An answer that is silent for 10 s while others of its service wait now counts as a broken connection. So a keyed call is sent again, and a once call is `lost`.
-`HttpCallTransportTest.anAnswerThatStallsHoldsUpTheOthersOfItsServiceOnlyForAWhile` failed before.
+`HttpCallTransportTest.anAnswerThatStallsHoldsUpTheOthersOfItsServiceOnlyForAWhile` failed before. On real nodes, with 35 answers that stalled, all six then committed.

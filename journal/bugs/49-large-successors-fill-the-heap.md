@@ -24,3 +24,5 @@ Such a workflow is replayed once more if others wait before it. No format or pro
 
 A second reviewer ran the simulation, with its faults, 178 times with a budget for a heap of 4 KiB to 512 KiB. No run failed, and no account fell below zero. Charges left over at the end were not checked.
 The share of attempts was spent in some runs, but no large successors were tried.
+
+A third reviewer had 400 workflows start four successors of 1 MB each, on heaps of 1 GB, and killed the leader three times meanwhile. No node ran out of memory.

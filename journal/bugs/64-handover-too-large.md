@@ -28,3 +28,5 @@ A second reviewer read the change and saw nothing, but ran no case against it.
 
 A third reviewer rewound one such workflow again and again, on real nodes with heaps of 1 GB, while its service answered 503. After 136 rewinds, two nodes had run out of memory.
 With large requests left in the store, the same run made 150 rewinds, with over 1 GB of requests open, and no node exited.
+
+The first reproduction, with a service that hangs, passes on heaps of 8 GB. On 1 GB it no longer gets as far as a large handover, since the budget of memory holds back the later requests.

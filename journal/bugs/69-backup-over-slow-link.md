@@ -30,3 +30,6 @@ client copies each response once more. A piece waits five minutes, and not 15 s,
 
 A second reviewer found that a restore at 60 kB/s still failed. The first fix sized each timeout by its own piece, and a small piece waited behind large ones.
 All pieces now have the same five minutes.
+
+A third reviewer reset the connections of a link of 60 kB/s once, after 25 s. The backup failed: a piece had been under way for longer than the client's patience, so it got no second attempt.
+Each piece now gets three tries (`RestoreTest.aPieceIsSentAgainThoughItsConnectionBrokeAfterThePatienceWasOver`). The same backup and its restore, each with a reset, then ended with the right tuples. A cluster that is gone is now given up after three times the patience.
