@@ -29,6 +29,11 @@ Some programs that were accepted are now refused, even if their loop is short. A
 That includes one which holds over 10 MiB even when compressed. Storing checkpoints in pieces would spare it, but a home keeps up to 32 of them, and a workflow may hold a gigabyte.
 A long workflow's checkpoints take about twice the time. Compressing counts as the workflow's CPU time, and can move it to a sandbox.
 
+## What is left
+
+A workflow that holds over 64 MiB, or over 10 MiB even when compressed, is within the table of limits, and yet does not commit without an operator once it has 9,000 events. The independent check saw that with 12 MB and 40,000 matches.
+`KnownBugsTest.aLongWorkflowCommitsByItselfHoweverMuchItHolds` is expected to fail. The fix is to send, store and load a checkpoint in pieces. That was not tried.
+
 ## Review
 
 A second reviewer found that a deploy refused waits that cannot repeat: one that is followed by a `return` inside a loop, and one in a `switch` with a guard.

@@ -17,6 +17,7 @@ import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.ReadChanges;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
+import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.core.space.ChangeScan;
 import dev.fermata.core.space.Space;
@@ -39,6 +40,22 @@ class KnownBugsTest {
     var run = cluster.start("sameName", new Comparisons.None());
 
     assertThat(run.result(Boolean.class)).as("== on a string").isTrue();
+  }
+
+  @Test
+  @KnownBug(number = 63, failsWith = "why it waits for an operator")
+  void aLongWorkflowCommitsByItselfHoweverMuchItHolds() {
+    var cluster = new SoloCluster(1, 1, Shard.Settings.DEFAULT, _ -> (_, _) -> {});
+    var jar = Program.pack(List.of(Hoarder.class));
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
+    var client = cluster.lane().clientService();
+    cluster.<Status>done(
+        then -> client.start("w", "hoard", ByteString.copyFromUtf8("{}"), "", then));
+    cluster.scheduler().runFor(60_000);
+
+    Status status = cluster.done(then -> client.status("w", 0, then));
+    assertThat(status.getPaused().getReason()).as("why it waits for an operator").isEmpty();
+    assertThat(status.getEnding().getCommitted()).isTrue();
   }
 
   @Test
