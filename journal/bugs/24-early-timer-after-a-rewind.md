@@ -28,3 +28,7 @@ The note now has the whole stack and the item. Both cases are in `aNewWaitTakesI
 
 A further review found that a new item skipped its sleep if the items were URIs. That is fixed with [bug 1](01-rewind-repeats-a-call.md). So is the same for items that differ only far inside, from format 8 (`itemsThatDifferOnlyFarInsideAreToldApart`).
 A second reviewer then found that entries, joiners and exceptions still looked alike. They are in that test now. Items that are only handles of forks, or comparators of the JDK, are told apart by their order.
+
+## What is left
+
+A workflow that took notes under format 7 keeps that format's hashes of items. With new ones, the upgrade itself would rename its forks and start its timers again. `KnownRewindBugsTest` shows it, and is expected to fail.

@@ -5,7 +5,10 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
+import java.time.Duration;
+import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Pays invoices in a way that a rewind still repeats. */
 final class Invoices {
@@ -30,6 +33,18 @@ final class Invoices {
     }
     flow.call(SIGN, summary);
     return numbers.size();
+  }
+
+  /** Sleeps for an item that differs from others only at its end. */
+  @Workflow
+  static void waitPadded(Flow flow, Invoice invoice) {
+    var item = IntStream.range(0, 40).mapToObj(i -> i == 39 ? invoice.number() : 0).toList();
+    flow.forkEach(List.of(item), Invoices::rest).join();
+  }
+
+  private static boolean rest(Flow flow, List<Integer> item) {
+    flow.sleep(Duration.ofHours(1));
+    return item.isEmpty();
   }
 
   private static TreeSet<Integer> due(Flow flow) {
