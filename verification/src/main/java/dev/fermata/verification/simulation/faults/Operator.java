@@ -124,15 +124,16 @@ final class Operator {
 
   /**
    * A group of three that had dropped an absent voter cannot go on without either of the other two.
-   * No larger group gets this help, whatever it asks for.
+   * Its report still lists three if the drop is not known to be committed. No larger group gets
+   * this help, whatever it asks for.
    */
   private boolean isOneOfTwoVoters(Computer gone) {
     return Views.groupsOn(fleet.view(), gone.id).stream()
         .flatMap(group -> fleet.all().stream().flatMap(node -> node.replicaOf(group).stream()))
         .map(WatchedMachine::report)
-        .filter(report -> report.voters().size() == 2)
+        .filter(report -> report.voters().size() <= 3)
         .map(Log.Report::waitingFor)
-        .anyMatch(reason -> reason.contains("start a blank node") && reason.contains(gone.id));
+        .anyMatch(reason -> reason.contains("needs both of") && reason.contains(gone.id));
   }
 
   /** New machines need a member among their seeds, so only members are ever taken away. */
