@@ -135,10 +135,10 @@ version was never committed, the one that stands was judged against the design a
 | The simulation's `BackupClient` ([bug 13](bugs/13-election-during-restore.md); no check was changed) | It cuts a backup into small pieces before it loads it, also within values. | **As strict in its checks, and faults meet more of a restore,** judged by reading. Every entry and command is still loaded, in order. The simulation no longer loads a piece just as the backup wrote it, and seeds with a restore tell another story. |
 | The audit's rule for the feed's `limit` ([bug 74](bugs/74-page-passes-its-limit.md)) | Restored: a page must end with the commit that fills it. Only commits begun before an upgrade's switch of format may follow it, at the very next positions. | **Stricter,** judged by reading. Without an upgrade it allows nothing beyond the limit. |
 | The audit's rough load, for a thrown `OutOfMemoryError` | Its first run waited for such a workflow to end. It now cancels one that is paused as `runaway`, in that mode alone. | **Right,** judged by reading. Promise W3 allows the pause, and a commit or a node's exit still fails the run. |
-| The simulation's operator (no test had failed) | It starts a blank node only for a group of two voters again. A group of four gets no such help, whatever its report asks for. | **As strict as it first was.** Awaits a second reader. |
-| The simulation's `ReadOnlyPeriod` (no test had failed) | A commit is no longer excused by its type alone. The model of that type must also find that this very commit changed no tuple. | **Stricter.** Awaits a second reader. |
-| The checker's `MAJORITY`, in simulated runs that reshard (no test had failed) | A key or a home that moves now counts on the shard that had it at both ends of a loss of majority. | **Stricter.** Awaits a second reader. |
-| The simulation's `EXACT_BACKUP` ([T15](limits/T15-ending-below-a-backup.md); no test had failed) | It excused all aborts, and nine types of workflow. It now excuses only a read-only workflow that was not seen to end before the backup's position was asked for. | **Stricter.** Awaits a second reader. |
+| The simulation's operator (no test had failed) | It starts a blank node only for a group of two voters again. A group of four gets no such help, whatever its report asks for. | **As strict as it first was.** A second reader agrees, by reading. |
+| The simulation's `ReadOnlyPeriod` (no test had failed) | A commit is no longer excused by its type alone. The model of that type must also find that this very commit changed no tuple. | **Stricter.** A second reader agrees, by reading. |
+| The checker's `MAJORITY`, in simulated runs that reshard (no test had failed) | A key or a home that moves now counts on the shard that had it at both ends of a loss of majority. | **Stricter.** A second reader agrees, by reading. |
+| The simulation's `EXACT_BACKUP` ([T15](limits/T15-ending-below-a-backup.md); no test had failed) | It excused all aborts, and nine types of workflow. It now excuses only a read-only workflow that was not seen to end before the backup's position was asked for. | **Stricter.** A second reader agrees, by reading. |
 | Two tests of `KnownBugsTest`, and one of `ExactnessTest` (bugs [20](bugs/20-resumed-programs-differ.md) and [63](bugs/63-replay-from-zero.md)) | The first two pass now, and moved to `ResumingTest`. The second also demands a commit. The third calls `Edition.FIRST.run`, which was `Legacy.run`. | **As strict,** judged by a second reviewer by reading. |
 | `RulesTest`, the stories of `ADMISSION_HEARS_EVERYONE` and `FENCES_REACH_LATER_MEMBERS` ([bug 60](bugs/60-power-cuts-with-one-of-five-gone.md)) | A new rule prevents each harm too, so each story now runs with that rule off, as on an older build. The first story also runs unchanged for the new rule. | Not yet checked. |
 | `ReplacementTest.fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed`, `ReplicasTest.fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown`, and the replication simulation (bug 60; no check was changed) | The first two run as before format 8, since only then does a group of five pass through four voters. Each has a new case for format 8. The simulation runs as with format 8. | Not yet checked. |

@@ -54,3 +54,4 @@ backup, has room for about 1,800, where it had room for 30,000, and loses one of
 ## Review
 
 A second reviewer tried a chain of 12 restores, pages of one change across a restore, and a cluster's own positions through 30 rounds of faults. It held.
+The offset at founding was run through a chain of six restores by another, and held.

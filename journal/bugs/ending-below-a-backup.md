@@ -28,3 +28,6 @@ The simulation's `EXACT_BACKUP` now covers aborts and every type of workflow.
 Format 8: one command and one key in each shard. A seal waits for one position. A workflow whose ending is under way at that moment is replayed once. Nothing changes between backups.
 
 ## Review
+
+A second reviewer ran six rounds of backups, a leader's death and a restore. No old fence stopped a restored home. About 1,450 seeds passed. It held.
+On real processes, a cluster of format 7 was upgraded, and its backups from before and after were restored.

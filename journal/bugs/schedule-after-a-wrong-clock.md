@@ -11,8 +11,8 @@ Only the outcomes then said which times had run.
 
 ## Fix
 
-The schedule's state also keeps the times that it has started or skipped, as spans (`HandledTimes`). It passes over a time that lies in one. A new span begins only after a pause or a missed time.
-Beyond eight, the two earliest are joined. That can cost a time that a clock comes back to, but never runs one twice.
+The schedule's state also keeps the times that it has started or skipped, as spans of its timetables (`HandledTimes`). It passes over a time that one of them has. A new span begins only after a pause, a change or a missed time.
+Beyond 32, the two nearest are joined, away from the present. That can cost a time that a clock comes back to, but never runs one twice.
 
 A trigger that is deleted and defined again is a new one, and knows nothing of the old one's times. Times from before format 8 are known by their outcomes alone.
 
@@ -22,6 +22,9 @@ A trigger that is deleted and defined again is a new one, and knows nothing of t
 
 ## Cost
 
-Format 8: 45 bytes in a schedule's state for each span.
+Format 8: about 80 bytes in a schedule's state for each span.
 
 ## Review
+
+A second reviewer silenced a schedule in two ways. Nine jumps of a clock that was a year ahead made it join the present with that year, since the earliest of eight spans were joined.
+And a span held every instant between its ends, so a changed schedule passed over times that the old one never had. Both are fixed, and have tests in `StartOnceTest`.

@@ -4,6 +4,8 @@ Section T of [the list of promises](../promises.md) has 17 limits that the docum
 is shown to have no fix, by two histories that the nodes cannot tell apart and that demand different actions. One that remains and breaks a promise is among
 the README's [known issues](../../README.md#known-issues), with a test that is expected to fail.
 
+A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found no fault.
+
 | | The limit | Verdict |
 | --- | --- | --- |
 | [T1](T01-older-groups.md) | Lost disks are counted by older groups too | No fix is possible. Known issue 77. |

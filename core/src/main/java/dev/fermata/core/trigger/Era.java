@@ -5,7 +5,8 @@ import java.time.ZoneId;
 
 /**
  * A timetable that a change or a pause has ended. Its times after {@code sinceMillis} and up to
- * {@code untilMillis} fell due, and are owed until they are started or skipped.
+ * {@code untilMillis} fell due, and are owed until they are started or skipped. {@link
+ * HandledTimes} keeps its spans in the same form.
  */
 record Era(String cron, String zone, long sinceMillis, long untilMillis) {
   static Era of(Json spec, long sinceMillis, long untilMillis) {

@@ -2,28 +2,26 @@ package dev.fermata.core.trigger;
 
 import dev.fermata.core.tuple.Json;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The times of a schedule that were started or skipped, as a few spans. A schedule goes back with a
- * clock that is set back. It then passes over these times, whose outcomes may have been purged.
+ * The times of a schedule that were started or skipped, as spans of its timetables. A schedule goes
+ * back with a clock that is set back. It then passes over these times, whose outcomes may have been
+ * purged.
  *
  * <p>Invariant: a time that was added stays in a span.
  */
 final class HandledTimes {
-  /** Beyond this the two earliest spans are joined, as if the times between them had run. */
-  private static final int MAX_SPANS = 8;
+  /** Beyond this two spans are joined, as if the times between them had run. */
+  private static final int MAX_SPANS = 32;
 
-  private record Span(long firstMillis, long lastMillis) {}
-
-  /** In order of time. No two overlap. */
-  private final List<Span> spans = new ArrayList<>();
+  /** In the order of their beginnings. Those of different timetables may overlap. */
+  private final List<Era> spans = new ArrayList<>();
 
   void read(List<Json> items) {
-    for (var item : items) {
-      var span = JsonObject.of(item);
-      spans.add(new Span(span.number("first"), span.number("last")));
-    }
+    items.forEach(item -> spans.add(Era.parse(item)));
   }
 
   boolean isEmpty() {
@@ -31,31 +29,69 @@ final class HandledTimes {
   }
 
   boolean contains(long millis) {
-    return spans.stream().anyMatch(it -> it.firstMillis <= millis && millis <= it.lastMillis);
+    return spans.stream().anyMatch(it -> covers(it, millis) && it.after(millis - 1) == millis);
   }
 
-  /** Extends the span before this time, if the timetable has no time between the two. */
-  void add(long millis, Timetable times) {
-    if (contains(millis)) {
-      return;
+  /** Adds a time that the schedule with this spec and these times has handled. */
+  void add(long millis, Json spec, Timetable times) {
+    boolean isOwedByAnother = times.after(millis - 1) != millis;
+    var added =
+        isOwedByAnother ? everySecond(millis - 1, millis) : Era.of(spec, millis - 1, millis);
+    for (int i = 0; i < spans.size() && !isOwedByAnother; i++) {
+      var span = spans.get(i);
+      if (haveOneTimetable(span, added) && times.after(span.untilMillis()) == millis) {
+        spans.set(i, joined(span, added));
+        return;
+      }
     }
-    int before = (int) spans.stream().filter(it -> it.lastMillis < millis).count() - 1;
-    if (before >= 0 && times.after(spans.get(before).lastMillis) >= millis) {
-      spans.set(before, new Span(spans.get(before).firstMillis, millis));
-    } else {
-      spans.add(before + 1, new Span(millis, millis));
-    }
+    spans.add(added);
+    spans.sort(Comparator.comparingLong(Era::sinceMillis));
     if (spans.size() > MAX_SPANS) {
-      var earliest = spans.removeFirst();
-      spans.set(0, new Span(earliest.firstMillis, spans.getFirst().lastMillis));
+      joinTheNearest(millis);
     }
   }
 
   Json json() {
-    return new Json.Items(
-        spans.stream()
-            .map(it -> new JsonObject().with("first", it.firstMillis).with("last", it.lastMillis))
-            .map(JsonObject::json)
-            .toList());
+    return new Json.Items(spans.stream().map(Era::json).toList());
+  }
+
+  /** Joins the neighbours that give up the least time, and if it can, not around the present. */
+  private void joinTheNearest(long nowMillis) {
+    var harm =
+        Comparator.comparing((Integer i) -> covers(joinedWithNext(i), nowMillis))
+            .thenComparingLong(this::millisGivenUp);
+    int first = IntStream.range(0, spans.size() - 1).boxed().min(harm).orElseThrow();
+    spans.set(first, joinedWithNext(first));
+    spans.remove(first + 1);
+  }
+
+  private long millisGivenUp(int first) {
+    var joined = joinedWithNext(first);
+    return haveOneTimetable(spans.get(first), spans.get(first + 1))
+        ? spans.get(first + 1).sinceMillis() - spans.get(first).untilMillis()
+        : joined.untilMillis() - joined.sinceMillis();
+  }
+
+  private Era joinedWithNext(int first) {
+    return joined(spans.get(first), spans.get(first + 1));
+  }
+
+  private static Era joined(Era first, Era second) {
+    long until = Math.max(first.untilMillis(), second.untilMillis());
+    return haveOneTimetable(first, second)
+        ? new Era(first.cron(), first.zone(), first.sinceMillis(), until)
+        : everySecond(first.sinceMillis(), until);
+  }
+
+  private static Era everySecond(long sinceMillis, long untilMillis) {
+    return new Era("* * * * * *", "UTC", sinceMillis, untilMillis);
+  }
+
+  private static boolean haveOneTimetable(Era one, Era other) {
+    return one.cron().equals(other.cron()) && one.zone().equals(other.zone());
+  }
+
+  private static boolean covers(Era span, long millis) {
+    return span.sinceMillis() < millis && millis <= span.untilMillis();
   }
 }

@@ -101,7 +101,7 @@ record Schedule(
   private void markHandled(Round round, long due) {
     round.state.handledMillis = due;
     if (round.keepsSpans) {
-      round.state.handledTimes.add(due, times);
+      round.state.handledTimes.add(due, round.definition.spec(), times);
     }
   }
 

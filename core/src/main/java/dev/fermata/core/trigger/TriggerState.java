@@ -80,8 +80,8 @@ final class TriggerState {
     state.version = json.text("version");
     state.revision = json.text("revision");
     state.handledMillis = json.number("handled");
-    if (json.has("spans")) {
-      state.handledTimes.read(json.items("spans"));
+    if (json.has("handledTimes")) {
+      state.handledTimes.read(json.items("handledTimes"));
     }
     state.committed = json.number("committed");
     state.failed = json.number("failed");
@@ -168,7 +168,8 @@ final class TriggerState {
                         .with("notBefore", run.notBeforeMillis())
                         .json())
             .toList();
-    var json = handledTimes.isEmpty() ? counts() : counts().with("spans", handledTimes.json());
+    var json =
+        handledTimes.isEmpty() ? counts() : counts().with("handledTimes", handledTimes.json());
     return json.with("version", version)
         .with("revision", revision)
         .with("handled", handledMillis)

@@ -173,6 +173,52 @@ class StartOnceTest {
         .hasSize(36);
   }
 
+  /** The clocks are a year ahead, and jump more often than a schedule keeps spans. */
+  @Test
+  void aScheduleGoesOnAfterAClockThatJumpedOften() {
+    define("*/5 * * * * *");
+    long year = 365L * 86_400_000;
+    jump(0);
+    jump(year);
+    for (int i = 0; i < 34; i++) {
+      jump(3_600_000);
+    }
+    jump(-year - 34 * 3_600_000L);
+    fleet.scheduler.runFor(20_000);
+    int before = paid().size();
+    fleet.scheduler.runFor(60_000);
+    assertThat(paid().size() - before).as("runs in a minute, with right clocks").isGreaterThan(9);
+  }
+
+  /** A daily schedule has run through three wrong days, and is then changed to every 5 s. */
+  @Test
+  void aChangedScheduleRunsTimesThatTheOldOneNeverHad() {
+    define("0 0 0 * * *");
+    jump(0);
+    for (int i = 0; i < 3; i++) {
+      jump(86_400_000);
+    }
+    jump(-2 * 86_400_000L + 3_600_000);
+    define("*/5 * * * * *");
+    fleet.scheduler.runFor(20_000);
+    int before = paid().size();
+    fleet.scheduler.runFor(60_000);
+    assertThat(paid().size() - before).as("runs in a minute, with right clocks").isGreaterThan(9);
+  }
+
+  private void define(String cron) {
+    var spec = "{'kind':'schedule','type':'pay','cron':'%s','input':{'key':'k','seconds':0}}";
+    this.<Json>done(
+        then -> lane().triggers().define("often", Json.parse(json(spec.formatted(cron))), then));
+  }
+
+  private void jump(long millis) {
+    fleet.machines.keySet().stream()
+        .flatMap(node -> fleet.node(node).loops().stream())
+        .forEach(loop -> loop.jumpWallClock(millis));
+    fleet.scheduler.runFor(12_000);
+  }
+
   private void assertAllArePurged() {
     for (var row : paid()) {
       var id = ((Json.Text) Json.parse(row.getTuple()).at(List.of("workflow"))).value();
@@ -208,7 +254,7 @@ class StartOnceTest {
 
   private List<Row> paid() {
     var all = List.of(Patterns.everyKeyOf("paid"));
-    Snapshots.Reading page = done(then -> lane().clientService().read(all, 100, null, then));
+    Snapshots.Reading page = done(then -> lane().clientService().read(all, 1_000, null, then));
     return page.results().getFirst();
   }
 
