@@ -6,6 +6,8 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Is;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import java.util.List;
 
 /** Workflows that come close to several of their limits in one step. */
@@ -65,6 +67,17 @@ final class Heavyweights {
       flow.read(PAGES.where(Page::number, Is.between(0, reads++)));
     }
     return reads;
+  }
+
+  /** Each branch fetches the same page anew, and waits in vain for a second one. */
+  @Workflow
+  static int rewaits(Flow flow, None none) {
+    return flow.forkEach(
+            IntStream.range(0, 40).boxed().toList(),
+            (branch, last) ->
+                branch.await(PAGES.where(Page::number, Is.between(0, last)).read(2), Duration.ofSeconds(5)).isPresent())
+        .join()
+        .size();
   }
 
   @Workflow(readOnly = true)

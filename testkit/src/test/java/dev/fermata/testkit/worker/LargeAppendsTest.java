@@ -66,6 +66,13 @@ class LargeAppendsTest {
   }
 
   @Test
+  void blockedMatchesThatFetchMoreInAllThanOneMay() {
+    putPages(1);
+
+    assertThat(cluster.start("rewaits", NONE).result(Integer.class)).isEqualTo(40);
+  }
+
+  @Test
   void oneMatchThatIsLargerThanAnAppend() {
     putPages(40);
     var run = cluster.start("report", NONE);

@@ -119,6 +119,7 @@ public final class OwnChannels {
   /** Returns what these wants would find now. Nothing is claimed until {@link #apply}. */
   public Finding match(List<Want> wants, Fit fit) throws PageWanted {
     var finding = new Matcher(privateTuples, pageCache, wants, fit).match();
+    pageCache.matchEnded();
     if (!isReadOnly() || wants.stream().noneMatch(Want::shared)) {
       return finding;
     }
@@ -129,7 +130,6 @@ public final class OwnChannels {
 
   /** Adds the claims that a finding depends on, and then takes the tuples that it picked. */
   public void apply(Finding finding, List<Want> wants, Observer observer, long event) {
-    pageCache.matchEnded();
     IntPredicate inseparable = observer::isWithin;
     Margins margins =
         (pattern, sign, slack) ->
