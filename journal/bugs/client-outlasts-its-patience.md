@@ -25,3 +25,5 @@ With a short patience, a call that a slow node would have answered within 15 s n
 ## Review
 
 The first fix left a try uncut. The independent check held that this still broke the promise, and it was right.
+
+A second reviewer gave a client a patience of 5 s. A silent node held it for 6 s. One that fell silent in the middle of a body held it for 21 s, and a silent one held an inspection for 81 s.

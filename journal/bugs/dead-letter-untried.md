@@ -22,4 +22,4 @@ None. No format changes.
 
 ## Review
 
-Not yet attacked.
+A second reviewer let two consumers fail on four equal tuples, took one of those meanwhile, and failed over. The program aborted with `no-match`, or threw the very text of a lost tuple. Just the other three ended in the dead letters.

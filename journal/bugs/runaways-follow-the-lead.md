@@ -25,4 +25,4 @@ A workflow that has overrun by chance may run in a sandbox for 30 s longer. No f
 
 ## Review
 
-Not yet attacked.
+A second reviewer started 300 runaways on three real nodes, which shared three cores with a build. Small commits went on, with gaps of up to 5.6 s. That run ended before its failover, so it says little about this fix.

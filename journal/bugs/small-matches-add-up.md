@@ -22,4 +22,4 @@ Such a match fetches its pages twice. No format changes.
 
 ## Review
 
-Not yet attacked.
+A second reviewer tried forks, failed matches, counts and takes, which held. The pages of *blocked* matches still added up, as when 40 forks each wait for a second copy. Those now count as ended too (`LargeAppendsTest.blockedMatchesThatFetchMoreInAllThanOneMay`).

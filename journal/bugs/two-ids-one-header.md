@@ -22,4 +22,4 @@ A service that does not decode the header sees another value for an id with a `%
 
 ## Review
 
-Not yet attacked.
+A second reviewer escaped 100,000 random ids of `%`, digits, spaces, `+` and other characters. Each could be decoded again.

@@ -7,8 +7,8 @@ import dev.fermata.api.Is;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Workflows that come close to several of their limits in one step. */
 final class Heavyweights {
@@ -75,7 +75,11 @@ final class Heavyweights {
     return flow.forkEach(
             IntStream.range(0, 40).boxed().toList(),
             (branch, last) ->
-                branch.await(PAGES.where(Page::number, Is.between(0, last)).read(2), Duration.ofSeconds(5)).isPresent())
+                branch
+                    .await(
+                        PAGES.where(Page::number, Is.between(0, last)).read(2),
+                        Duration.ofSeconds(5))
+                    .isPresent())
         .join()
         .size();
   }
