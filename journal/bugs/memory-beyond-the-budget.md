@@ -25,8 +25,19 @@ Every replica kept each open attempt whole.
 
 ## Test
 
-Eight new cases of `MemoryBudgetTest`, from `runsThatWaitForAShardThatIsDownGiveWay` on, and `HoldMemoryTest`. The last item has no test of its own.
+Nine new cases of `MemoryBudgetTest`, from `runsThatWaitForAShardThatIsDownGiveWay` on, and `HoldMemoryTest`. The last item has no test of its own.
 The simulation now shrinks the budget, and checks at its end that no charge is left. `verification/reproductions/mixed_load.py` runs all loads together.
+
+On three nodes with 1.6 GB of heap each, which shared three cores:
+
+| The mixed load | Sales | Result |
+| --- | --- | --- |
+| Half the size, 6 shards | 7,725 | Passed in 3 minutes |
+| One and a half times the size, 3 shards | 23,175 | Passed in 7 minutes |
+| One replica, so the kill takes two shards down; with commits of 50,000 tuples | 15,490 | Passed in 5 minutes |
+| 3,000 and 4,000 workflows that fetch 7 MB each | | No node exited in the 3 and 2 minutes that they were given, which were too few for them to end |
+
+These runs were before the last changes to how stuck workflows take turns. A node there could open about 2,000 sockets to services, so the first 80 KiB of 10,000 answers at once, on each of several homes, were not tried.
 
 ## Cost
 
@@ -37,4 +48,5 @@ A retry or a handover reads its request from the store. No format or protocol ch
 
 A second reviewer found two faults in the first version, which are fixed and have tests. Large requests that hung at one service left another a single call at a time, so each service now has an equal part.
 Stuck workflows that watches had woken never gave way, so healthy ones starved; their watches are now sent again. Deferred commits had the same fault.
-Large after-commit requests kept their bytes through retries and three failovers. The charge on holds came after that review.
+Large after-commit requests kept their bytes through retries and three failovers.
+A second attack found that watches then took all the room that stuck workflows gave up, and starved those that timers woke. Each kind now has a part. The charge on holds was only read.

@@ -265,6 +265,28 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void neitherWatchesNorTimersTakeAllTheRoomThatStuckWorkflowsGiveUp() {
+    var names = namesOn(0).limit(1_504).toList();
+    var down = namesOn(1).findFirst().orElseThrow();
+    var timed = report(wallMillis() + 90_000, down);
+    for (int i = 0; i < 1_500; i += 2) {
+      start(names.get(i), "gatedAudit", gated(names.get(0), down));
+      start(names.get(i + 1), "audit", timed);
+      cluster.pass(Duration.ofMillis(100));
+    }
+    start(names.get(1_500), "gatedAudit", gated(names.get(1), names.get(1)));
+    start(names.get(1_501), "lateApprove", report(wallMillis() + 60_000, names.get(1)));
+    start(names.get(1_502), "due", report(wallMillis() + 100_000, "x"));
+    cluster.pass(Duration.ofSeconds(10));
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    start(names.get(1_503), "approve", filing(names.get(0), 0));
+
+    assertThat(results(names.subList(1_500, 1_503)))
+        .containsExactlyInAnyOrder("0", "approved", "1");
+    assertThat(census(0).getActive()).isLessThan(400);
+  }
+
+  @Test
   void commitsThatWaitForAShardThatIsDownLeaveRoomForHealthyWorkflows() {
     var names = namesOn(0).limit(601).toList();
     var input = report(wallMillis() + 50_000, namesOn(1).findFirst().orElseThrow());

@@ -69,7 +69,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   /** For each shard that waits for a long scan to end. */
   private final Map<Integer, UrgentWatches> urgent = new TreeMap<>();
 
-  /** The polls for fired watches that wait until more workflows can be woken. */
+  /** The batches of fired watches that wait until more workflows can be woken. */
   private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
 
   private int knownShards;
@@ -166,7 +166,18 @@ final class Watches implements LeaderTask, WatchStream.Listener {
 
   @Override
   public void fired(List<Watch> watches, Runnable next) {
-    for (var watch : watches) {
+    wakeFrom(0, watches, next);
+  }
+
+  /** Those for which there is no room wait here in their order, so that each gets its turn. */
+  private void wakeFrom(int first, List<Watch> watches, Runnable next) {
+    for (int i = first; i < watches.size(); i++) {
+      if (isFull.getAsBoolean()) {
+        int rest = i;
+        awaitingRoom.add(() -> wakeFrom(rest, watches, next));
+        return;
+      }
+      var watch = watches.get(i);
       var workflow = workflows.find(watch.getWorkflow());
       // A later revision has a watch of its own.
       if (workflow != null
@@ -175,9 +186,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
         readAgain.accept(workflow);
       }
     }
-    if (!watches.isEmpty() && isFull.getAsBoolean()) {
-      awaitingRoom.add(next);
-    } else if (watches.size() < WatchStream.BATCH) {
+    if (watches.size() < WatchStream.BATCH) {
       next.run();
     } else {
       slices.next(next);

@@ -88,7 +88,12 @@ final class WorkflowScheduler implements LeaderTask {
   private final MemoryBudget.Account entryMemory;
   private final Overflow overflow;
   private final Consumer<String> watchAgain;
+
+  /** How many of the assignments are for a watch that has fired. */
+  private int readingAgain;
+
   private long readBytes;
+  private boolean watchesWait;
   private boolean owesReminders;
   private long ticks;
 
@@ -120,7 +125,7 @@ final class WorkflowScheduler implements LeaderTask {
       charge(assignment, 0);
       assignment.activeAt = loop.millis();
       assignment.timeoutMillis = loop.timings().workflow().remindAfterMillis;
-      assignment.readAgain = false;
+      setReadAgain(assignment, false);
       assignment.woken &= workflow.conflict() == null;
       // A call or a timer can be answered again after it was cancelled.
       assignment.sentAnswers.retainAll(callsOf(workflow.calls().unseen()));
@@ -182,14 +187,24 @@ final class WorkflowScheduler implements LeaderTask {
 
   /** Whether there is no room to assign one more workflow. If so, stuck ones soon give way. */
   boolean mustWatchesWait() {
-    if (isOverdrawn()) {
-      overflow.add();
-    }
-    return isOverdrawn();
+    watchesWait = !mayAssign(true);
+    return watchesWait;
   }
 
-  private boolean isOverdrawn() {
-    return !entryMemory.isEmpty() && entryMemory.isOverdrawn();
+  /**
+   * Whether there is room for one more assignment. Workflows that watches wake and all others
+   * compete for it, so each kind may have a quarter as many as the other even when there is none.
+   */
+  private boolean mayAssign(boolean readAgain) {
+    int own = readAgain ? readingAgain : assignments.size() - readingAgain;
+    return entryMemory.isEmpty()
+        || !entryMemory.isOverdrawn()
+        || 4 * own < assignments.size() - own;
+  }
+
+  private void setReadAgain(Assignment assignment, boolean readAgain) {
+    readingAgain += Boolean.compare(readAgain, assignment.readAgain);
+    assignment.readAgain = readAgain;
   }
 
   @Override
@@ -200,7 +215,7 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private void wakeOrDefer(WorkflowState workflow, boolean readAgain) {
-    if (isOverdrawn() && !hasEntry(workflow.id())) {
+    if (!mayAssign(readAgain) && !hasEntry(workflow.id())) {
       leaveOut(workflow.id(), readAgain);
     } else if (mustWait(workflow)) {
       defer(new DeferredWorkflows.Entry(workflow.id(), TO_RUN, largeBytes(workflow), readAgain));
@@ -235,7 +250,7 @@ final class WorkflowScheduler implements LeaderTask {
     if (workflow != null && workflow.isRunnable()) {
       wakeOrDefer(workflow, false);
     }
-    return !isOverdrawn() && readBytes < MAX_READ_BYTES;
+    return mayAssign(false) && readBytes < MAX_READ_BYTES;
   }
 
   private @Nullable WorkflowState read(String id) {
@@ -247,7 +262,7 @@ final class WorkflowScheduler implements LeaderTask {
   private void wake(WorkflowState workflow, boolean readAgain) {
     var assignment = assign(workflow);
     if (readAgain) {
-      assignment.readAgain = true;
+      setReadAgain(assignment, true);
       assignment.woken = false;
     }
     sendWake(workflow, assignment, workflow.calls().unseen());
@@ -280,6 +295,7 @@ final class WorkflowScheduler implements LeaderTask {
     if (assignment != null) {
       charge(assignment, 0);
       entryMemory.add(-ASSIGNMENT_BYTES);
+      readingAgain -= assignment.readAgain ? 1 : 0;
     }
     return assignment;
   }
@@ -326,7 +342,7 @@ final class WorkflowScheduler implements LeaderTask {
     if (remind) {
       overflow.allowPass();
     }
-    if (!isOverdrawn()) {
+    if (mayAssign(false)) {
       overflow.visitSome(this::takeIn);
     }
     var suspected = new HashSet<String>();
@@ -372,7 +388,7 @@ final class WorkflowScheduler implements LeaderTask {
     boolean isLongStuck = old.timeoutMillis >= loop.timings().workflow().maxRemindMillis;
     if (workflow != null && workflow.hasEnded()) {
       unassign(workflow);
-    } else if (!overflow.isEmpty() && entryMemory.isSpent()) {
+    } else if ((watchesWait || !overflow.isEmpty()) && entryMemory.isSpent()) {
       leaveOut(id, old.readAgain); // It is stuck, so those that were left out get a turn.
     } else if (workflow != null && isLongStuck && mustWait(workflow)) {
       defer(new DeferredWorkflows.Entry(id, TO_RUN, largeBytes(workflow), old.readAgain));
@@ -401,7 +417,7 @@ final class WorkflowScheduler implements LeaderTask {
       assignment =
           new Assignment(workerPool.workerFor(id), loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
-      assignment.readAgain = deferred.remove(id);
+      setReadAgain(assignment, deferred.remove(id));
       assignment.activeAt = loop.millis();
       assignments.put(id, assignment);
       entryMemory.add(ASSIGNMENT_BYTES);
