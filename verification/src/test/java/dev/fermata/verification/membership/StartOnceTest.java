@@ -197,6 +197,7 @@ class StartOnceTest {
     jump(0);
     for (int i = 0; i < 3; i++) {
       jump(86_400_000);
+      fleet.scheduler.runFor(23_000); // An idle schedule reads the clock only now and then.
     }
     jump(-2 * 86_400_000L + 3_600_000);
     define("*/5 * * * * *");
