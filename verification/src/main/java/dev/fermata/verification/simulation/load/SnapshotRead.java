@@ -9,6 +9,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.verification.history.Event;
+import dev.fermata.verification.history.History;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.CoveragePoint;
@@ -23,6 +24,7 @@ final class SnapshotRead {
   private static final long SNAPSHOT_MICROS = 30_000_000;
 
   private final World world;
+  private final History history;
   private final Clients clients;
   private final List<Event.Query> queries;
   private final int limit;
@@ -32,6 +34,7 @@ final class SnapshotRead {
 
   SnapshotRead(World world, Clients clients, List<Event.Query> queries, int limit) {
     this.world = world;
+    this.history = world.history();
     this.clients = clients;
     this.queries = queries;
     this.limit = limit;
@@ -80,6 +83,7 @@ final class SnapshotRead {
     }
     if (page.next() == null) {
       world.record(
+          history,
           new Event.Read(queries, SerialOrder.text(position), results, beganAt, world.micros()));
     } else {
       world.reach(CoveragePoint.NEXT_PAGE);

@@ -52,7 +52,12 @@ public final class World {
   }
 
   public void record(Event event) {
-    history.add(event);
+    record(history, event);
+  }
+
+  /** For an answer that may arrive after its cluster was given up, and another history began. */
+  public void record(History itsHistory, Event event) {
+    itsHistory.add(event);
     absorb(event.toString().hashCode());
     trace(() -> event);
   }
