@@ -27,3 +27,5 @@ With a short patience, a call that a slow node would have answered within 15 s n
 The first fix left a try uncut. The independent check held that this still broke the promise, and it was right.
 
 A second reviewer gave a client a patience of 5 s. A silent node held it for 6 s. One that fell silent in the middle of a body held it for 21 s, and a silent one held an inspection for 81 s.
+Another reviewer found that a node which froze in the middle of its answer still held a call for four times its patience. Silence now counts from the last byte (`TransportTest.aBodyThatStopsGetsOnlyOneMoreTimeout`).
+They also saw `inspect` wait 81 s for a silent node. That stays: such work may rightly take over a minute, and the guide now says so.

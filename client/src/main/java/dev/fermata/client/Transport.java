@@ -1,6 +1,6 @@
 package dev.fermata.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
 import java.net.ConnectException;
@@ -15,6 +15,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 
@@ -49,35 +50,39 @@ final class Transport implements AutoCloseable {
       if (credentials.token() != null && isTls(url)) {
         built.header("Authorization", "Bearer " + credentials.token());
       }
-      var body = new ByteArrayOutputStream();
-      var response = http.sendAsync(built.build(), headers -> collectingInto(body));
-      // The JDK's timeout ends when the headers arrive, so the body gets as long again.
-      cancelOnceStalled(response, body, request.timeout().multipliedBy(2));
+      var heardAtNanos = new AtomicLong(System.nanoTime());
+      var response = http.sendAsync(built.build(), headers -> collecting(heardAtNanos));
+      // The JDK's timeout ends when the headers arrive.
+      cancelOnceStalled(response, heardAtNanos, request.timeout());
       return response;
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
-  private static BodySubscriber<byte[]> collectingInto(ByteArrayOutputStream body) {
+  private static BodySubscriber<byte[]> collecting(AtomicLong heardAtNanos) {
+    var body = new ByteArrayOutputStream();
+    heardAtNanos.set(System.nanoTime());
     return BodySubscribers.mapping(
-        BodySubscribers.ofByteArrayConsumer(chunk -> chunk.ifPresent(body::writeBytes)),
+        BodySubscribers.ofByteArrayConsumer(
+            chunk -> {
+              heardAtNanos.set(System.nanoTime());
+              chunk.ifPresent(body::writeBytes);
+            }),
         end -> body.toByteArray());
   }
 
-  /** Cancels a response after a period in which its body has not grown. A slow link is no fault. */
+  /** Cancels a response of which nothing has arrived for so long. A slow link is no fault. */
   private static void cancelOnceStalled(
-      CompletableFuture<?> response, ByteArrayOutputStream body, Duration period) {
-    int bytesBefore = body.size();
-    Futures.whenDone(
-        response.copy().orTimeout(period.toMillis(), MILLISECONDS),
-        () -> {
-          if (!response.isDone() && body.size() > bytesBefore) {
-            cancelOnceStalled(response, body, period);
-          } else {
-            response.cancel(true);
-          }
-        });
+      CompletableFuture<?> response, AtomicLong heardAtNanos, Duration silence) {
+    long leftNanos = silence.toNanos() - (System.nanoTime() - heardAtNanos.get());
+    if (leftNanos <= 0) {
+      response.cancel(true);
+    } else if (!response.isDone()) {
+      Futures.whenDone(
+          response.copy().orTimeout(leftNanos, NANOSECONDS),
+          () -> cancelOnceStalled(response, heardAtNanos, silence));
+    }
   }
 
   static String explain(Throwable failure) {

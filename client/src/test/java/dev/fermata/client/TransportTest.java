@@ -55,4 +55,26 @@ class TransportTest {
       server.stop(0);
     }
   }
+
+  @Test
+  void aBodyThatStopsGetsOnlyOneMoreTimeout() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write('{');
+          exchange.getResponseBody().flush();
+        });
+    server.start();
+    try (var transport = new Transport(Credentials.NONE, false)) {
+      var url = "http://127.0.0.1:" + server.getAddress().getPort();
+      var response = transport.send(url, Request.get("/", Duration.ofSeconds(3)));
+      assertThat(response.handle((answer, failure) -> Transport.explain(Futures.causeOf(failure))))
+          .succeedsWithin(Duration.ofSeconds(10))
+          .isEqualTo("It did not answer in time.");
+    } finally {
+      server.stop(0);
+    }
+  }
 }
