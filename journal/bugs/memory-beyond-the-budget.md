@@ -35,9 +35,10 @@ On three nodes with 1.6 GB of heap each, which shared three cores:
 | Half the size, 6 shards | 7,725 | Passed in 3 minutes |
 | One and a half times the size, 3 shards | 23,175 | Passed in 7 minutes |
 | One replica, so the kill takes two shards down; with commits of 50,000 tuples | 15,490 | Passed in 5 minutes |
+| Seven tenths of the size, 6 shards, with such commits | 10,843 | Passed in 4 minutes |
 | 3,000 and 4,000 workflows that fetch 7 MB each | | No node exited in the 3 and 2 minutes that they were given, which were too few for them to end |
 
-These runs were before the last changes to how stuck workflows take turns. A node there could open about 2,000 sockets to services, so the first 80 KiB of 10,000 answers at once, on each of several homes, were not tried.
+All but the fourth run were before the last changes to how stuck workflows take turns. A node there could open about 2,000 sockets to services, so the first 80 KiB of 10,000 answers at once, on each of several homes, were not tried.
 
 ## Cost
 
