@@ -61,6 +61,8 @@ A call that has moved to another branch waits while its old branch waits for a s
 
 Format 8: a call's note also has its operation and the draws that led up to it, which is 5 bytes and 8 for each draw. Each fork hashes all that it is given.
 A run that has cut-off calls and makes a draw is rehearsed once. If requests have changed or gone, it is rehearsed about once more for each of those, for at most some seconds of CPU time, which can move it to a sandbox.
+On three nodes that shared two busy cores, a loop of 600 calls that had all changed took 45 s to run again. Before memos counted the costly searches, each load in the sandbox searched anew, and it made one call a second.
+That was seen with a script on real nodes, and has no test in the project.
 The rewind of a workflow from before format 7 can replay more than 1,000 events.
 
 ## Review

@@ -435,7 +435,7 @@ public final class Execution {
           end = pauseAsRepeat(suspects.getFirst());
           return end;
         }
-        long event = check.finish(search, calls.notes(), interpreter.names());
+        long event = check.finish(search, calls, interpreter.names());
         search = null;
         preempted = true; // The slice goes on, so that it ends as it would have.
         if (event >= 0) {

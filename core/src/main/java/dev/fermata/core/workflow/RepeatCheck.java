@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * needed, and keeps what the searches have found. Without cut-off calls it does nothing.
  */
 final class RepeatCheck {
-  /** The moves that one execution may spend on rehearsals. Each search gets half of the rest. */
+  /** The moves that one run may spend on rehearsals. Each search gets half of the rest. */
   private static final long MAX_MOVES = 200_000;
 
   private final ByteString secret;
@@ -28,6 +28,11 @@ final class RepeatCheck {
   private @Nullable List<CallNote> cutOff;
 
   private long budget = MAX_MOVES;
+
+  /** The order of the last call that was cut off, which stands for this run; or 0. */
+  private int lastCutOff;
+
+  private int costlySearches;
 
   RepeatCheck(ByteString secret, long replayedUntil) {
     this.replayedUntil = replayedUntil;
@@ -53,6 +58,12 @@ final class RepeatCheck {
     if (cutOff.isEmpty()) {
       return null;
     }
+    if (lastCutOff == 0) {
+      lastCutOff = cutOff.stream().mapToInt(CallNote::getOrder).max().orElseThrow();
+      for (; calls.answerTo(keyOfCostlySearch()) != null; costlySearches++) {
+        budget /= 2;
+      }
+    }
     var operations = cutOff.stream().map(CallNote::getOperation).collect(Collectors.toSet());
     boolean needed = false;
     for (var call : calls.unsentCalls()) {
@@ -63,7 +74,7 @@ final class RepeatCheck {
     for (var draw : names.draws) {
       needed |= draw.event() >= replayedUntil && searchedDraws.add(draw.identity());
     }
-    if (!needed) {
+    if (!needed || budget <= 1) {
       return null;
     }
     budget /= 2;
@@ -71,7 +82,11 @@ final class RepeatCheck {
   }
 
   /** Notes what a search has found. Returns the first event that a moved draw precedes, or -1. */
-  long finish(DrawSearch search, Notes notes, Names names) {
+  long finish(DrawSearch search, KnownCalls calls, Names names) {
+    if (search.budgetLeft() < budget / 2) {
+      var _ = calls.memo(keyOfCostlySearch(), ByteString.EMPTY);
+      costlySearches++;
+    }
     budget += search.budgetLeft();
     foreseen.addAll(search.foreseen());
     search.draws().forEach(draw -> searchedDraws.add(draw.identity()));
@@ -81,7 +96,7 @@ final class RepeatCheck {
     var planned = new HashSet<NameNote>();
     for (var draw : search.draws()) {
       planned.add(draw.note());
-      notes.move(draw.note());
+      calls.notes().move(draw.note());
     }
     return names.draws.stream()
         .filter(draw -> !planned.contains(draw.note()))
@@ -95,6 +110,11 @@ final class RepeatCheck {
    */
   List<Rehearsal.Call> suspects(DrawSearch search, KnownCalls calls) {
     return search.suspects().stream().filter(it -> calls.answerTo(keyOfPause(it)) == null).toList();
+  }
+
+  /** A memo counts each costly search, since a sandbox loads the workflow anew for every call. */
+  private ByteString keyOfCostlySearch() {
+    return Keys.derive(secret, Keys.mix(lastCutOff, costlySearches), "search", ByteString.EMPTY);
   }
 
   /** The key of the memo which says that the workflow was paused for this call. */
