@@ -39,6 +39,7 @@ These concern requests that hold `now()` or `random()`, in a loop or in a fork t
 - A rehearsal cannot go back behind a checkpoint, and must guess the answers of new calls. So it misses a request that also holds the answer of a changed call,
   if a checkpoint lies between the draw and that answer. `KnownRewindBugsTest` shows it, and is expected to fail.
 - A search ends after 100,000 moves, and later ones of the same run sooner. Shifts by one or two items are tried first. Each farther one costs a rehearsal of the whole list.
+  A list of 600 that changed in nine places used that up, and was paused with nothing sent.
 - A draw that is reached through other callers, or that a migration finds cut off and shifted, is not recognized.
 - Only a workflow's first 60,000 notes are kept, and only the first 200 draws in a row.
 
