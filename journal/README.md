@@ -17,6 +17,7 @@ that was busy with other work; the pages say which.
 | The cluster | |
 | --- | --- |
 | [Limits](limits/README.md) | Seventeen documented limits that took back a promise, and the verdict on each |
+| [Suspicions](suspicions.md) | What reviewers suspected and had not proved, and what became of each |
 | [The commit protocol](commit-protocol.md) | Two replicated writes between an answer and its ack |
 | [Positions](positions.md) | The first design: one sequencer, on every commit's path |
 | [The leaderless counter](leaderless-counter.md) | Positions that wait for no single node |

@@ -1,3 +1,6 @@
+# Suspicions
+
+The outside review of ed741bd2 ended with suspicions that it had not proved. This is what became of each.
 
 ## Calls and the space
 
