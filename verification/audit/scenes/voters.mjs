@@ -236,5 +236,9 @@ export const LOSSES = {
     await sleep(15_000);
     const reading = inPool(texts, 4, async (text, index) => stage.expect((await stage.rows('heavy', `k${index}`))[0]?.tuple.text === text, `B1: k${index} has changed`));
     stage.expect(await stage.inTime(60, reading), 'N2, B1: not every tuple could be read in a minute');
+    const metric = async (node, name) => Number(new RegExp(`^${name}\\S* (\\S+)`, 'm').exec((await stage.send(node, 'GET', '/metrics')).answer)?.[1]);
+    const isMended = async (node) => (await metric(node, 'fermata_storage_damage_total')) > 0 && (await metric(node, 'fermata_storage_damaged_replicas')) === 0;
+    stage.expect(await within(60, async () => (await Promise.all(nodes.map(isMended))).every(Boolean)), 'N2: the damage was not found and mended on every node in a further minute');
+    await expectService(stage, 'after the damage');
   },
 };
