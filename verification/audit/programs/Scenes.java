@@ -157,11 +157,13 @@ public final class Scenes {
     var seat = flow.read(SEATS.at(job.key())).name();
     var racers =
         flow.forkEach(
-            List.of("answer", "timer"),
+            List.of("answer", "rival"),
             (branch, racer) -> {
               if (racer.equals("answer")) {
                 keyed(branch, seat.equals("slow") ? "slow" : "small", seat);
                 keyed(branch, "small", "approval");
+              } else if (job.mode().equals("race of calls")) {
+                keyed(branch, "slow at first", "");
               } else {
                 branch.sleep(Duration.ofSeconds(4));
               }

@@ -50,14 +50,14 @@ export const PROGRAMS = {
   },
   async 'W1, B4: a rewind that shifts items pays nobody twice, and keeps the winner of a race'(stage) {
     await stage.up(3, 3);
-    const jobs = ['items', 'loop', 'indexes', 'deep items', 'race'].flatMap((mode) => range(4).map((index) => ({ mode, id: `${mode.replace(' ', '-')}-${index}`, isEarly: index < 2 })));
+    const jobs = ['items', 'loop', 'indexes', 'deep items', 'race of calls', 'race with a timer'].flatMap((mode) => range(4).map((index) => ({ mode, id: `${mode.replaceAll(' ', '-')}-${index}`, isEarly: index < 2 })));
     await Promise.all(jobs.map(async ({ id, mode }) => {
-      await stage.transact({ put: (mode === 'race' ? ['quick'] : ['b', 'c', 'd']).map((name) => seatOf(id, name)) });
-      await stage.start(id, mode === 'race' ? 'races' : 'pays', id, mode);
+      await stage.transact({ put: (mode.startsWith('race') ? ['quick'] : ['b', 'c', 'd']).map((name) => seatOf(id, name)) });
+      await stage.start(id, mode.startsWith('race') ? 'races' : 'pays', id, mode);
     }));
     await stage.untilAtGates(jobs.map(({ id }) => id));
     const rewind = async ({ id, mode }) => {
-      await stage.transact(mode === 'race' ? { take: [{ channel: 'seats', key: id, match: {} }], put: [seatOf(id, 'slow')] } : { put: [seatOf(id, 'a')] });
+      await stage.transact(mode.startsWith('race') ? { take: [{ channel: 'seats', key: id, match: {} }], put: [seatOf(id, 'slow')] } : { put: [seatOf(id, 'a')] });
       await stage.open(id);
       const { state, reason, rewinds } = await stage.end(id);
       stage.expect(state === 'committed' && rewinds > 0, `${id} is ${state} ${reason}, after ${rewinds} rewinds`);

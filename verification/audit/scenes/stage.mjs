@@ -64,12 +64,13 @@ export class Stage {
 
   onCall(call, { respond }) {
     const { what, text } = call.request;
+    const isSlow = what === 'slow' || (what === 'slow at first' && !this.calls.some((earlier) => earlier.workflow === call.workflow && earlier.what === what));
     this.calls.push({ ...call, what, text });
     this.write({ kind: 'call', workflow: call.workflow, key: call.key, request: brief(call.request) });
     if (what === 'gate') {
       if (!this.gates.has(call.workflow)) this.gates.set(call.workflow, call);
       respond(202, '');
-    } else if (what === 'slow') sleep(8000).then(() => respond(200, { text: what }));
+    } else if (isSlow) sleep(8000).then(() => respond(200, { text: what }));
     else respond(200, { text: what === 'large' ? LARGE_ANSWER : what });
   }
 
