@@ -30,3 +30,6 @@ The share of unlogged answers was spent in some runs. The reading of large answe
 A third reviewer let some answers stall after 100 KB, on real nodes. They kept their room, so six healthy answers of that service had not been read after 45 s, and never would have been. That came with the fix.
 An answer that is silent for 10 s while others of its service wait now counts as a broken connection. So a keyed call is sent again, and a once call is `lost`.
 `HttpCallTransportTest.anAnswerThatStallsHoldsUpTheOthersOfItsServiceOnlyForAWhile` failed before. On real nodes, with 35 answers that stalled, all six then committed.
+
+A fourth reviewer got round that with an answer that sent one byte every 3 s. An answer now counts as silent until it has filled another KiB (`soDoesOneThatOnlyTrickles`, which failed before).
+One that is just faster can still hold up the others of its service for some hours. Nobody else has reviewed this. 300 large answers that waited at once over HTTP/2 were all read.

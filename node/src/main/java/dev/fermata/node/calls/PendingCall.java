@@ -25,6 +25,9 @@ final class PendingCall {
   /** The same limit applies to an answer that is posted to a reply token. */
   static final int MAX_ANSWER_BYTES = 1 << 20;
 
+  /** An answer counts as silent until it has filled another block of this size. */
+  private static final int PROGRESS_BYTES = 1 << 10;
+
   private static final int MAX_OFFERS = 8;
   private static final int BAD_REQUEST = 400;
 
@@ -94,7 +97,9 @@ final class PendingCall {
       finish(new Responded(status, answer, headers, true, false));
       return false;
     }
-    silentPolls = 0;
+    if (answer.size() % PROGRESS_BYTES + chunk.readableBytes() >= PROGRESS_BYTES) {
+      silentPolls = 0;
+    }
     answer = answer.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
     return true;
   }
@@ -104,7 +109,7 @@ final class PendingCall {
     return !atGate && !over && answer.size() > AnswerGate.FREE_BYTES;
   }
 
-  /** Counts one of the gate's polls, and returns how many there were since the last chunk. */
+  /** Counts one of the gate's polls, and returns how many there were since the answer made progress. */
   int countSilentPoll() {
     return ++silentPolls;
   }

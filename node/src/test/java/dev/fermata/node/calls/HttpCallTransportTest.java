@@ -74,6 +74,10 @@ class HttpCallTransportTest {
       case "huge" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES + 1]));
       case "large" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES]));
       case "stall" -> response.setChunked(true).write(Buffer.buffer(new byte[100_000]));
+      case "trickle" -> {
+        response.setChunked(true).write(Buffer.buffer(new byte[100_000]));
+        service.setPeriodic(1_000, _ -> response.write(" "));
+      }
       case "drop" -> request.connection().shutdown(0, SECONDS);
       case "cut" ->
           response
@@ -164,6 +168,20 @@ class HttpCallTransportTest {
 
     assertThat(large.stream().map(CompletableFuture::join)).hasOnlyElementsOfType(Responded.class);
     assertThat(stalled.stream().map(CompletableFuture::join)).hasOnlyElementsOfType(Broken.class);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void soDoesOneThatOnlyTrickles() {
+    memory.open(MemoryBudget.Use.ANSWERS_BEING_READ).add(HEAP_BYTES);
+    var trickling = call("service", url("http"), "trickle", 0);
+    while (memory.used(MemoryBudget.Use.ANSWERS_BEING_READ)
+        < HEAP_BYTES + PendingCall.MAX_ANSWER_BYTES) {
+      assertThat(call("http", "echo")).isEqualTo(ECHO);
+    }
+
+    assertThat(call("service", url("http"), "large", 60_000).join()).isInstanceOf(Responded.class);
+    assertThat(trickling.join()).isInstanceOf(Broken.class);
   }
 
   @ParameterizedTest
