@@ -40,7 +40,7 @@ These concern requests that hold `now()` or `random()`, in a loop or in a fork t
   if a checkpoint lies between the draw and that answer. `KnownRewindBugsTest` shows it, and is expected to fail.
 - A search ends after 100,000 moves, and later ones of the same run sooner. Shifts by one or two items are tried first. Each farther one costs a rehearsal of the whole list.
   A list of 600 that changed in nine places used that up, and was paused with nothing sent.
-- A draw that is reached through other callers, or that a migration finds cut off and shifted, is not recognized.
+- A draw that is reached through other callers, or that a migration finds cut off and shifted, is not recognized. `KnownRewindBugsTest` shows the first.
 - Only a workflow's first 60,000 notes are kept, and only the first 200 draws in a row.
 
 A workflow that took notes under format 7 keeps that format's hashes of items. One from before has no notes on what a rewind cut off before the upgrade.
@@ -61,7 +61,7 @@ fork, in the log and for as long as the journal is kept. Each call hashes its re
 A call that has moved to another branch waits while its old branch waits for a service. The effect on speed was not measured.
 
 Format 8: a call's note also has its operation and the draws that led up to it, which is 5 bytes and 8 for each draw. Each fork hashes all that it is given.
-A run that has cut-off calls and makes a draw is rehearsed once. If requests have changed or gone, it is rehearsed about once more for each of those, for at most some seconds of CPU time, which can move it to a sandbox.
+A run that has cut-off calls and makes a draw is rehearsed once. If requests have changed or gone, it is rehearsed about once more for each of those, which can move it to a sandbox. That takes some seconds of CPU time at most, unless it makes many draws in a row: with 3,000, one rewind took 40 s.
 On three nodes that shared two busy cores, a loop of 600 calls that had all changed took 45 s to run again. Before memos counted the costly searches, each load in the sandbox searched anew, and it made one call a second.
 That was seen with a script on real nodes, and has no test in the project.
 The rewind of a workflow from before format 7 can replay more than 1,000 events.
@@ -80,3 +80,9 @@ The reload at the switch of the format was only read.
 A second reviewer attacked format 8 with `now()` alone, sleeps, a reversed list, a new operation, a blocking read, nested draws and 1,100 events for each item. Nothing was sent twice.
 But a loop that checks its receipts, or that draws a varying number of times, is paused after one new item, which the documents now say. Items that are exceptions, joiners or subclasses of the JDK's entries
 looked alike, and 9,000 forks that shared a string of 900 KB took 12 s. Both are fixed. Not tried: a guessed answer that sends a rehearsal into a long loop inside the JDK, which would pause the workflow as a runaway.
+
+A third reviewer rewound 15 more shapes of program three times each, in six runs with draws in their requests and six without. Without draws nothing was sent twice or paused.
+With them, nested loops, chunks, waves, random sleeps and ids of 16 draws held. A recursion, and a loop whose first item is handled apart, paid twice without a pause. That is open, and no fix was tried.
+Two branches that shared a queue were paused in five runs of six, and a loop that asks for one of four quotes by chance in one.
+Counting draws against the search's budget shortened the 40 s above to about 7. It was dropped, since a shorter search misses more repeats.
+Tidewell's purchase was never paused: not in 16 runs with a negotiation whose stock or funds vanished, nor in 26,000 purchases of the scenario `hot-item` on real nodes.

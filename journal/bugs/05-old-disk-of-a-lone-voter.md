@@ -22,7 +22,13 @@ A replica that is told to leave while its disk names no other voter sets its sta
 
 What is left cannot be told from a sound reboot by anything that the node can read or ask, so no fix is possible while such a reboot is unattended: an old disk of a group that is still on that node alone, with no change of the view to show for it, and an old disk that knows no node that has heard of the move,
 such as one from a cluster of one with no seeds. In the second case its commits are set aside when it learns of the move.
-A crash in the tenth of a second between saving a view and judging the disk by it loses the evidence of a finished move.
+
+Two more cases could be fixed, and are open. In both, a shard has moved away and back:
+
+- A crash in the tenth of a second between saving a view and judging the disk by it loses the evidence of a finished move. The disk would have to be judged, durably, before the view is saved.
+- A disk that was copied just before a move to it ended expects such an end, and takes the later move for that one. The view would have to say when the finished move began.
+
+Both are in `LoneVoterTest`, and are expected to fail. Neither fix has been tried.
 
 ## Test
 
@@ -47,3 +53,6 @@ The other way was to forbid the control group ever to move to a node that was on
 The broken links (also seed 2176) are cured by relaying the question. For machines that are gone, the simulation's operator now follows the runbook.
 
 Another reviewer read this change and its argument, and found no hole. They ran nothing.
+
+A last reviewer ran 1,500 random histories of three nodes: a disk was copied at any moment of a drain or its undoing, and came back among cut-off nodes, broken links, lost packets and power cuts.
+No old disk led a group that was on another node. In 14 it led a shard that had moved away and back. Those are the two open cases above, of which the second was new.

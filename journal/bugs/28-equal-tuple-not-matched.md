@@ -46,3 +46,5 @@ A third reviewer tried ranges, dotted paths, waiting takes and 9 more spellings.
 - A client wrote `0.10000000000000001`, as C does. A workflow read 0.1, and then found that tuple *above* 0.1, and not between 0.1 and 0.1. So it went for floats, and for an enum constant's other names. Such ranges now carry an outline, which shards of format 7 already obey.
 - `where("payment.lastFour", …)` matched a `Cash` that had such a field, which it does not declare. The variant is now always tested.
 - A range missed a field that was stored under another name or left out, and so did the outer steps of a dotted path. `where("rates.PT1M", 1)` missed the key `PT60S`. An outline can now hold the steps to its value (format 8, for workflows of the fourth encoding). The test is `aPathLeadsToTheValueThatIsReadWithOrWithoutAnIndex`.
+
+A fourth reviewer compared the counts of equalities and ranges with what the workflow had read, on 12, 40 and 600 random tuples. They had other names, missing steps, `-0.0`, numbers that round alike, keys in three spellings, and far or negative times. All agreed.

@@ -42,3 +42,6 @@ a shard's commands, and neither message is stored. A missing field means what th
 A third reviewer ran 300 random series of crashes, power cuts and cuts around the deletion, in groups of three and five. Nothing was lost, but six groups stopped for good with every node up.
 A rebooted follower did not count as holding the data until it was proven, and its proof waited for the replica without room. A follower now counts for what its present process has acknowledged, proven or not.
 `RoomTest.aReplicaWhoseDiskIsMostlyFullReturnsThoughAnotherAwaitsItsProof` failed before that, and 600 such series now pass.
+
+A fourth reviewer ran 500 series in which the returning replica might also have been dropped, and one disk was wiped or old. Nothing was lost. Seven groups waited for an operator.
+In each, the replica without room had stopped between the deletion and the end of its copy, and another disk was wiped. That makes two lost disks, which is the cost above.

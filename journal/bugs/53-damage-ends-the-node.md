@@ -29,3 +29,6 @@ The system's errors in a node's log are in English.
 ## Review
 
 A second reviewer put a folder in the place of a manifest. The node refused to start, and said "Is a directory". That is now damage too.
+
+A third reviewer ran 54 more starts: with garbage appended or in place of a file, another state's file, a dangling link, a folder that is not empty, stray copies, and a file in place of a state's folder.
+All went on but one. A dangling link in place of a state's folder is refused with a clear message, which is right for a volume that is not mounted.

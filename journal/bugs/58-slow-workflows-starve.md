@@ -34,3 +34,5 @@ All that could end did, and none left a turn behind. A small put waited for up t
 
 A third reviewer showed that the limit of two minutes still starved. Between far nodes, a workflow counted a busy channel and then made 3,000 reads. It had not ended after 40 minutes, and held up the channel's writers for
 most of that time. With renewals it commits at its fifth try, and so does one with 9,000 reads. The price is that writers wait for that whole try, which took 160 s and 480 s. `LongTurnTest` failed before.
+
+A fourth reviewer waited until a turn had lasted 135 s, and then killed or cut off either of two nodes, or cancelled the workflow. Writers went on within a second, or when the turn ended. Each workflow that was not cancelled committed, and so did a second slow one.

@@ -50,3 +50,5 @@ None. A node whose machine has rebooted must still catch up before it is taken b
 
 A second reviewer found that, merged with another change, it also promoted a blank learner. That is fixed (`RebootTest.oneOnABlankDiskIsNot`).
 It held when either other voter was lost at nine moments of the catching up. The reviewer also checked the argument above, and those of T3 and T4.
+
+Another reviewer let a dropped voter return on its own, an old or an empty disk, among crashes, power cuts and cuts, in about half of [500 random series](44-return-needs-double-disk.md#review). No write was lost, and each group with room became whole.

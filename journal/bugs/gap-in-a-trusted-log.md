@@ -30,3 +30,6 @@ With one replica a shard, damage to the log and a reboot now stop every group th
 ## Review
 
 A second reviewer lost the write all the same, with starts that ended before the replica opened: the cleaner had dropped the damaged segment meanwhile. That is fixed, and the test now has such starts.
+
+A third reviewer ran 48 cases on real files: a lone voter, and one of three with `--trust-disk-after` whose up-to-date peer was gone. The segment with the last write was flipped, zeroed, cut short, emptied, removed or replaced by a folder.
+Then came no early starts, or six, which opened the storage alone or the replica too, with or without the flag. No replica led without the write.

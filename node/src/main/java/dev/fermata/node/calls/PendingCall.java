@@ -109,7 +109,9 @@ final class PendingCall {
     return !atGate && !over && answer.size() > AnswerGate.FREE_BYTES;
   }
 
-  /** Counts one of the gate's polls, and returns how many there were since the answer made progress. */
+  /**
+   * Counts one of the gate's polls, and returns how many there were since the answer made progress.
+   */
   int countSilentPoll() {
     return ++silentPolls;
   }

@@ -35,6 +35,22 @@ final class Invoices {
     return numbers.size();
   }
 
+  /** Pays the first invoice at another line than the others. */
+  @Workflow
+  static int payTheFirstApart(Flow flow, Invoice summary) {
+    var numbers = due(flow);
+    pay(flow, numbers.removeFirst());
+    for (int number : numbers) {
+      pay(flow, number);
+    }
+    flow.call(SIGN, summary);
+    return numbers.size();
+  }
+
+  private static void pay(Flow flow, int number) {
+    flow.call(PAY, new Payment(number, flow.random(Long.MAX_VALUE)));
+  }
+
   /** Sleeps for an item that differs from others only at its end. */
   @Workflow
   static void waitPadded(Flow flow, Invoice invoice) {

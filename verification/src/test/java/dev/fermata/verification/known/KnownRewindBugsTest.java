@@ -36,6 +36,24 @@ class KnownRewindBugsTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  @KnownBug(number = 1, failsWith = "invoices that were paid")
+  void aDrawStaysWithAnItemThatMovesToAnotherLine() {
+    var cluster = TestCluster.of(Invoices.class);
+    var bank = cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);
+    var boss = cluster.stub(Invoices.SIGN, Invoice.class);
+    cluster.put(Invoices.DUE, new Invoice(2));
+    cluster.start("payTheFirstApart", new Invoice(0));
+    var signature = boss.next();
+    cluster.put(Invoices.DUE, new Invoice(1));
+    signature.answer(new Invoice(0));
+    cluster.skip(Duration.ofMinutes(1));
+
+    assertThat(bank.requests().stream().map(Payment::invoice))
+        .as("invoices that were paid")
+        .doesNotHaveDuplicates();
+  }
+
   /** Another input stands for another match, and an empty journal for the rewind. */
   @Test
   @KnownBug(number = 24, failsWith = "what the new item does")

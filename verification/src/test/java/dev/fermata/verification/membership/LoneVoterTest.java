@@ -8,6 +8,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -93,6 +94,41 @@ class LoneVoterTest {
     rebootOn(node, old);
     expectNoLeadAt(node);
     rebootOn(node, copyOf(node));
+    expectNoLeadAt(node);
+  }
+
+  @Test
+  @KnownBug(number = 5, failsWith = "not to contain")
+  void norIfItsNodeRebootsAgainJustAfterItHasHeardOfThoseMoves() {
+    String node = foundAndPickANodeWithOnlyShards();
+    var old = copyOf(node);
+    moveAwayAndBack(node);
+    long version = fleet.view().getVersion();
+
+    rebootOn(node, old);
+    assertThat(
+            fleet.scheduler.runUntil(() -> fleet.node(node).view().getVersion() >= version, 10_000))
+        .isTrue();
+    rebootOn(node, copyOf(node));
+    expectNoLeadAt(node);
+  }
+
+  /** This disk expects a move to its node to end, and takes the later move for that one. */
+  @Test
+  @KnownBug(number = 5, failsWith = "not to contain")
+  void norIfItWasCopiedJustBeforeAnEarlierMoveToItEnded() {
+    String node = foundAndPickANodeWithOnlyShards();
+    drain(node);
+    var old = copyOf(node);
+    fleet.admin(node).drain(node, false, _ -> {});
+    for (int millis = 0; millis < 60_000 && !holdsAShardAlone(node); millis++) {
+      old = copyOf(node);
+      fleet.scheduler.runFor(1);
+    }
+    fleet.awaitRest();
+    moveAwayAndBack(node);
+
+    rebootOn(node, old);
     expectNoLeadAt(node);
   }
 
@@ -254,6 +290,25 @@ class LoneVoterTest {
     fleet.add(MemoryNode.info("n1"), seeds);
     assertThat(fleet.found("n1", 2, 1)).isInstanceOf(Outcome.Done.class);
     fleet.awaitRest();
+  }
+
+  private String foundAndPickANodeWithOnlyShards() {
+    List.of("n1", "n2").forEach(fleet::add);
+    fleet.found("n1", 4, 1);
+    fleet.awaitRest();
+    return fleet.view().getGroups(0).getReplicasList().contains("n1") ? "n2" : "n1";
+  }
+
+  private void moveAwayAndBack(String node) {
+    drain(node);
+    fleet.<Outcome<Integer>>await(then -> fleet.admin(node).drain(node, false, then));
+    fleet.scheduler.runFor(30_000);
+    fleet.awaitRest();
+  }
+
+  private boolean holdsAShardAlone(String node) {
+    return fleet.node(node).view().getGroupsList().stream()
+        .anyMatch(group -> group.getReplicasList().equals(List.of(node)));
   }
 
   private void drainN1ToN2AndStopIt() {
