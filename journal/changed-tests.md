@@ -162,5 +162,5 @@ version was never committed, the one that stands was judged against the design a
 `AnswerOrderTest` and `RewindAfterUpgradeTest` each got a second case, and the first is unchanged. The four cases of `KnownRewindBugsTest` pass now, and have moved in wider forms
 to `ShiftedDrawsTest`, `RewindsTest` and `OldAnswerOrderTest`. The last of these races over a private channel, since the rule for cancelled losers would hide a wrong order.
 | The simulated operator, after seed 700044 failed at 19693a40 | A voter was lost 4 ms before its group of three logged the drop of another, and then all machines lost power. The group asked for the documented blank node. The operator had just been restricted to reports with two voters, and this one still listed three. It now helps a group of at most three that says it needs both of two. | **Right, and as strict as the first version.** A group of four still gets no help. Judged by reading. |
-| The simulation's `SnapshotRead`, after seed 711152 failed `EXACT_BACKUP` at 9e14de86 | The old cluster's answer to a read arrived 0.2 ms after that cluster was discarded. It was entered in the history of the restored cluster, which rightly lacks the commits after the backup. A read is now entered in the history in which it began, and is judged there. | Awaits a second reader. |
+| The simulation's `SnapshotRead`, after seed 711152 failed `EXACT_BACKUP` at 9e14de86 | The old cluster's answer to a read arrived 0.2 ms after that cluster was discarded. It was entered in the history of the restored cluster, which rightly lacks the commits after the backup. A read is now entered in the history in which it began, and is judged there. | **Right, and as strict.** The first history is checked only after the restore has run, so the late read is still judged, and also against the backup if it lies below that. Judged by reading. |
 | `handover_too_large.py`, the script of bug 64 | It had no verdict once requests in flight were charged to the memory budget: on a heap of 1 GB, its later requests wait for the earlier ones. Its replacement differs only in a heap of 8 GB. | **As strict** on the size of a handover: as many calls are open, and the limit of a packet is the same. It says nothing about small heaps. It passed. |
