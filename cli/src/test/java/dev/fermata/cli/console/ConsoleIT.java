@@ -11,6 +11,7 @@ import dev.fermata.client.Transaction;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.verification.driver.Await;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -148,6 +149,24 @@ class ConsoleIT {
     assertThatThrownBy(() -> browser.script("document.body.innerHTML = '<b>'"))
         .hasMessageContaining("TrustedHTML");
     assertThat(browser.complaints()).allMatch(complaint -> complaint.contains("TrustedHTML"));
+  }
+
+  @Test
+  void aDecimalIsShownAndMatchedWithAllItsDigits() {
+    var exact = "1.000000000000000001";
+    try (var client = Client.of(List.of(console))) {
+      client.transact(
+          "wallets",
+          new Transaction()
+              .put("wallets", "", Map.of("owner", "ann", "coins", new BigDecimal(exact)), 1)
+              .put("wallets", "", Map.of("owner", "bob", "coins", 1), 1));
+    }
+    var match = URLEncoder.encode("{\"coins\":" + exact + "}", UTF_8);
+
+    browser.open(console + "/#/tuples?channel=wallets&match=" + match).shows("owner");
+
+    assertThat(browser.text()).contains("{\"coins\":" + exact + ",\"owner\":\"ann\"}");
+    assertThat(browser.text()).doesNotContain("bob");
   }
 
   @Test

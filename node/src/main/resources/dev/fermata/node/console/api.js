@@ -30,10 +30,18 @@ export async function ask(method, path, body) {
 
 export const get = (path) => ask('GET', path);
 
-/** Like JSON.parse, but a number that is too large for a double is written again as it came. */
+/** Like JSON.parse, but a number that is too large or too precise for a double is written again as it came. */
 export function parse(text) {
   return JSON.parse(text, (_, value, context) =>
-    typeof value === 'number' && context && Math.abs(value) > Number.MAX_SAFE_INTEGER
+    typeof value === 'number' && context && !isExact(value, context.source)
       ? JSON.rawJSON(context.source)
       : value);
+}
+
+function isExact(value, source) {
+  return Math.abs(value) <= Number.MAX_SAFE_INTEGER && significantDigits(String(value)) === significantDigits(source);
+}
+
+function significantDigits(number) {
+  return number.replace(/e.*|\D/gi, '').match(/[1-9](\d*[1-9])?/)?.[0];
 }
