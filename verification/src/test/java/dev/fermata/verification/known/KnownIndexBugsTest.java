@@ -1,0 +1,29 @@
+package dev.fermata.verification.known;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.verification.known.Catalogue.Many;
+import org.junit.jupiter.api.Test;
+
+/** The README's known issue about indexes. */
+class KnownIndexBugsTest {
+  @Test
+  void smallCountsCommitOnAChannelThatHasRoomForTheirIndex() {
+    countAfterMatchesOn(23);
+  }
+
+  @Test
+  @KnownBug(number = 95, failsWith = "too-costly")
+  void smallCountsCommitWhateverOthersHaveMatchedOn() {
+    countAfterMatchesOn(24);
+  }
+
+  private static void countAfterMatchesOn(int fields) {
+    var cluster = TestCluster.of(Catalogue.class);
+    assertThat(cluster.start("fill", new Many(1_000)).result(Long.class)).isEqualTo(1_000);
+    assertThat(cluster.start("byTraits", new Many(fields)).result(Long.class)).isZero();
+
+    assertThat(cluster.start("byNumbers", new Many(33)).result(Long.class)).isZero();
+  }
+}
