@@ -286,6 +286,28 @@ class MemoryBudgetTest {
     assertThat(census(0).getActive()).isLessThan(400);
   }
 
+  /** With this many, their turn at the worker always came while their home had left them out. */
+  @Test
+  void aWorkflowThatWasLeftOutStillGetsItsTurnAtItsWorker() {
+    var names = namesOn(0).limit(404).toList();
+    var down = namesOn(1).findFirst().orElseThrow();
+    var timed = report(wallMillis() + 35_000, down);
+    for (int i = 0; i < 400; i++) {
+      boolean isGated = i % 2 == 0;
+      start(names.get(i), isGated ? "gatedAudit" : "audit", isGated ? gated(names.get(0), down) : timed);
+      cluster.pass(Duration.ofMillis(50));
+    }
+    start(names.get(400), "gatedAudit", gated(names.get(1), names.get(1)));
+    start(names.get(403), "due", report(wallMillis() + 100_000, "x"));
+    start(names.get(401), "lateApprove", report(wallMillis() + 60_000, names.get(1)));
+    cluster.pass(Duration.ofSeconds(10));
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    start(names.get(402), "approve", filing(names.get(0), 0));
+
+    assertThat(results(List.of(names.get(400), names.get(401), names.get(403))))
+        .containsExactlyInAnyOrder("0", "approved", "1");
+  }
+
   @Test
   void commitsThatWaitForAShardThatIsDownLeaveRoomForHealthyWorkflows() {
     var names = namesOn(0).limit(601).toList();

@@ -172,6 +172,10 @@ final class WorkflowScheduler implements LeaderTask {
     if (old != null) {
       defer(new DeferredWorkflows.Entry(id, shard, append.getSerializedSize(), old.readAgain));
     }
+    if (mayBeLeftOut(id)) {
+      // Its worker would otherwise load it again at once, and come back here.
+      tellToDrop(append.getWorker().getNode(), id);
+    }
   }
 
   /** Whether waking the workflow needs memory that it cannot have yet. */
@@ -238,6 +242,22 @@ final class WorkflowScheduler implements LeaderTask {
     if (readAgain) {
       watchAgain.accept(id);
     }
+  }
+
+  /** Whether a workflow may lack an entry only for want of room. */
+  private boolean mayBeLeftOut(String id) {
+    return (watchesWait || !overflow.isEmpty()) && !hasEntry(id);
+  }
+
+  /**
+   * A small workflow that is left out may still be loaded. Its turn in its worker's queue could
+   * otherwise always come just while it has no assignment.
+   */
+  private boolean mayLoad(WorkflowState workflow, String worker) {
+    var assignment = assignments.get(workflow.id());
+    return assignment == null
+        ? mayBeLeftOut(workflow.id()) && largeBytes(workflow) == 0
+        : assignment.worker.equals(worker);
   }
 
   private boolean hasEntry(String id) {
@@ -313,14 +333,15 @@ final class WorkflowScheduler implements LeaderTask {
     }
     if (workflow == null
         || !workflow.isOpen()
-        || assignment == null
-        || !assignment.worker.equals(load.getWorker())) {
+        || !mayLoad(workflow, load.getWorker())) {
       return Loaded.getDefaultInstance();
     }
     var loaded = Loaded.newBuilder().setRevision(workflow.revision());
     var next = HistoryPages.load(workflow, load, loaded.getHistoryBuilder());
     if (next != null) {
-      assignment.activeAt = loop.millis();
+      if (assignment != null) {
+        assignment.activeAt = loop.millis();
+      }
       return loaded.setNext(next).build();
     }
     loaded.setContender(workflow.contender());
@@ -328,7 +349,9 @@ final class WorkflowScheduler implements LeaderTask {
     unseen.forEach(answer -> loaded.addUnseen(Answers.seen(answer)));
     // Answers that were sent early may be lost with the execution that this load replaces, so they
     // must be sent again.
-    assignment.sentAnswers.retainAll(callsOf(unseen));
+    if (assignment != null) {
+      assignment.sentAnswers.retainAll(callsOf(unseen));
+    }
     var conflict = workflow.conflict();
     return (conflict == null ? loaded : loaded.setConflict(conflict)).build();
   }
@@ -453,7 +476,11 @@ final class WorkflowScheduler implements LeaderTask {
     deferred.remove(workflow.id());
     var assignment = remove(workflow.id());
     var worker = assignment == null ? workerPool.workerFor(workflow.id()) : assignment.worker;
-    workerPool.send(worker, Wake.newBuilder().setWorkflow(workflow.id()).setEnded(true));
+    tellToDrop(worker, workflow.id());
+  }
+
+  private void tellToDrop(String worker, String id) {
+    workerPool.send(worker, Wake.newBuilder().setWorkflow(id).setEnded(true));
   }
 
   private static Set<ByteString> callsOf(List<Answer> answers) {
