@@ -140,18 +140,18 @@ version was never committed, the one that stands was judged against the design a
 | The checker's `MAJORITY`, in simulated runs that reshard (no test had failed) | A key or a home that moves now counts on the shard that had it at both ends of a loss of majority. | **Stricter.** A second reader agrees, by reading. |
 | The simulation's `EXACT_BACKUP` ([T15](limits/T15-ending-below-a-backup.md); no test had failed) | It excused all aborts, and nine types of workflow. It now excuses only a read-only workflow that was not seen to end before the backup's position was asked for. | **Stricter.** A second reader agrees, by reading. |
 | Two tests of `KnownBugsTest`, and one of `ExactnessTest` (bugs [20](bugs/20-resumed-programs-differ.md) and [63](bugs/63-replay-from-zero.md)) | The first two pass now, and moved to `ResumingTest`. The second also demands a commit. The third calls `Edition.FIRST.run`, which was `Legacy.run`. | **As strict,** judged by a second reviewer by reading. |
-| `RulesTest`, the stories of `ADMISSION_HEARS_EVERYONE` and `FENCES_REACH_LATER_MEMBERS` ([bug 60](bugs/60-power-cuts-with-one-of-five-gone.md)) | A new rule prevents each harm too, so each story now runs with that rule off, as on an older build. The first story also runs unchanged for the new rule. | Not yet checked. |
-| `ReplacementTest.fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed`, `ReplicasTest.fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown`, and the replication simulation (bug 60; no check was changed) | The first two run as before format 8, since only then does a group of five pass through four voters. Each has a new case for format 8. The simulation runs as with format 8. | Not yet checked. |
-| `KnownClusterBugsTest.aShardThatKeepsItsMajorityCanBeReadWithoutMostOfTheControlGroup` ([bug 62](bugs/62-control-group-without-majority.md)) | It lost a majority of the control group that was a minority of the shard, and no such nodes exist now. Its successor in `MinoritiesTest` loses as many voters as leaves each shard its majority, in five layouts, and also demands a commit. | Not yet checked. |
-| `PlacementTest`, with nodes to spare (bug 62) | It demanded that no voter of the control group leads a shard, which was the bug. It now demands the new placement. The most leads on one node are now compared with the average over the nodes that have a replica, since the control group no longer has a node to itself. | Not yet checked. |
+| `RulesTest`, the stories of `ADMISSION_HEARS_EVERYONE` and `FENCES_REACH_LATER_MEMBERS` ([bug 60](bugs/60-power-cuts-with-one-of-five-gone.md)) | A new rule prevents each harm too, so each story now runs with that rule off, as on an older build. The first story also runs unchanged for the new rule. | **As strict.** Each story still shows its harm, and the new rules have their own. Judged by reading. |
+| `ReplacementTest.fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed`, `ReplicasTest.fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown`, and the replication simulation (bug 60; no check was changed) | The first two run as before format 8, since only then does a group of five pass through four voters. Each has a new case for format 8. The simulation runs as with format 8. | **As strict.** The reader noted that the replication simulation had become narrower for groups of five before format 8. Judged by reading. |
+| `KnownClusterBugsTest.aShardThatKeepsItsMajorityCanBeReadWithoutMostOfTheControlGroup` ([bug 62](bugs/62-control-group-without-majority.md)) | It lost a majority of the control group that was a minority of the shard, and no such nodes exist now. Its successor in `MinoritiesTest` loses as many voters as leaves each shard its majority, in five layouts, and also demands a commit. | **Right, and stricter:** it demands a commit, in five layouts. `control_group_survives.py` is as strict as the script that it replaces. Judged by reading. |
+| `PlacementTest`, with nodes to spare (bug 62) | It demanded that no voter of the control group leads a shard, which was the bug. It now demands the new placement. The most leads on one node are now compared with the average over the nodes that have a replica, since the control group no longer has a node to itself. | **Right** for the first check, which was the bug. The check of leads is **a little weaker** where nodes are spare: two on a node in place of one. That is the recorded cost. Judged by reading. |
 | The simulation's `ClusterShape` and `FinalStateCheck` ([memory](bugs/memory-beyond-the-budget.md); no test had failed) | Three quarters of the runs with small budgets now have a small heap too, and every run must return all its charges. | **Stricter in its checks, with another mix of runs,** judged by reading. No limit changed, and no random number is drawn. |
 | `ColdStartTest`, `MemoryBudgetTest` and `ScriptedCluster` ([bug 73](bugs/73-cold-cluster-stays-overloaded.md); no check was changed) | The first is moved from `KnownClusterBugsTest`, without its mark. A helper of the second is more general, and the third counts bytes. | **As strict,** judged by reading. No assertion was removed. |
 | `RulesTest`, the stories of `ADMISSION_HEARS_EVERYONE` and `FENCES_REACH_LATER_MEMBERS` ([bug 60](bugs/60-power-cuts-with-one-of-five-gone.md)) | A new rule prevents each harm too, so each story now runs with that rule off, as on an older build. The first story also runs unchanged for the new rule. | **As strict,** judged by reading. Each story still shows its harm, and the new rules have their own. |
 | `ReplacementTest.fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed`, `ReplicasTest.fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown`, and the replication simulation (bug 60; no check was changed) | The first two run as before format 8, since only then does a group of five pass through four voters. Each has a new case for format 8. The simulation runs as with format 8. | **As strict,** judged by reading, but the simulation had become narrower: no seed ran five as before format 8. A case for that is added. |
 | `KnownClusterBugsTest.aShardThatKeepsItsMajorityCanBeReadWithoutMostOfTheControlGroup` ([bug 62](bugs/62-control-group-without-majority.md)) | It lost a majority of the control group that was a minority of the shard, and no such nodes exist now. Its successor in `MinoritiesTest` loses as many voters as leaves each shard its majority, in five layouts, and also demands a commit. | **Right, and stricter,** judged by reading: a commit, and five layouts. |
 | `PlacementTest`, with nodes to spare (bug 62) | It demanded that no voter of the control group leads a shard, which was the bug. It now demands the new placement. The most leads on one node are now compared with the average over the nodes that have a replica, since the control group no longer has a node to itself. | **Right** for the first check, which was the bug. The check of leads is **a little weaker** where nodes are spare: a node may have two leads in place of one, which is the recorded cost. |
-| The simulation's `ClusterShape` and `FinalStateCheck` ([memory](bugs/memory-beyond-the-budget.md); no test had failed) | Three quarters of the runs with small budgets now have a small heap too, and every run must return all its charges. | **Stricter.** Awaits a second reader. |
-| `ColdStartTest`, `MemoryBudgetTest` and `ScriptedCluster` ([bug 73](bugs/73-cold-cluster-stays-overloaded.md); no check was changed) | The first is moved from `KnownClusterBugsTest`, without its mark. A helper of the second is more general, and the third counts bytes. | Awaits a second reader. |
+| The simulation's `ClusterShape` and `FinalStateCheck` ([memory](bugs/memory-beyond-the-budget.md); no test had failed) | Three quarters of the runs with small budgets now have a small heap too, and every run must return all its charges. | **Stricter.** No check or limit changed, and one was added. The mix of budgets differs. Judged by reading. |
+| `ColdStartTest`, `MemoryBudgetTest` and `ScriptedCluster` ([bug 73](bugs/73-cold-cluster-stays-overloaded.md); no check was changed) | The first is moved from `KnownClusterBugsTest`, without its mark. A helper of the second is more general, and the third counts bytes. | **As strict.** No assertion was removed. Judged by reading. |
 | `LoneVoterTest`, the two cases in which a drained node or one without storage was not waited for ([bug 5](bugs/05-old-disk-of-a-lone-voter.md)) | They demanded a lead in a state that cannot be told from that of an old disk, which was the bug. Now the voter must name the node and wait, must lead once it is trusted, and must lead unattended once the node has left the view and the seeds. | **Right,** judged by reading. The old expectation was the bug, and both ways out of the wait are demanded. |
 | The simulation's `Operator` ([bug 5](bugs/05-old-disk-of-a-lone-voter.md); no check was changed) | It trusts the disk of a lone control voter, as the runbook says, if every node that the voter still waits for was switched off for good. A wait for any other node still fails the run. | **Weaker for progress in that one case,** which is the recorded cost of the fix. Judged by reading. The checks of safety are unchanged, and only a disk that has its data is trusted. |
 | `StateRepairTest.aLeaderWhoseReadFailsStepsDownAndIsRepaired` ([bug 66](bugs/66-damage-on-each-replica.md)) | It looked after 100 ms whether the replica led, by when it can be repaired and rightly elected again. The copy is now held back, and the replica must not lead at that time, nor for five more seconds. | **Stricter,** judged by reading. It looks five seconds longer, and still demands the repair. |

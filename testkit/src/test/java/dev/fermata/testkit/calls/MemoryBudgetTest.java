@@ -294,7 +294,10 @@ class MemoryBudgetTest {
     var timed = report(wallMillis() + 35_000, down);
     for (int i = 0; i < 400; i++) {
       boolean isGated = i % 2 == 0;
-      start(names.get(i), isGated ? "gatedAudit" : "audit", isGated ? gated(names.get(0), down) : timed);
+      start(
+          names.get(i),
+          isGated ? "gatedAudit" : "audit",
+          isGated ? gated(names.get(0), down) : timed);
       cluster.pass(Duration.ofMillis(50));
     }
     start(names.get(400), "gatedAudit", gated(names.get(1), names.get(1)));

@@ -51,6 +51,25 @@ final class Invoices {
     flow.call(PAY, new Payment(number, flow.random(Long.MAX_VALUE)));
   }
 
+  /** Races a check of what is due against a timer, and then tells the boss which has won. */
+  @Workflow
+  static void checkInTime(Flow flow, Invoice summary) {
+    int count = due(flow).size();
+    var winner = flow.forkEach(List.of(0, 1), (branch, runner) -> run(branch, runner, count));
+    flow.call(SIGN, new Invoice(winner.first(1).getFirst()));
+    flow.call(PAY, new Payment(summary.number(), 0));
+  }
+
+  private static int run(Flow flow, int runner, int count) {
+    if (runner == 0) {
+      flow.call(CHECK, new Payment(count, 0));
+      flow.call(CHECK, new Payment(0, 0));
+    } else {
+      flow.sleep(Duration.ofMinutes(1));
+    }
+    return runner;
+  }
+
   /** Sleeps for an item that differs from others only at its end. */
   @Workflow
   static void waitPadded(Flow flow, Invoice invoice) {

@@ -54,6 +54,25 @@ class KnownRewindBugsTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  @KnownBug(number = 9, failsWith = "the winners that were announced")
+  void aWinnerWhoseChangedCallOutlastsTheTimerWinsAgain() {
+    var cluster = TestCluster.of(Invoices.class);
+    var checks = cluster.stub(Invoices.CHECK, Payment.class);
+    var bank = cluster.stub(Invoices.PAY, Payment.class);
+    var boss = cluster.stub(Invoices.SIGN, Invoice.class).answer(invoice -> invoice);
+    cluster.put(Invoices.DUE, new Invoice(2));
+    cluster.start("checkInTime", new Invoice(0));
+    checks.next().answer(new Payment(0, 0));
+    checks.next().answer(new Payment(0, 0));
+    var payment = bank.next();
+    cluster.put(Invoices.DUE, new Invoice(1));
+    payment.answer(new Payment(0, 0));
+    cluster.skip(Duration.ofMinutes(5));
+
+    assertThat(boss.requests()).as("the winners that were announced").hasSize(1);
+  }
+
   /** Another input stands for another match, and an empty journal for the rewind. */
   @Test
   @KnownBug(number = 24, failsWith = "what the new item does")

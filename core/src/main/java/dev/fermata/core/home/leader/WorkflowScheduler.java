@@ -331,9 +331,7 @@ final class WorkflowScheduler implements LeaderTask {
       // The worker will drop a workflow that it got early, so it needs a wake after the start.
       assignment.woken = false;
     }
-    if (workflow == null
-        || !workflow.isOpen()
-        || !mayLoad(workflow, load.getWorker())) {
+    if (workflow == null || !workflow.isOpen() || !mayLoad(workflow, load.getWorker())) {
       return Loaded.getDefaultInstance();
     }
     var loaded = Loaded.newBuilder().setRevision(workflow.revision());
