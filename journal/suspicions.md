@@ -31,13 +31,13 @@ The outside review of ed741bd2 ended with suspicions that it had not proved. Thi
 
 ## Areas that had hardly been examined
 
-A further reviewer, who wrote none of the code, spent under an hour on these. That found one bug besides 95, and is no proof that there are no others.
+A further reviewer, who wrote none of the code, spent under an hour on these. That found two bugs besides 95, and is no proof that there are no others.
 
 | Area | How | Result |
 | --- | --- | --- |
 | The counter and its proxy | Read. `BusyCounterTest` asks on eight nodes in virtual time, fast enough for proxies, while voters are killed, cut off, slowed, wiped and drained, and packets are lost or repeated. 120 seeds gave 11 million positions, with 630,000 answers of proxies. | None came twice or out of order. The test catches `counter-without-write-back`. No twins, and no real processes. |
 | The timestamp cache, shared reads | Only read, with failovers, splits, overlapping backups and forged cursors in mind. | Nothing found. |
-| Workflows that keep starting two successors | Three real nodes with heaps of 1 GB on three cores, for up to five minutes, with a leader killed. | No node exited, about 30 MB stayed live, and other clients' puts all committed. A deploy without the starts ended it, once the backlog had run. |
+| Workflows that keep starting two successors | Three real nodes with heaps of 1 GB on three cores, for up to five minutes, with a leader killed. | No node exited, about 30 MB stayed live, and other clients' puts all committed. A deploy without the starts ended it, once the backlog had run. With 1,000 successors each, other clients were [crowded out](bugs/96-many-successors-crowd-out-clients.md). |
 | Tracing | Real nodes got 29 odd or malformed `traceparent`s and odd ids. Their collector echoed its credentials, sent garbage or endless bodies, or hung. | No node exited. No input or body was in a span, and no credential in a log. |
 | The console | All its scripts but the charts and the cluster page were read, and ten hostile paths were asked for. | No injection. It [rounded decimals](bugs/console-rounds-decimals.md), which is fixed. |
 | The Spring starter | Read. It got 14 hostile bodies, and eight spellings of a path with four wrong secrets each. | Nothing reached a bean without the secret, and no body caused a 500. |
