@@ -154,6 +154,7 @@ version was never committed, the one that stands was judged against the design a
 | `ColdStartTest`, `MemoryBudgetTest` and `ScriptedCluster` ([bug 73](bugs/73-cold-cluster-stays-overloaded.md); no check was changed) | The first is moved from `KnownClusterBugsTest`, without its mark. A helper of the second is more general, and the third counts bytes. | **As strict.** No assertion was removed. Judged by reading. |
 | `LoneVoterTest`, the two cases in which a drained node or one without storage was not waited for ([bug 5](bugs/05-old-disk-of-a-lone-voter.md)) | They demanded a lead in a state that cannot be told from that of an old disk, which was the bug. Now the voter must name the node and wait, must lead once it is trusted, and must lead unattended once the node has left the view and the seeds. | **Right,** judged by reading. The old expectation was the bug, and both ways out of the wait are demanded. |
 | The simulation's `Operator` ([bug 5](bugs/05-old-disk-of-a-lone-voter.md); no check was changed) | It trusts the disk of a lone control voter, as the runbook says, if every node that the voter still waits for was switched off for good. A wait for any other node still fails the run. | **Weaker for progress in that one case,** which is the recorded cost of the fix. Judged by reading. The checks of safety are unchanged, and only a disk that has its data is trusted. |
+| `LoneVoterTest`, the two cases of a shard that moved away and back ([bug 5](bugs/05-old-disk-of-a-lone-voter.md); no check was changed) | They pass now, and lose their marks as known bugs. The steps of the first moved into a method that other cases share. | Not reviewed. |
 | `StateRepairTest.aLeaderWhoseReadFailsStepsDownAndIsRepaired` ([bug 66](bugs/66-damage-on-each-replica.md)) | It looked after 100 ms whether the replica led, by when it can be repaired and rightly elected again. The copy is now held back, and the replica must not lead at that time, nor for five more seconds. | **Stricter,** judged by reading. It looks five seconds longer, and still demands the repair. |
 | `DamagedFilesTest` and `KnownBugsIT` ([bug 53](bugs/53-damage-ends-the-node.md), [bug 66](bugs/66-damage-on-each-replica.md); neither had failed) | The first harms files in place, cuts a log within its records, and demands a report. The second is now `ReproductionsIT`, and its script must pass. | **The first is stricter,** judged by reading: a report, one more harm, and a running node. The second lost only its mark and its name, and nobody else has read that. |
 

@@ -17,18 +17,21 @@ An unproven lone voter does not elect itself until `LoneVoterCheck` has released
 - Drained nodes and nodes without storage are asked like all others. From format 8 the question also goes out as `member_gossip`, which can be relayed around a broken link.
 - If that view lists other replicas of the group, each must say how far the log is committed. A disk that ends before that counts as lost.
 - The disk also counts as lost if the view shows a finished move to this node that the disk did not expect, or, for the control group, a version that its log never made.
+- From format 8, the report that ends a move to a single voter says how far the shard's log is committed, and the view keeps that as `arrival_index`. A disk that ends before it counts as lost.
+  Every move adds entries, so this finds each copy from before the shard last left, whatever view the node has saved since.
+  A leader supplies the index if the move ended under an earlier format, and lowers it if an operator has trusted an old disk.
 
 A replica that is told to leave while its disk names no other voter sets its state and its log aside. [Bug 6](06-only-copy-deleted.md) lists all deletions.
 
 What is left cannot be told from a sound reboot by anything that the node can read or ask, so no fix is possible while such a reboot is unattended: an old disk of a group that is still on that node alone, with no change of the view to show for it, and an old disk that knows no node that has heard of the move,
 such as one from a cluster of one with no seeds. In the second case its commits are set aside when it learns of the move.
 
-Two more cases could be fixed, and are open. In both, a shard has moved away and back:
+Until format 8 is on, the view has no index to compare with, and two more cases remain. In both, a shard has moved away and back:
 
-- A crash in the tenth of a second between saving a view and judging the disk by it loses the evidence of a finished move. The disk would have to be judged, durably, before the view is saved.
-- A disk that was copied just before a move to it ended expects such an end, and takes the later move for that one. The view would have to say when the finished move began.
+- A crash in the tenth of a second between saving a view and judging the disk by it loses the evidence of a finished move.
+- A disk that was copied just before a move to it ended expects such an end, and takes the later move for that one.
 
-Both are in `LoneVoterTest`, and are expected to fail. Neither fix has been tried.
+The cure is to finish the upgrade; no fix within format 7 has been tried. `LoneVoterTest` shows the first case at format 7, and expects it to fail.
 
 ## Test
 
@@ -37,7 +40,7 @@ Both are in `LoneVoterTest`, and are expected to fail. Neither fix has been trie
 ## Cost
 
 Availability, with one replica a shard only: if the control group has one voter and its node reboots, the cluster waits until every node that it knows of is up, or an operator trusts the disk.
-That includes a seed that is gone for good, a dead node that was never drained, and a drained one for `--rebuild-after` after its stop. A shard waits for the control group, without which it could commit nothing anyway. If it was moving, it also waits for the move's target, which may have taken over: if that is gone for good, an operator must trust the disk. One new kind of packet, in format 8. Before that format, or for a seed that is named otherwise than its node's address, a broken link still has to heal.
+That includes a seed that is gone for good, a dead node that was never drained, and a drained one for `--rebuild-after` after its stop. A shard waits for the control group, without which it could commit nothing anyway. If it was moving, it also waits for the move's target, which may have taken over: if that is gone for good, an operator must trust the disk. One new kind of packet, and one new field in the view and in the report of a move, in format 8. Before that format, or for a seed that is named otherwise than its node's address, a broken link still has to heal.
 
 ## Review
 
@@ -55,4 +58,6 @@ The broken links (also seed 2176) are cured by relaying the question. For machin
 Another reviewer read this change and its argument, and found no hole. They ran nothing.
 
 A last reviewer ran 1,500 random histories of three nodes: a disk was copied at any moment of a drain or its undoing, and came back among cut-off nodes, broken links, lost packets and power cuts.
-No old disk led a group that was on another node. In 14 it led a shard that had moved away and back. Those are the two open cases above, of which the second was new.
+No old disk led a group that was on another node. In 14 it led a shard that had moved away and back. Those are the two cases above, of which the second was new.
+
+`arrival_index` was added for them. In the same 1,500 histories no old disk now leads. In 100 more, with power cuts during moves and just as they ended, no sound disk was refused. No second reviewer has attacked this last change.

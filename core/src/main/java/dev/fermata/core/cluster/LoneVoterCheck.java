@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  *   <li>If that view has moved the group away, the replica is retired as usual.
  *   <li>If it lists other replicas, the group is moving, and each says how far it has come.
  *   <li>If it shows something that this disk would have taken part in, the disk is old.
+ *   <li>So is a shard's disk whose log is shorter than the view says it was after its last move.
  * </ol>
  */
 final class LoneVoterCheck {
@@ -100,7 +101,7 @@ final class LoneVoterCheck {
       log.distrustLoneVoter("its disk is older than the cluster's view of it");
       job.end(false);
     } else if (isCurrent(view) && haveOtherReplicasAnswered(view)) {
-      log.releaseLoneVoter(committedElsewhere);
+      log.releaseLoneVoter(Math.max(committedElsewhere, view.getGroups(group).getArrivalIndex()));
       job.end(true);
     }
   }

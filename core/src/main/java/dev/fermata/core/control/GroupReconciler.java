@@ -146,7 +146,8 @@ public final class GroupReconciler {
   /** Carries out a move, drops a voter that stays down, or adds such a voter again. */
   private void reconcileMembers(Log<?, ?> log, Term now, GroupInfo info) {
     var absent = downtime.overdue(log.report().voters());
-    if (!info.getMoving() && absent.isEmpty() && hasArrived(log, info)) {
+    boolean owesReport = info.getMoving() || isArrivalIndexWrong(log, info);
+    if (!owesReport && absent.isEmpty() && hasArrived(log, info)) {
       return;
     }
     if (!now.viewIsFresh) {
@@ -157,7 +158,7 @@ public final class GroupReconciler {
     }
     log.moveTo(info.getWantedList());
     absent.ifPresent(log::dropAbsent);
-    if (info.getMoving() && now.reportedSince != info.getSince() && hasArrived(log, info)) {
+    if (owesReport && now.reportedSince != info.getSince() && hasArrived(log, info)) {
       now.reportedSince = info.getSince();
       log.confirm(() -> report(log, now, info));
     }
@@ -169,8 +170,27 @@ public final class GroupReconciler {
       return;
     }
     var moved = Moved.newBuilder().setGroup(group).setSince(info.getSince());
+    if (hasArrivalIndex(info)) {
+      moved.setArrivalIndex(log.report().appliedIndex());
+    }
     now.pending =
         ControlRequests.control(router, ControlRequest.newBuilder().setMoved(moved), _ -> {});
+  }
+
+  private boolean hasArrivalIndex(GroupInfo info) {
+    return group != Groups.CONTROL
+        && info.getWantedCount() == 1
+        && Views.hasEverMoved(info)
+        && Formats.isOn(Formats.ARRIVAL_INDEX, router.view());
+  }
+
+  /**
+   * The index is missing if the move ended under an earlier format. It is too high if an operator
+   * has trusted an old disk, which would then be refused again after each reboot.
+   */
+  private boolean isArrivalIndexWrong(Log<?, ?> log, GroupInfo info) {
+    return hasArrivalIndex(info)
+        && (info.getArrivalIndex() == 0 || info.getArrivalIndex() > log.report().appliedIndex());
   }
 
   private static boolean hasArrived(Log<?, ?> log, GroupInfo info) {

@@ -302,14 +302,20 @@ final class ViewBuilder {
 
   void finishMove(Moved moved) {
     var group = reportedGroup(moved.getGroup());
-    if (group.getMoving() && group.getSince() == moved.getSince()) {
+    if (group.getSince() != moved.getSince()) {
+      return;
+    }
+    if (group.getMoving()) {
       next.setGroups(
           moved.getGroup(),
           group.toBuilder()
               .clearReplicas()
               .addAllReplicas(group.getWantedList())
               .setMoving(false)
+              .setArrivalIndex(moved.getArrivalIndex())
               .setSince(version));
+    } else if (group.getArrivalIndex() == 0 || moved.getArrivalIndex() < group.getArrivalIndex()) {
+      next.setGroups(moved.getGroup(), group.toBuilder().setArrivalIndex(moved.getArrivalIndex()));
     }
   }
 

@@ -24,6 +24,11 @@ public final class Views {
     return group.getSince() == INITIAL_VERSION;
   }
 
+  /** Whether a move has begun since bootstrap, or since resharding added the group. */
+  static boolean hasEverMoved(GroupInfo group) {
+    return group.getSince() > Math.max(INITIAL_VERSION, group.getBootstrapVersion());
+  }
+
   /**
    * Whether some initial member of a new shard has yet to create its replica. None runs until then.
    */

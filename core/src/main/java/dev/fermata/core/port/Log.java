@@ -142,7 +142,7 @@ public interface Log<C, R> {
   /**
    * Ends that hold, since the group has not moved away.
    *
-   * @param committedElsewhere the highest index that another replica knows to be committed, or 0. A
+   * @param committedElsewhere the highest index that is known elsewhere to be committed, or 0. A
    *     disk whose log ends before it is an old copy, and never elects itself
    */
   default void releaseLoneVoter(long committedElsewhere) {}

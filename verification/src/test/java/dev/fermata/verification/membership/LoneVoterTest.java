@@ -3,6 +3,7 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.ClusterOverview;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
@@ -98,24 +99,17 @@ class LoneVoterTest {
   }
 
   @Test
-  @KnownBug(number = 5, failsWith = "not to contain")
   void norIfItsNodeRebootsAgainJustAfterItHasHeardOfThoseMoves() {
     String node = foundAndPickANodeWithOnlyShards();
     var old = copyOf(node);
     moveAwayAndBack(node);
-    long version = fleet.view().getVersion();
 
-    rebootOn(node, old);
-    assertThat(
-            fleet.scheduler.runUntil(() -> fleet.node(node).view().getVersion() >= version, 10_000))
-        .isTrue();
-    rebootOn(node, copyOf(node));
+    rebootTwiceOn(node, old);
     expectNoLeadAt(node);
   }
 
-  /** This disk expects a move to its node to end, and takes the later move for that one. */
+  /** This disk expects a move to its node to end, so only its short log gives it away. */
   @Test
-  @KnownBug(number = 5, failsWith = "not to contain")
   void norIfItWasCopiedJustBeforeAnEarlierMoveToItEnded() {
     String node = foundAndPickANodeWithOnlyShards();
     drain(node);
@@ -130,6 +124,51 @@ class LoneVoterTest {
 
     rebootOn(node, old);
     expectNoLeadAt(node);
+  }
+
+  @Test
+  void norIfTheMovesEndedBeforeAnUpgrade() {
+    String node = foundUnderFormat7();
+    var old = copyOf(node);
+    moveAwayAndBack(node);
+    assertThat(fleet.view().getGroupsList()).allMatch(group -> group.getArrivalIndex() == 0);
+    for (String name : List.of("n1", "n2")) {
+      fleet.kill(name);
+      fleet.machines.get(name).info = MemoryNode.info(name);
+      fleet.start(name);
+    }
+    fleet.awaitThat("it is upgraded", () -> Formats.isOn(Formats.ARRIVAL_INDEX, fleet.view()));
+    fleet.awaitRest();
+
+    rebootTwiceOn(node, old);
+    expectNoLeadAt(node);
+  }
+
+  @Test
+  @KnownBug(number = 5, failsWith = "not to contain")
+  void norInAClusterThatIsStillAtFormat7() {
+    String node = foundUnderFormat7();
+    var old = copyOf(node);
+    moveAwayAndBack(node);
+
+    rebootTwiceOn(node, old);
+    expectNoLeadAt(node);
+  }
+
+  @Test
+  void anOldDiskThatAnOperatorHasTrustedRebootsUnattendedFromThenOn() {
+    String node = foundAndPickANodeWithOnlyShards();
+    var old = copyOf(node);
+    moveAwayAndBack(node);
+    rebootOn(node, old);
+    expectNoLeadAt(node);
+    fleet.await(fleet.admin(node)::trustDisk);
+    fleet.scheduler.runFor(10_000);
+    assertThat(groupsAt(node)).extracting(ClusterOverview.Group::leader).contains(node);
+
+    rebootOn(node, copyOf(node));
+    fleet.scheduler.runFor(60_000);
+    assertThat(groupsAt(node)).extracting(ClusterOverview.Group::leader).contains(node);
   }
 
   @Test
@@ -294,9 +333,20 @@ class LoneVoterTest {
 
   private String foundAndPickANodeWithOnlyShards() {
     List.of("n1", "n2").forEach(fleet::add);
+    return foundAndPickTheNodeWithOnlyShards();
+  }
+
+  private String foundAndPickTheNodeWithOnlyShards() {
     fleet.found("n1", 4, 1);
     fleet.awaitRest();
     return fleet.view().getGroups(0).getReplicasList().contains("n1") ? "n2" : "n1";
+  }
+
+  private String foundUnderFormat7() {
+    for (String name : List.of("n1", "n2")) {
+      fleet.add(MemoryNode.info(name).toBuilder().setMaxFormat(7).build(), Fleet.peers("n1", "n2"));
+    }
+    return foundAndPickTheNodeWithOnlyShards();
   }
 
   private void moveAwayAndBack(String node) {
@@ -335,6 +385,16 @@ class LoneVoterTest {
     machine.disk.cutPower();
     machine.records = copy.records;
     fleet.start(node);
+  }
+
+  /** The second reboot comes as soon as the node has saved the current view. */
+  private void rebootTwiceOn(String node, Copy old) {
+    long version = fleet.view().getVersion();
+    rebootOn(node, old);
+    assertThat(
+            fleet.scheduler.runUntil(() -> fleet.node(node).view().getVersion() >= version, 10_000))
+        .isTrue();
+    rebootOn(node, copyOf(node));
   }
 
   private void expectNoLeadAt(String node) {
