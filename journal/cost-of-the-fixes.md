@@ -16,5 +16,15 @@ Each page in [bugs/](bugs/) says what its own fix cost. This page has the purcha
 | Written to disk, in kB | 19.9 (19.6 to 20.9) | 27.6 (27.3 to 28.1) | 39% more |
 | Sent between nodes, in kB | 29.7 (29.7 to 29.8) | 34.5 (34.4 to 34.5) | 16% more |
 
+So were `ed741bd2` and `a20cca8a`, which has the fixes of format 8 too:
+
+| For each purchase: median, and range | `ed741bd2` | `a20cca8a` | Change |
+| --- | --- | --- | --- |
+| CPU, in ms | 3.19 (3.19 to 3.29) | 3.37 (3.32 to 3.38) | 6% more |
+| From the last answer to the ack, p50 in ms | 8.5 (8.4 to 9.7) | 10.4 (9.4 to 10.5) | 2 ms more |
+| The same, p99 | 15.6 (15.3 to 48.5) | 18.4 (17.7 to 20.5) | 3 ms more. The 48.5 is from a run in which the host made the machine wait |
+| Written to disk, in kB | 20.5 (20.1 to 20.7) | 28.7 (28.2 to 29.5) | 40% more |
+| Sent between nodes, in kB | 29.6 (29.5 to 29.8) | 34.9 (34.9 to 35.0) | 18% more |
+
 No run refused a purchase or broke a promise. Which fix costs what was not measured. The notes that [rewinds](bugs/01-rewind-repeats-a-call.md) now store
 for each call and fork probably explain most of the bytes. The highest sustained rate was not measured again.

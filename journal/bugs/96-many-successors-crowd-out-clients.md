@@ -20,7 +20,7 @@ None was tried, for lack of time. Pacing the refused starts would be the first t
 
 ## Test
 
-None yet. It was only seen with real processes that are short of CPU.
+`ReproductionsIT`, which runs `many_successors.py` and expects it to fail. It was only seen with real processes that are short of CPU, so a run that passes is reported as skipped.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package dev.fermata.cli;
 
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import dev.fermata.verification.known.KnownBug;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,5 +19,12 @@ class ReproductionsIT {
   @Execution(CONCURRENT)
   void aShardOutlivesDamageOnEachReplica() throws Exception {
     Reproduction.run(scratch, "damage_on_each_replica.py");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  @KnownBug(number = 96, failsWith = "of another client", always = false)
+  void otherClientsCommitBesideAWorkflowThatKeepsStartingSuccessors() throws Exception {
+    Reproduction.run(scratch, "many_successors.py");
   }
 }

@@ -57,8 +57,11 @@ class SimulationTest {
     var large = IdleTraffic.measure(300, 64);
     System.out.println(small + "\n" + large);
     assertThat(large.bareRate()).isBetween(1L, small.bareRate() * 5 / 4);
-    assertThat(large.replicaRate()).isLessThanOrEqualTo(small.replicaRate() * 5 / 4);
-    assertThat(large.maxPeers()).isLessThanOrEqualTo(small.maxPeers());
+    assertThat(large.bareRate()).isLessThanOrEqualTo(10);
+    // With six shards, all nodes with replicas but one are in the control group, and do not count.
+    long usualReplicaRate = IdleTraffic.measure(30, 12).replicaRate();
+    assertThat(large.replicaRate()).isLessThanOrEqualTo(Math.min(usualReplicaRate * 5 / 4, 397));
+    assertThat(large.maxPeers()).isLessThanOrEqualTo(Math.min(small.maxPeers(), 1));
     assertThat(large.elections()).isLessThanOrEqualTo(2 * (64 + 1));
   }
 
