@@ -32,4 +32,6 @@ An answer that is silent for 10 s while others of its service wait now counts as
 `HttpCallTransportTest.anAnswerThatStallsHoldsUpTheOthersOfItsServiceOnlyForAWhile` failed before. On real nodes, with 35 answers that stalled, all six then committed.
 
 A fourth reviewer got round that with an answer that sent one byte every 3 s. An answer now counts as silent until it has filled another KiB (`soDoesOneThatOnlyTrickles`, which failed before).
-One that is just faster can still hold up the others of its service for some hours. Nobody else has reviewed this. 300 large answers that waited at once over HTTP/2 were all read.
+One that is just faster can still hold up the others of its service for some hours. 300 large answers that waited at once over HTTP/2 were all read.
+
+A fifth reviewer put two trickling answers ahead of a healthy one, over both versions of HTTP. They were given up after 11 s and 21 s, their sockets and streams were closed, the healthy one was read, and no charge was left. Answers of 200 bytes a second were read to their end.

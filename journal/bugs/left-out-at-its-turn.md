@@ -23,4 +23,5 @@ One more message for each commit that is put off while its home is over its budg
 
 ## Review
 
-Not yet attacked.
+A second reviewer ran eleven mixes of 150 to 2,000 workflows with watches, timers, calls and commits, and brought the dead shard back without a new leader at their home, which would hide a lost wake.
+All then ended, no once call was sent twice, and no charge was left. The mixes showed two other bugs, both also without this fix: [a spin](watch-fires-without-end.md), and [bug 84](84-stuck-commits-crowd-out-healthy-ones.md).

@@ -26,3 +26,5 @@ A workflow that has overrun by chance may run in a sandbox for 30 s longer. No f
 ## Review
 
 A second reviewer started 300 runaways on three real nodes, which shared three cores with a build. Small commits went on, with gaps of up to 5.6 s. That run ended before its failover, so it says little about this fix.
+
+A third reviewer read the change and found no hole. They ran nothing.

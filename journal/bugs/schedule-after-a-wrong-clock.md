@@ -28,3 +28,6 @@ Format 8: about 80 bytes in a schedule's state for each span.
 
 A second reviewer silenced a schedule in two ways. Nine jumps of a clock that was a year ahead made it join the present with that year, since the earliest of eight spans were joined.
 And a span held every instant between its ends, so a changed schedule passed over times that the old one never had. Both are fixed, and have tests in `StartOnceTest`.
+
+A third reviewer gave `HandledTimes` 1,500 random histories, in four zones and across changes of daylight saving time. It forgot no time, and with few spans it held none that had not run.
+Nine clusters, one for each pair of the rules for overlaps and missed times, had 40 random jumps among changes and pauses. No time ran twice, and each schedule went on afterwards.

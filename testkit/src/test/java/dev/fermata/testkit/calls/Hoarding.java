@@ -99,6 +99,13 @@ public final class Hoarding {
   }
 
   @Workflow
+  public static String gatedFile(Flow flow, Gated gated) {
+    flow.read(APPROVALS.at(gated.gate()));
+    flow.put(DOCS.at(gated.key()), new Doc("x"));
+    return "filed";
+  }
+
+  @Workflow
   public static String lateApprove(Flow flow, Report report) {
     flow.sleep(Duration.between(flow.now(), Instant.ofEpochMilli(report.dueMillis())));
     flow.put(APPROVALS.at(report.text()), new Doc("yes"));

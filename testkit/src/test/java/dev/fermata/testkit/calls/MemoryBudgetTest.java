@@ -312,6 +312,27 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void commitsThatWatchesLedToAndThatFindNoRoomDoNotKeepTheLaneBusy() {
+    var names = namesOn(0).limit(601).toList();
+    var stuck = names.subList(0, 600);
+    var input = gated(names.get(0), namesOn(1).findFirst().orElseThrow());
+    for (var id : stuck) {
+      start(id, "gatedFile", input);
+      cluster.pass(Duration.ofMillis(50));
+    }
+    cluster.pass(Duration.ofSeconds(10));
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    start(names.get(600), "approve", filing(names.get(0), 0));
+
+    int[] tasks = {0};
+    assertThat(cluster.scheduler.runUntil(() -> ++tasks[0] > 500_000, 20_000))
+        .as("the lane spins")
+        .isFalse();
+    cluster.failOver();
+    assertThat(results(stuck)).containsOnly("filed");
+  }
+
+  @Test
   void commitsThatWaitForAShardThatIsDownLeaveRoomForHealthyWorkflows() {
     var names = namesOn(0).limit(601).toList();
     var input = report(wallMillis() + 50_000, namesOn(1).findFirst().orElseThrow());

@@ -168,6 +168,13 @@ final class WorkflowScheduler implements LeaderTask {
   /** Takes a workflow from its worker until the shard has room for its attempt to commit. */
   void deferCommit(Append append, int shard) {
     var id = append.getWorkflow();
+    var assignment = assignments.get(id);
+    if (assignment != null && assignment.readAgain && deferred.isOverdrawn()) {
+      // If it were left out, its watch would fire again at once. So it waits for its reminder.
+      charge(assignment, 0);
+      tellToDrop(append.getWorker().getNode(), id);
+      return;
+    }
     var old = remove(id);
     if (old != null) {
       defer(new DeferredWorkflows.Entry(id, shard, append.getSerializedSize(), old.readAgain));

@@ -1,0 +1,83 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.lane.Lane;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.known.KnownBug;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Commits wait for a shard that is down, at a home whose memory for attempts is spent. */
+class StuckCommitsTest {
+  private static final int STUCK = 200;
+
+  private final Fleet fleet = Fleet.founded(1, 2, 2, 1);
+  private final String survivor = fleet.view().getGroups(Groups.CONTROL).getPreferredLeader();
+  private final List<String> healthy = namesOn(true).limit(STUCK + 1).toList();
+  private final String down = namesOn(false).findFirst().orElseThrow();
+
+  @Test
+  void aHealthyShardCommitsWhileOthersWaitForTheOneThatIsDown() {
+    commitBesideStuckCommitsTo(List.of(down));
+  }
+
+  @Test
+  @KnownBug(number = 84, failsWith = "the healthy workflow has committed")
+  void alsoIfTheyHaveAPartAtTheHealthyShardToo() {
+    commitBesideStuckCommitsTo(List.of(healthy.get(0), down));
+  }
+
+  private void commitBesideStuckCommitsTo(List<String> keys) {
+    var jar = Program.pack(List.of(Copying.class));
+    Outcome<Admin.Deployed> deployed =
+        fleet.await(then -> fleet.admin(survivor).deploy(jar, Map.of(), then));
+    assertThat(deployed).isInstanceOf(Outcome.Done.class);
+    fleet.scheduler.runFor(3_000);
+    fleet.kill(nodeOf(down));
+    fleet.scheduler.runFor(5_000);
+    // This stands for the many thousands of commits that it takes on a real heap.
+    lane().scheduler().memory().open(MemoryBudget.Use.ATTEMPTS).add(1L << 40);
+    healthy.subList(0, STUCK).forEach(id -> start(id, keys));
+    fleet.scheduler.runFor(5_000);
+
+    var id = healthy.getLast();
+    start(id, List.of(id));
+    Outcome<Status> status = fleet.await(then -> lane().clientService().status(id, 60_000, then));
+
+    assertThat(((Outcome.Done<Status>) status).value().getEnding().getCommitted())
+        .as("the healthy workflow has committed")
+        .isTrue();
+  }
+
+  private void start(String id, List<String> keys) {
+    var input = ByteString.copyFromUtf8("{\"keys\":[\"" + String.join("\",\"", keys) + "\"]}");
+    Outcome<Status> started =
+        fleet.await(then -> lane().clientService().start(id, "copy", input, "", then));
+    assertThat(started).isInstanceOf(Outcome.Done.class);
+  }
+
+  private Stream<String> namesOn(boolean theSurvivor) {
+    return IntStream.range(0, 10_000)
+        .mapToObj(i -> "n" + i)
+        .filter(name -> nodeOf(name).equals(survivor) == theSurvivor);
+  }
+
+  private String nodeOf(String name) {
+    int group = Groups.ofShard(lane().router().shardOf(name));
+    return fleet.view().getGroups(group).getPreferredLeader();
+  }
+
+  private Lane lane() {
+    return fleet.node(survivor).lane(1);
+  }
+}
