@@ -165,4 +165,4 @@ to `ShiftedDrawsTest`, `RewindsTest` and `OldAnswerOrderTest`. The last of these
 | The simulated operator, after seed 700044 failed at 19693a40 | A voter was lost 4 ms before its group of three logged the drop of another, and then all machines lost power. The group asked for the documented blank node. The operator had just been restricted to reports with two voters, and this one still listed three. It now helps a group of at most three that says it needs both of two. | **Right, and as strict as the first version.** A group of four still gets no help. Judged by reading. |
 | The simulation's `SnapshotRead`, after seed 711152 failed `EXACT_BACKUP` at 9e14de86 | The old cluster's answer to a read arrived 0.2 ms after that cluster was discarded. It was entered in the history of the restored cluster, which rightly lacks the commits after the backup. A read is now entered in the history in which it began, and is judged there. | **Right, and as strict.** The first history is checked only after the restore has run, so the late read is still judged, and also against the backup if it lies below that. Judged by reading. |
 | `handover_too_large.py`, the script of bug 64 | It had no verdict once requests in flight were charged to the memory budget: on a heap of 1 GB, its later requests wait for the earlier ones. Its replacement differs only in a heap of 8 GB. | **As strict** on the size of a handover: as many calls are open, and the limit of a packet is the same. It says nothing about small heaps. It passed. |
-| `SimulationTest.anIdleNodeCostsNoMoreAmongThreeHundredThanAmongThirty`, which failed after [bug 62's fix](bugs/62-control-group-without-majority.md) | The rates among 300 nodes had not changed: 8 packets a second without a replica, and 360 with one. But the yardstick had. Among 30 nodes with six shards, only one node with replicas is now outside the control group, and its rate is 210, where the busiest had 318. That comparison now uses 12 shards, which give 320 before and after the fix. All three limits are also capped at what they came to before: 10, 397 and one peer. | Awaits a second reader. |
+| `SimulationTest.anIdleNodeCostsNoMoreAmongThreeHundredThanAmongThirty`, which failed after [bug 62's fix](bugs/62-control-group-without-majority.md) | The rates among 300 nodes had not changed: 8 packets a second without a replica, and 360 with one. But the yardstick had. Among 30 nodes with six shards, only one node with replicas is now outside the control group, and its rate is 210, where the busiest had 318. That comparison now uses 12 shards, which give 320 before and after the fix. All three limits are also capped at what they came to before: 10, 397 and one peer. | **As strict.** The large cluster and its limits are the same. Judged by reading. |

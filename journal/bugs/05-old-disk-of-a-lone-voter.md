@@ -60,4 +60,4 @@ Another reviewer read this change and its argument, and found no hole. They ran 
 A last reviewer ran 1,500 random histories of three nodes: a disk was copied at any moment of a drain or its undoing, and came back among cut-off nodes, broken links, lost packets and power cuts.
 No old disk led a group that was on another node. In 14 it led a shard that had moved away and back. Those are the two cases above, of which the second was new.
 
-`arrival_index` was added for them. In the same 1,500 histories no old disk now leads. In 100 more, with power cuts during moves and just as they ended, no sound disk was refused. No second reviewer has attacked this last change.
+`arrival_index` was added for them. In the same 1,500 histories no old disk now leads. In 100 more, with power cuts during moves and just as they ended, no sound disk was refused. Two reviewers read this last change and found no hole, and one found its edit of `LoneVoterTest` as strict. Nobody but its author has run new cases against it.

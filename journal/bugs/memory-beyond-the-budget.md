@@ -40,6 +40,9 @@ On three nodes with 1.6 GB of heap each, which shared three cores:
 
 All but the fourth run were before the last changes to how stuck workflows take turns. A node there could open about 2,000 sockets to services, so the first 80 KiB of 10,000 answers at once, on each of several homes, were not tried.
 
+The ordinary purchase is still accepted. At 3c7643f4, `bench sleepers --rate 500 --duration 20 --jvm-flag=-Xmx1600m` parked 50,000 purchases, and all of them finished.
+It missed one target: an idle node used 0.104 cores, where 0.1 is allowed. That was measured over 20 s, and not the scenario's 30 minutes.
+
 ## Cost
 
 While memory is short, a workflow may be replayed more often, and one that was stuck goes on up to 40 s after its shard has returned. A contender that gives way loses its place in the queue.

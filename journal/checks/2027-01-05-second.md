@@ -31,6 +31,8 @@ These showed at f3b6c3ae, and the same scene passed after the fix:
 | New: the Java client outlasted its patience at a silent node | A patience of 5 s took about 15 s | 7eb63462 |
 | Bug 66: damage on each of three replicas | Reads and commits went on, but no copy ever ended | 7eb63462 |
 
+After the last fixes but one, an author of the fixes ran `lone-voters`, `rough` and `parked` (from f3b6c3ae) again, unchanged, at 3c7643f4 with seed 401. All three passed.
+
 ## The runs
 
 Every node was its own process. One cluster ran at a time, on 8 cores of a shared machine. No run was out of time. Each load caught all its forgeries; the scenes have none.
