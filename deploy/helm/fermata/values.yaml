@@ -12,13 +12,17 @@ nodes: 3
 security:
   # The Secret with the files of 'fermata certify'. docs/containers.md shows how to make it.
   secret: ""
-  # No TLS and no tokens: whoever can reach a node can run code on it.
+  # No TLS and no tokens: whoever can reach a node can run code on it, which is why it is off.
+  # It saves the certificates and up to a tenth of the CPU. Turn it on only in a network that nobody
+  # else can reach. See journal/locking-the-doors.md.
   insecure: false
   # A Secret whose key 'headers' is the file for --service-headers.
   serviceHeadersSecret: ""
 
 # Such as 60s. A replica with an undamaged disk then counts after that long without proof that the
-# disk is current. Leave it empty if a volume could ever come back from a snapshot.
+# disk is current. Leave it empty if a volume could ever come back from a snapshot: that
+# would lose commits, which is why it is off. Otherwise it spares a wait for a node that is gone,
+# whose length was not measured. See journal/limits/T16-trusted-disks.md.
 trustDiskAfter: ""
 
 # How long a pod may be away before its replicas are rebuilt on other nodes. Moving a pod and its

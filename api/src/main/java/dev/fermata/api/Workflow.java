@@ -25,6 +25,10 @@ public @interface Workflow {
    * exception or any other end that the program did not ask for, such as a deadlock. A paused
    * workflow keeps its answers and its open calls, until an operator migrates it to a fixed
    * program, resumes it or cancels it.
+   *
+   * <p>It is off because a paused workflow never ends by itself. Turn it on where answers are dear,
+   * such as a person's approval, and somebody watches for pauses. Nothing was measured. See
+   * journal/migration.md.
    */
   boolean pauseOnFailure() default false;
 
@@ -37,6 +41,9 @@ public @interface Workflow {
    *
    * <p>A put or a take on a shared channel throws an {@link IllegalStateException}. Private
    * channels, calls and timers work as usual.
+   *
+   * <p>It is off because most workflows write. Turn it on for one that never does. What that saves
+   * was not measured. See journal/change-feed.md.
    */
   boolean readOnly() default false;
 }

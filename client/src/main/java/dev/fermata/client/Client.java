@@ -72,6 +72,10 @@ public final class Client implements AutoCloseable {
   /**
    * Lets the client go straight to any node that the cluster names, and not only to those that it
    * was given. An address that it cannot reach is never used, since it fails its readiness probe.
+   *
+   * <p>This can save a hop, whose gain for this client was not measured. It is off because behind a
+   * proxy or in containers those addresses may lead to another cluster. Turn it on where the client
+   * shares the nodes' network. See journal/java-stack.md.
    */
   public void useAdvertisedAddresses() {
     nodes.useAdvertisedAddresses();

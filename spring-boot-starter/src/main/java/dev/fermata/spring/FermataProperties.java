@@ -14,7 +14,10 @@ import org.springframework.util.unit.DataSize;
  * @param token a token for a secured cluster, from {@code fermata token}
  * @param authority the path of a secured cluster's {@code authority.pem}
  * @param timeout how long the client repeats a request that gets no answer
- * @param useAdvertisedAddresses whether the client may also ask nodes that are not in {@code urls}
+ * @param useAdvertisedAddresses whether the client may also ask nodes that are not in {@code urls}.
+ *     That can save a hop, whose gain was not measured. It is off because behind a proxy or in
+ *     containers those addresses may lead to another cluster. Turn it on where the application
+ *     shares the nodes' network. See journal/java-stack.md
  * @param services how the application's services are served
  */
 @ConfigurationProperties("fermata")
@@ -31,7 +34,10 @@ public record FermataProperties(
    *
    * @param path where the services are, below the application's context path
    * @param secrets the bearer tokens that nodes may send. Give two while you replace one
-   * @param allowUnauthenticated serves whoever can connect, if there are no secrets
+   * @param allowUnauthenticated serves whoever can connect, if there are no secrets. That saves
+   *     handing out a secret. It is off because a stranger could then call the services. Turn it on
+   *     only for a trial, or behind a proxy that checks callers. Nothing was measured, and the
+   *     journal has no entry on it
    * @param maxRequestSize a larger request is refused with 413
    */
   public record Services(

@@ -63,6 +63,11 @@ public final class UpCommand implements Runnable {
       description = "For every 'fermata node', such as --node-flag=--lanes=2.")
   private List<String> nodeFlags = new ArrayList<>();
 
+  /**
+   * Keeps the machine's other users out of a local cluster. It is off so that a trial needs no
+   * token. It cost up to a tenth more CPU. Turn it on on a shared machine, or to rehearse a secured
+   * set-up. See journal/locking-the-doors.md.
+   */
   @Option(
       names = "--tls",
       description = "Turns on TLS and tokens, with a certificate authority in DIR/security.")

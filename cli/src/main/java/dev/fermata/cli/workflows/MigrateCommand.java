@@ -49,6 +49,11 @@ public final class MigrateCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Only says what would happen.")
   private boolean dryRun;
 
+  /**
+   * Moves workflows that a migration would refuse. There was nothing to measure. It is off because
+   * a service can then be asked twice, such as to charge a card. Turn it on once a dry run has
+   * shown that the repeats do no harm. See journal/limits/T09-repeats-on-request.md.
+   */
   @Option(
       names = "--allow-repeats",
       description =

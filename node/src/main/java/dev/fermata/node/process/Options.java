@@ -80,9 +80,19 @@ final class Options {
   @Option(names = "--zone", description = "A shard's replicas are kept in distinct zones.")
   @Nullable String zone;
 
+  /**
+   * Lets a node run programs and serve clients without storing shards. The gain was not measured.
+   * It is off because every cluster needs nodes that store. Turn it on for an extra node without a
+   * fast, lasting disk. See journal/many-nodes.md.
+   */
   @Option(names = "--no-replicas", description = "Hold no replicas.")
   boolean noReplicas;
 
+  /**
+   * Keeps other shards' programs off this node's cores. The gain was not measured. It is off so
+   * that a spare node can relieve a leader that lags. Turn it on for a node that has no CPU to
+   * spare. See journal/many-nodes.md.
+   */
   @Option(names = "--no-workflows", description = "Take no workflows from other nodes' shards.")
   boolean noWorkflows;
 
@@ -93,6 +103,12 @@ final class Options {
       description = "How long a node may be down before its replicas are rebuilt elsewhere.")
   Duration rebuildAfter = Duration.ofMillis(Settings.REBUILD_AFTER_MILLIS);
 
+  /**
+   * Lets a group go on by itself after a reboot, where it would wait for a node that is gone. The
+   * time that this saves was not measured. It is off because an old copy of a disk then loses
+   * acknowledged commits. Turn it on only if no disk can ever come back from a snapshot. See
+   * journal/identity.md and journal/limits/T16-trusted-disks.md.
+   */
   @Option(
       names = "--trust-disk-after",
       paramLabel = "TIME",
@@ -125,6 +141,11 @@ final class Options {
       description = "How many MiB a second are read in the background to find damaged files.")
   int scrubMib = 8;
 
+  /**
+   * Bounds the disk that finished journals take in a peak. What it saves depends on the load, and
+   * was not measured. It is off because journals then go before their time. Turn it on if a peak
+   * could fill the disk. See journal/bugs/55-purge-falls-behind.md.
+   */
   @Option(
       names = "--journal-retention-bytes",
       paramLabel = "SIZE",
@@ -133,6 +154,12 @@ final class Options {
           "The size limit on each shard's finished journals, such as 500M or 20G. 0 is no limit.")
   long maxJournalBytes;
 
+  /**
+   * Bounds the disk that outcomes take in a peak. What it saves was not measured. It is off because
+   * an outcome that goes early frees its id, so a client's late repeat commits again. Turn it on if
+   * a peak could fill the disk, and no client repeats a request after two minutes. See
+   * journal/limits/T14-ids-after-the-retention.md.
+   */
   @Option(
       names = "--outcome-retention-bytes",
       paramLabel = "SIZE",
@@ -162,6 +189,12 @@ final class Options {
           "Keeps the cluster from switching on a newer format, so an upgrade can be undone.")
   int maxFormat = Formats.NEWEST;
 
+  /**
+   * Takes programs off their home's leader. No gain was found: on loopback a purchase took 7.8 to
+   * 8.0 ms of CPU with it, and 7.5 to 8.4 ms without. It is off because on a real network it adds
+   * round trips, and one more node whose death hits the workflow. Turn it on to test that path in a
+   * small cluster. See journal/where-programs-run.md.
+   */
   @Option(names = "--run-elsewhere", description = "Run workflows away from their home's leader.")
   boolean runElsewhere;
 
@@ -211,9 +244,18 @@ final class Options {
   @Option(names = "--log", paramLabel = "FILE", description = "Log here, not to standard error.")
   @Nullable Path log;
 
+  /**
+   * Gives a log collector fields that it need not parse out of text. It is off because people read
+   * text more easily. Turn it on where logs are collected. Nothing was measured, and the journal
+   * has no entry on it.
+   */
   @Option(names = "--log-json", description = "Log one JSON object a line.")
   boolean logJson;
 
+  /**
+   * Adds detail for finding a fault. It is off to keep the log short, so turn it on only while you
+   * search. Nothing was measured, and the journal has no entry on it.
+   */
   @Option(names = "--verbose", description = "Log debug messages too.")
   boolean verbose;
 

@@ -15,12 +15,23 @@ import picocli.CommandLine.Option;
 
 /** A node's command-line options for security. */
 final class SecurityOptions {
+  /**
+   * Keeps strangers from reading data and running code. It is off because it needs certificates,
+   * and a trial on loopback should need no set-up. It cost between nothing and a tenth more CPU,
+   * and 1 to 4 ms at the median. Turn it on wherever others can reach the node. See
+   * journal/locking-the-doors.md and journal/earlier-performance-runs.md.
+   */
   @Option(
       names = "--security",
       paramLabel = "DIR",
       description = "This host's folder from 'fermata certify'. Turns on TLS and tokens.")
   private @Nullable Path folder;
 
+  /**
+   * Saves the set-up and the cost of {@code --security} beyond loopback: up to a tenth of the CPU.
+   * It is off because whoever can connect can then run code. Turn it on only in a network that
+   * nobody else can reach. See journal/locking-the-doors.md.
+   */
   @Option(
       names = "--insecure",
       description = "Listen beyond loopback with no security: whoever can connect can run code.")

@@ -10,6 +10,12 @@ import picocli.CommandLine.Option;
 
 /** A node's command-line options for tracing. */
 final class TracingOptions {
+  /**
+   * Shows where each workflow spent its time. It is off because it needs a collector, which gets
+   * about 4 KB for each commit. Its cost in time is not known: the only runs were on an overloaded
+   * machine. Turn it on if you have a collector, and lower {@code --trace-ratio} under heavy load.
+   * See journal/tracing-and-audit.md.
+   */
   @Option(
       names = "--otlp-endpoint",
       paramLabel = "URL",

@@ -87,6 +87,11 @@ final class LoadCommand implements Runnable {
   @Option(names = "--history", description = "The *.history file to write.")
   Path history = Path.of("load" + HistoryFile.SUFFIX);
 
+  /**
+   * Saves a hop: 5.4 of 26.9 packets a purchase, at 5,900 a second. It is off so that figures hold
+   * for a client that asks any node. Turn it on to load a large cluster, and say so beside the
+   * figures. See journal/scaling-out.md.
+   */
   @Option(names = "--direct", description = "Asks each workflow's home's leader, not any node.")
   boolean direct;
 

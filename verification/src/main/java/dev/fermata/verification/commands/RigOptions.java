@@ -42,6 +42,11 @@ final class RigOptions {
   @Option(names = "--node-flag", paramLabel = "FLAG", description = "Given to each node.")
   List<String> nodeFlags = new ArrayList<>();
 
+  /**
+   * Puts TLS and tokens under test. It is off because the published figures are for plain links,
+   * and it cost up to a tenth more CPU. Turn it on to measure or test a secured cluster. See
+   * journal/locking-the-doors.md.
+   */
   @Option(names = "--tls", description = "Secures the nodes: TLS on both ports, and tokens.")
   boolean tls;
 

@@ -48,6 +48,11 @@ final class StubsCommand implements Callable<Integer> {
       description = "Keeps the time of these stubs, when stubs run on several machines.")
   @Nullable URI clock;
 
+  /**
+   * Saves a hop for each answer. Its share of what {@code load --direct} gains was not measured
+   * apart. It is off because a real service does not know the leaders. Turn it on together with
+   * that option. See journal/scaling-out.md.
+   */
   @Option(
       names = "--direct",
       description = "Posts answers to their home's leader, not to any node.")
