@@ -1,35 +1,30 @@
 package dev.fermata.core.trigger;
 
-import com.cronutils.model.CronType;
-import com.cronutils.model.definition.CronDefinitionBuilder;
-import com.cronutils.model.time.ExecutionTime;
-import com.cronutils.parser.CronParser;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
 
 /**
- * The times of a cron expression in a time zone. The library is asked only at fixed offsets, since
- * it drops a time that the clocks skip.
+ * The times of a cron expression in a time zone.
  *
  * @param namesHours whether the hour field does not begin with a star. As in Vixie cron, such a
  *     time occurs once on the days when clocks change: at the change if they skip it, and the first
  *     time round if they repeat it. Other expressions follow the clocks
  */
-record Timetable(ExecutionTime cron, ZoneId zone, boolean namesHours) {
+record Timetable(List<Cron> alternatives, ZoneId zone, boolean namesHours) {
   static final long NEVER = Long.MAX_VALUE;
 
   static Timetable parse(String text, ZoneId zone) {
     var fields = text.strip().split("\\s+", -1);
-    // Both forms are standard: five fields as in crontab, or seconds first as in Spring.
-    var dialect = fields.length == 5 ? CronType.UNIX : CronType.SPRING53;
     boolean namesHours =
         fields.length < 5
             ? !fields[0].equals("@hourly")
             : !fields[fields.length - 4].startsWith("*");
     try {
-      var parser = new CronParser(CronDefinitionBuilder.instanceDefinitionFor(dialect));
-      return new Timetable(ExecutionTime.forCron(parser.parse(text).validate()), zone, namesHours);
+      return new Timetable(Cron.parse(text), zone, namesHours);
     } catch (RuntimeException e) {
       throw new IllegalArgumentException(
           "'cron' must have five fields, or six with the seconds first. " + e.getMessage(), e);
@@ -77,8 +72,12 @@ record Timetable(ExecutionTime cron, ZoneId zone, boolean namesHours) {
   }
 
   private long secondAfter(long second, ZoneOffset offset) {
-    return cron.nextExecution(Instant.ofEpochSecond(second).atZone(offset))
-        .map(time -> time.toEpochSecond())
+    var from = LocalDateTime.ofEpochSecond(second, 0, offset);
+    return alternatives.stream()
+        .map(cron -> cron.after(from))
+        .filter(Objects::nonNull)
+        .mapToLong(time -> time.toEpochSecond(offset))
+        .min()
         .orElse(NEVER);
   }
 }

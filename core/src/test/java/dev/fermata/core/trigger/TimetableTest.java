@@ -32,6 +32,40 @@ class TimetableTest {
     assertThat(times.lastBefore(millis(third), millis(first))).isEqualTo(millis(second));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "0 0 9 30W * *;     01-29 03-30 04-30 05-31",
+        "0 0 9 31W * *;     01-29 03-31 05-31 07-30",
+        "0 0 9 30W 2,3 *;   03-30",
+        "0 0 9 1W,15W 5 *;  05-03 05-14",
+        "0 0 9 15,L * *;    01-15 01-31 02-15 02-28",
+        "0 0 9 1,LW * *;    01-01 01-29 02-01 02-26",
+        "0 0 9 1,L-2 * *;   01-01 01-29 02-01 02-26",
+        "0 0 9 30-L * *;    01-30 01-31 03-30",
+        "0 0 9 31-2 * *;    01-01 01-02 01-31 02-01",
+        "0 0 9 1 DEC-FEB *; 01-01 02-01 12-01",
+        "0 0 9 * * */2;     01-01 01-03 01-04 01-06",
+        "0 0 9 * * SUN-SAT/2; 01-02 01-03 01-05 01-07",
+        "0 0 9 * * FRI-MON; 01-01 01-02 01-03 01-04 01-08",
+        "0 0 9 * * 1#1,5L;  01-04 01-29 02-01 02-26",
+        "0 0 9 13 * 5;      08-13",
+        "0 9 13 * 5;        01-01 01-08 01-13 01-15",
+        "0 9 */2 * 1;       01-11 01-25 02-01 02-15",
+        "0 9 * * */2;       01-02 01-03 01-05 01-07",
+        "0 0 9 2 * * || 0 0 9 5 * *; 01-02 01-05 02-02",
+      })
+  void theFirstDaysOf2027AreThoseThatTheExpressionNames(String cron, String days) {
+    var times = Timetable.parse(cron, ZoneId.of("UTC"));
+
+    long time = millis("2027-01-01T00:00");
+    for (var day : days.split(" ", -1)) {
+      time = times.after(time);
+      assertThat(Instant.ofEpochMilli(time)).hasToString("2027-" + day + "T09:00:00Z");
+    }
+  }
+
   private static long millis(String time) {
     return Instant.parse(time + ":00Z").toEpochMilli();
   }
