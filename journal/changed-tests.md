@@ -166,3 +166,10 @@ to `ShiftedDrawsTest`, `RewindsTest` and `OldAnswerOrderTest`. The last of these
 | The simulation's `SnapshotRead`, after seed 711152 failed `EXACT_BACKUP` at 9e14de86 | The old cluster's answer to a read arrived 0.2 ms after that cluster was discarded. It was entered in the history of the restored cluster, which rightly lacks the commits after the backup. A read is now entered in the history in which it began, and is judged there. | **Right, and as strict.** The first history is checked only after the restore has run, so the late read is still judged, and also against the backup if it lies below that. Judged by reading. |
 | `handover_too_large.py`, the script of bug 64 | It had no verdict once requests in flight were charged to the memory budget: on a heap of 1 GB, its later requests wait for the earlier ones. Its replacement differs only in a heap of 8 GB. | **As strict** on the size of a handover: as many calls are open, and the limit of a packet is the same. It says nothing about small heaps. It passed. |
 | `SimulationTest.anIdleNodeCostsNoMoreAmongThreeHundredThanAmongThirty`, which failed after [bug 62's fix](bugs/62-control-group-without-majority.md) | The rates among 300 nodes had not changed: 8 packets a second without a replica, and 360 with one. But the yardstick had. Among 30 nodes with six shards, only one node with replicas is now outside the control group, and its rate is 210, where the busiest had 318. That comparison now uses 12 shards, which give 320 before and after the fix. All three limits are also capped at what they came to before: 10, 397 and one peer. | **As strict.** The large cluster and its limits are the same. Judged by reading. |
+
+## Checkpoints in pieces
+
+| Test | Change | Review |
+| --- | --- | --- |
+| `ResumingTest.anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed`, the case `hoardNoise` ([bug 63](bugs/63-replay-from-zero.md)) | It demanded a pause for a workflow's size, which was the bug. It has moved to the test that demands a commit and a bounded replay after a failover. | Not reviewed. |
+| `KnownBugsTest.aLongWorkflowCommitsByItselfHoweverMuchItHolds` (bug 63) | It passes now, and `ResumingTest` demands the same for 11 MB and for 65 MiB. Its successor shows what is left: the replay of a workflow that holds 65 MiB. | Not reviewed. |

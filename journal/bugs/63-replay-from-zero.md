@@ -14,25 +14,30 @@ The deploy accepts types that a checkpoint cannot save, and a workflow that hold
 2. A deploy refuses a loop that waits while a variable holds a stream, a `Matcher`, a format, a digest, a buffer or a reader (`UnsavableLocals`). A program that was deployed before still loads.
 3. Where the code does not show it, a workflow that has been unsavable for 9,000 events is paused as `unsavable`. It keeps its journal and answers, and can be migrated.
    In the last 1,000 of those events a checkpoint is tried every 37, in case only some waits hold the object.
-4. From format 8 on, a checkpoint of 10 to 64 MiB is compressed, and old workflows get the newest shapes. Whatever still has no checkpoint is paused too: a workflow that holds too much, a read-only one, and an old one.
+4. From format 8 on, a checkpoint of 10 to 64 MiB is compressed, and old workflows get the newest shapes. A read-only workflow and an old one are now paused too, if they cannot be saved.
 5. The pause comes at each multiple of 9,000 events, in the append that reaches it. So a resumed workflow goes on for 9,000 more, and an upgrade does not at once pause every workflow that is already long.
 6. From 2,000 events on, each checkpoint is restored once before it is kept. One that could be saved but not restored, such as a `subList` inside its own list, had also meant a replay from the start.
+7. Step 4 at first also paused a workflow that held too much. That was a new bug, since such a workflow is within the table of limits and had committed before. The independent check found it, with 12 MB and 40,000 matches.
+   Now size never pauses a workflow, and a checkpoint that is still over 10 MiB is sent, stored and loaded in pieces of 2 MiB (`CheckpointPieces`).
+   It counts once its last piece is in the log, and only then replaces the one before. Any other append deletes an unfinished one.
 
 ## Test
 
 `ResumingTest.aLongHistoryIsNotReplayedFromItsStartWhateverTheWorkflowHolds` and `aWorkflowThatCannotBeSavedIsPausedBeforeItsReplayGrowsLong`, and `ExactnessTest`.
 Also `aLongHistoryIsNotReplayedFromItsStartHoweverMuchTheWorkflowHolds`, `anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed` and `UnsavedHistoryTest`.
+For step 7, the case `hoardNoise` of the first of those, `aWorkflowThatHoldsTooMuchForAnyCheckpointCommitsByItself` and `JournalTest`.
 
 ## Cost
 
 Some programs that were accepted are now refused, even if their loop is short. A long workflow that would have committed after slow replays now waits for an operator. Making a `StringJoiner` takes a lock.
-That includes one which holds over 10 MiB even when compressed. Storing checkpoints in pieces would spare it, but a home keeps up to 32 of them, and a workflow may hold a gigabyte.
+Pieces are part of format 8. Such checkpoints are up to 7,000 events apart, so that they add no more to the log than whole ones, and a home keeps 256 MiB of them for one workflow's rewinds. Their workflow resumes in a sandbox. The console and a migration do not use them.
 A long workflow's checkpoints take about twice the time. Compressing counts as the workflow's CPU time, and can move it to a sandbox.
 
 ## What is left
 
-A workflow that holds over 64 MiB, or over 10 MiB even when compressed, is within the table of limits, and yet does not commit without an operator once it has 9,000 events. The independent check saw that with 12 MB and 40,000 matches.
-`KnownBugsTest.aLongWorkflowCommitsByItselfHoweverMuchItHolds` is expected to fail. The fix is to send, store and load a checkpoint in pieces. That was not tried.
+A workflow gets no checkpoint if it holds over 64 MiB, or if its checkpoint is over 10 MiB and over an eighth of a lane's part of the node's heap. It commits, but is replayed from an earlier checkpoint or its start, as before this fix.
+`KnownBugsTest.aLongHistoryIsNotReplayedFromItsStartThoughTheWorkflowHoldsOver64MiB` is expected to fail. A workflow may hold a gigabyte. The codec would have to read and write streams, and the node would have to pass
+pieces between the sandbox and the home without ever holding them all. That was not tried.
 
 ## Review
 

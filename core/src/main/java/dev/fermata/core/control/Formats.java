@@ -121,7 +121,9 @@ public final class Formats {
   /** A workflow may be started with the fourth encoding. */
   public static final int FOURTH_ENCODING = 8;
 
-  /** Any workflow's checkpoints have the third edition's shapes, and may be compressed. */
+  /**
+   * Any workflow's checkpoints have the third edition's shapes, and may be compressed or in pieces.
+   */
   public static final int LARGE_CHECKPOINTS = 8;
 
   /** Candidates discard fenced votes, so a group of five admits replicas without hearing all. */

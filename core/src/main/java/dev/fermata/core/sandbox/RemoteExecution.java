@@ -65,7 +65,9 @@ final class RemoteExecution implements ExecutionHandle {
           response = answer;
           fresh = true;
           undrained = answer.getProgress();
-          supervision.usage.add(answer.getUsedMillis(), 0);
+          supervision.usage.clearBytes();
+          supervision.usage.add(
+              answer.getUsedMillis(), undrained.getCheckpoint().getState().size());
           boolean goesOn = answer.hasReading() || answer.hasYielded() || answer.hasPreempted();
           if (!goesOn || answer.getTurnOver()) {
             close();

@@ -2,6 +2,7 @@ package dev.fermata.core.sandbox;
 
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Program;
 import java.util.function.Supplier;
@@ -45,6 +46,7 @@ public final class Supervision {
     builtIn = program.jar().isEmpty();
     usage.clearBytes();
     sandboxed |= supervisor.needsSandbox(usage.workflow());
+    sandboxed |= CheckpointPieces.areNeededFor(history.getCheckpoint()); // Too slow for the lane.
     var sandbox = supervisor.isolation.sandbox();
     if (sandboxed && sandbox != null) {
       return new RemoteExecution(sandbox, this, program, history);
@@ -73,6 +75,12 @@ public final class Supervision {
   /** An upper bound on what the workflow's code has made and still holds on this heap. */
   public long allocatedBytes() {
     return usage.bytes();
+  }
+
+  /** The largest checkpoint that this node has room to pass between a sandbox and a home. */
+  public int maxCheckpointBytes() {
+    return Math.clamp(
+        supervisor.isolation.maxCheckpointBytes(), 0, CheckpointPieces.MAX_TOTAL_BYTES);
   }
 
   /** The workflow has reached its end. */

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
+import dev.fermata.core.workflow.CheckpointPieces;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +51,9 @@ final class AppendPieces {
       pieces.add(calls);
     }
     if (progress.hasCheckpoint()) {
-      pieces.add(blank.clone().setCheckpoint(progress.getCheckpoint()));
+      for (var piece : CheckpointPieces.of(progress.getCheckpoint())) {
+        pieces.add(blank.clone().setCheckpoint(piece));
+      }
     }
 
     var appends = new ArrayList<Append>();

@@ -24,6 +24,7 @@ import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
@@ -106,6 +107,9 @@ final class Run {
   /** The bytes of the history, the answers and the tuples that the execution was given. */
   private long givenBytes;
 
+  /** The size of a checkpoint in pieces, from its first page until a sandbox has taken it over. */
+  private long loadingBytes;
+
   private final Worker worker;
   private final ConflictRetry conflictRetry;
   private final SpaceReads spaceReads;
@@ -168,7 +172,7 @@ final class Run {
 
   /** About the most memory that the run may hold. */
   long heldBytes() {
-    return COPIES * givenBytes + supervision.allocatedBytes();
+    return COPIES * givenBytes + loadingBytes + supervision.allocatedBytes();
   }
 
   /** The same while it is not idle. */
@@ -275,7 +279,7 @@ final class Run {
       return;
     }
     if (!execution.isReady()) {
-      Consumer<Boolean> ready = then(_ -> skippingDamage(() -> proceed(execution)));
+      Consumer<Boolean> ready = then(_ -> onPrepared(execution));
       execution.prepare(worker.loop.wallMillis(), () -> ready.accept(true));
       return;
     }
@@ -294,6 +298,15 @@ final class Run {
       case Pause.Waiting(var blockedOn) -> await(execution, blockedOn);
       case Pause.Returned returned -> chooseChildrensPrograms(execution, returned);
       case Pause.Aborted(var ending) -> abort(execution, ending);
+    }
+  }
+
+  /** A sandbox may have returned a large checkpoint, which is charged before it is appended. */
+  private void onPrepared(ExecutionHandle execution) {
+    loadingBytes = 0;
+    worker.stepped(this);
+    if (activity != Activity.STOPPED) {
+      skippingDamage(() -> proceed(execution));
     }
   }
 
@@ -564,6 +577,9 @@ final class Run {
               onAppended(append, appended);
               if (appended.getAccepted() && pieces.size() > 1) {
                 appendInOrder(pieces.subList(1, pieces.size()));
+              } else {
+                // Not before the last piece, or it could be made to give way after each first one.
+                hasProgressed |= appended.getAccepted();
               }
             });
     worker.caller.appendAndSend(
@@ -593,7 +609,6 @@ final class Run {
     if (appended.getAccepted()) {
       startNonce = 0;
       expectedBytes = 0;
-      hasProgressed = true;
     }
     if (!appended.getAccepted()) {
       drop();
@@ -642,13 +657,23 @@ final class Run {
     } else if (soFar.hasNext() && page.getRevision() != soFar.getRevision()) {
       loadPage(load, heardOf, Loaded.newBuilder());
     } else {
-      soFar.getHistoryBuilder().mergeFrom(page.getHistory());
+      merge(soFar.getHistoryBuilder(), page.getHistory());
       soFar.clearNext().mergeFrom(page.toBuilder().clearHistory().build());
       if (page.hasNext()) {
         loadPage(load, heardOf, soFar);
       } else {
         onLoaded(load, heardOf, soFar.build());
       }
+    }
+  }
+
+  private void merge(History.Builder soFar, History page) {
+    var piece = page.getCheckpoint();
+    var before = soFar.getCheckpoint();
+    soFar.mergeFrom(page);
+    if (piece.getPieces() > 0) {
+      soFar.setCheckpoint(CheckpointPieces.join(before, piece));
+      loadingBytes = CheckpointPieces.totalBytes(piece); // Without room, it gives way at the first.
     }
   }
 
@@ -681,16 +706,20 @@ final class Run {
   /** Builds the execution. {@code load} is what fetched the history, if anything did. */
   private void open(History loaded, Load.@Nullable Builder load) {
     boolean large = Formats.isOn(Formats.LARGE_CHECKPOINTS, worker.router.view());
-    var history = loaded.toBuilder().setLargeCheckpoints(large).build();
+    int maxBytes = large ? supervision.maxCheckpointBytes() : 0;
+    var history =
+        loaded.toBuilder().setLargeCheckpoints(large).setMaxCheckpointBytes(maxBytes).build();
     trace = history.getStart().getTrace();
-    givenBytes = history.getSerializedSize();
+    var checkpoint = history.getCheckpoint();
+    loadingBytes = CheckpointPieces.areNeededFor(checkpoint) ? checkpoint.getState().size() : 0;
+    givenBytes = history.getSerializedSize() - loadingBytes;
     parkNow |= Flows.isLarge(history.getSerializedSize()) && load != null;
     phase = Phase.RUNNING;
     var told = history.toBuilder();
     if (load != null && load.hasUntil() && predatesNotes) {
       told.setRewindTo(Math.min(load.getUntil(), history.getUntil()));
     }
-    long at = history.getCheckpoint().getAt();
+    long at = checkpoint.getAt();
     skipCheckpoint =
         damage -> {
           LOG.warn("{}: the checkpoint at event {} is damaged, so it is skipped", id, at, damage);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * interpreter's own objects. The codec handles records by itself.
  */
 final class Checkpoints implements HostObjects {
-  /** The most that a home stores of one checkpoint. */
+  /** A larger checkpoint is compressed, or else cut into {@link CheckpointPieces}. */
   static final int MAX_BYTES = 10 << 20;
 
   /** A message's index in this list is its tag in checkpoints, so add only at the end. */

@@ -40,7 +40,7 @@ public final class Execution {
   /** Bounds a slice in which most moves add no event. */
   private static final int SLICE_MOVES = 10 * CHECKPOINT_EVENTS;
 
-  /** A workflow that gets no checkpoint in this many events is paused. */
+  /** A workflow that holds something unsavable for this many events is paused. */
   private static final int MAX_UNSAVED_EVENTS = 9 * CHECKPOINT_EVENTS;
 
   /**
@@ -82,6 +82,8 @@ public final class Execution {
   /** That of its checkpoints. It is the latest as soon as every node can read that. */
   private final Edition edition;
 
+  private final int maxCheckpointBytes;
+
   /** Why the last checkpoint could not be taken, if that may pause the workflow. */
   private @Nullable String whyUnsaved;
 
@@ -113,8 +115,10 @@ public final class Execution {
       JournalTail journal,
       KnownCalls calls,
       ProgramLog log,
-      Edition edition) {
+      Edition edition,
+      int maxCheckpointBytes) {
     this.log = log;
+    this.maxCheckpointBytes = maxCheckpointBytes;
     this.edition = edition;
     pauseAt = (journal.sinceCheckpoint() / MAX_UNSAVED_EVENTS + 1) * MAX_UNSAVED_EVENTS;
     this.program = program;
@@ -151,7 +155,8 @@ public final class Execution {
             JournalTail.of(history),
             calls,
             log,
-            edition);
+            edition,
+            Math.max(Checkpoints.MAX_BYTES, history.getMaxCheckpointBytes()));
     execution.rewindTo = history.hasRewindTo() ? history.getRewindTo() : -1;
     return execution;
   }
@@ -321,7 +326,8 @@ public final class Execution {
           journal.before(event),
           calls.detachedCopy(),
           log.before(event),
-          edition);
+          edition,
+          maxCheckpointBytes);
     } catch (DamagedCheckpoint _) {
       return null;
     }
@@ -463,7 +469,8 @@ public final class Execution {
             journal.before(event),
             calls.detachedCopy(),
             log,
-            edition);
+            edition,
+            maxCheckpointBytes);
     copy.start();
     return new Rehearsal(copy.interpreter, copy.calls, copy.journal);
   }
@@ -592,11 +599,16 @@ public final class Execution {
     }
     try {
       var state = Frames.metered(() -> Checkpoints.save(interpreter, edition));
-      if (state.size() > Checkpoints.MAX_BYTES) {
+      if (state.size() > maxCheckpointBytes) {
         progress.setWarning(
             "No checkpoint was taken, since the branches hold %d bytes. Keep less across waits."
                 .formatted(state.size()));
-        boundReplay(progress.getWarning(), false);
+        whyUnsaved =
+            null; // Its size is within a workflow's limits, so it must not need an operator.
+        return;
+      }
+      if (!isWorthStoring(state)) {
+        whyUnsaved = null;
         return;
       }
       if (journal.length() >= TRIED_FROM_EVENTS) {
@@ -605,9 +617,11 @@ public final class Execution {
       checkpoint = Checkpoint.newBuilder().setAt(journal.length()).setState(state).build();
     } catch (UnsavableException | DamagedCheckpointException | Halt e) {
       progress.setWarning(String.valueOf(e.getMessage()));
-      boundReplay(
-          progress.getWarning(),
-          e instanceof UnsavableException unsavable && !unsavable.isTooLarge());
+      if (e instanceof UnsavableException unsavable && unsavable.isTooLarge()) {
+        whyUnsaved = null;
+      } else {
+        boundReplay(progress.getWarning(), e instanceof UnsavableException);
+      }
       return;
     }
     progress.setCheckpoint(checkpoint);
@@ -620,10 +634,16 @@ public final class Execution {
     }
   }
 
+  /** Spaces out checkpoints in pieces, so that they add no more to the log than whole ones. */
+  private boolean isWorthStoring(ByteString state) {
+    long intervals = Math.ceilDiv(state.size(), Checkpoints.MAX_BYTES);
+    return intervals <= 1 || journal.sinceCheckpoint() >= intervals * interval();
+  }
+
   /**
-   * Notes a checkpoint that failed.
+   * Notes a checkpoint that failed over something else than its size.
    *
-   * @param cheap whether it failed over one object, and not over its size or its time
+   * @param cheap whether it failed over one object, and not over its time or its restore
    */
   private void boundReplay(String why, boolean cheap) {
     // Until the upgrade is done, the latest edition may yet save what this one cannot.

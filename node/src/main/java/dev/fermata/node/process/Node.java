@@ -168,7 +168,13 @@ final class Node {
           var callTransport = tracing == null ? http : tracing.around(http);
           var lane =
               new Lane(
-                  nodeState, index, loop, network, logs, callTransport, containment.forLane(loop));
+                  nodeState,
+                  index,
+                  loop,
+                  network,
+                  logs,
+                  callTransport,
+                  containment.forLane(loop, threads.loops().size()));
           if (index == 0) {
             lane.announceSuspects(containment.suspects());
           }

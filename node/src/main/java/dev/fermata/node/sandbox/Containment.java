@@ -22,6 +22,12 @@ public final class Containment implements Watchdog.Listener {
   /** On a small heap the limit is this fraction of it instead. */
   private static final int HEAP_DIVISOR = 16;
 
+  /**
+   * A lane may always have two runs. If each holds a checkpoint of this fraction of the lane's part
+   * of the heap, they stay within what active runs may overdraw.
+   */
+  private static final int CHECKPOINT_DIVISOR = 8;
+
   private final MeterRegistry registry;
   private final CrashRecord record;
   private final Counter crashes;
@@ -47,9 +53,11 @@ public final class Containment implements Watchdog.Listener {
   }
 
   /** Call this on the lane's own thread. */
-  public Isolation forLane(Executor lane) {
-    long maxBytes = Math.min(MAX_LANE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
-    return new Isolation(watchdog.guard(), pool.forLane(lane), maxBytes);
+  public Isolation forLane(Executor lane, int lanes) {
+    long heap = Runtime.getRuntime().maxMemory();
+    long maxBytes = Math.min(MAX_LANE_BYTES, heap / HEAP_DIVISOR);
+    return new Isolation(
+        watchdog.guard(), pool.forLane(lane), maxBytes, heap / lanes / CHECKPOINT_DIVISOR);
   }
 
   public Watchdog watchdog() {

@@ -2,23 +2,20 @@ package dev.fermata.verification.known;
 
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
+import java.time.Duration;
 
-/** Is within every limit of the table, and holds 12 MB that cannot be compressed. */
+/** Is within every limit of the table, and holds more than any checkpoint can. */
 final class Hoarder {
   record None() {}
 
   @Workflow
   static int hoard(Flow flow, None none) {
-    var noise = new long[1_500_000];
-    long next = 1;
-    for (int i = 0; i < noise.length; i++) {
-      next = next * 6364136223846793005L + 1442695040888963407L;
-      noise[i] = next;
-    }
+    var large = new byte[65 << 20];
     var own = flow.privateChannel(None.class);
     for (int i = 0; i < 12_000; i++) {
       var _ = flow.tryTake(own);
     }
-    return noise.length;
+    flow.sleep(Duration.ofMinutes(1));
+    return large.length;
   }
 }

@@ -43,19 +43,23 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug(number = 63, failsWith = "why it waits for an operator")
-  void aLongWorkflowCommitsByItselfHoweverMuchItHolds() {
+  @KnownBug(number = 63, failsWith = "events that one resumption replayed")
+  void aLongHistoryIsNotReplayedFromItsStartThoughTheWorkflowHoldsOver64MiB() {
     var cluster = new SoloCluster(1, 1, Shard.Settings.DEFAULT, _ -> (_, _) -> {});
     var jar = Program.pack(List.of(Hoarder.class));
     cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
     var client = cluster.lane().clientService();
     cluster.<Status>done(
         then -> client.start("w", "hoard", ByteString.copyFromUtf8("{}"), "", then));
-    cluster.scheduler().runFor(60_000);
+    cluster.scheduler().runFor(10_000);
+    cluster.failOver();
+    cluster.scheduler().runFor(120_000);
 
     Status status = cluster.done(then -> client.status("w", 0, then));
-    assertThat(status.getPaused().getReason()).as("why it waits for an operator").isEmpty();
     assertThat(status.getEnding().getCommitted()).isTrue();
+    assertThat(status.getMostReplayed())
+        .as("events that one resumption replayed")
+        .isLessThanOrEqualTo(10_000);
   }
 
   @Test

@@ -47,7 +47,7 @@ final class Holders {
     return List.of(value == NAMED.value(), timeout == PING.timeout(), retry == Retry.standard());
   }
 
-  /** Holds more than a checkpoint can, even compressed. */
+  /** Holds more than one piece of a checkpoint can, even compressed. */
   @Workflow
   static int hoardNoise(Flow flow, None none) {
     var noise = new long[1_400_000];
@@ -57,7 +57,16 @@ final class Holders {
       noise[i] = next;
     }
     poll(flow);
-    return noise.length;
+    flow.sleep(Duration.ofMinutes(1));
+    return noise[noise.length - 1] == next ? noise.length : -1;
+  }
+
+  /** Holds more than any checkpoint can. */
+  @Workflow
+  static int hoardMore(Flow flow, None none) {
+    var large = new byte[65 << 20];
+    poll(flow);
+    return large.length;
   }
 
   /** A restore would need the view before it has filled the list. */

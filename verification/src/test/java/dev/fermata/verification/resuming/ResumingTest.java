@@ -125,21 +125,34 @@ class ResumingTest {
     assertThat(run.resultJson()).isEqualTo("[true,true,true]");
   }
 
-  @Test
-  void aLongHistoryIsNotReplayedFromItsStartHoweverMuchTheWorkflowHolds() {
-    var cluster = running("hoard");
+  @ParameterizedTest
+  @ValueSource(strings = {"hoard", "hoardNoise"})
+  void aLongHistoryIsNotReplayedFromItsStartHoweverMuchTheWorkflowHolds(String type) {
+    var cluster = running(type);
     cluster.failOver();
     cluster.scheduler().runFor(120_000);
 
     Status status = cluster.done(then -> cluster.lane().clientService().status("w", 0, then));
     assertThat(status.getEnding().getCommitted()).isTrue();
+    assertThat(status.getResumes()).isPositive();
+    assertThat(status.getEnding().getResult().toStringUtf8()).isNotEqualTo("-1");
     assertThat(status.getMostReplayed())
         .as("events that one resumption replayed")
         .isLessThanOrEqualTo(10_000);
   }
 
+  @Test
+  void aWorkflowThatHoldsTooMuchForAnyCheckpointCommitsByItself() {
+    var cluster = running("hoardMore");
+    cluster.scheduler().runFor(120_000);
+
+    Status status = cluster.done(then -> cluster.lane().clientService().status("w", 0, then));
+    assertThat(status.getPaused().getReason()).as("why it waits for an operator").isEmpty();
+    assertThat(status.getEnding().getCommitted()).isTrue();
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"hoardNoise", "report", "tangle"})
+  @ValueSource(strings = {"report", "tangle"})
   void anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed(String type) {
     var cluster = running(type);
     var client = cluster.lane().clientService();

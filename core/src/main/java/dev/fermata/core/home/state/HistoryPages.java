@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Splits a workflow's history into pages, for workers and for inspection, so that messages and
  * tasks stay bounded. The first page has the start and the checkpoint. Segments follow, and answers
  * come last, so they include every answer that the events depend on. Merged in order, the pages are
- * the whole history.
+ * the whole history. A checkpoint in pieces takes a page for each, and is given only to workers.
  */
 public final class HistoryPages {
   /** A page ends with the checkpoint, the segment or the answer that takes it past this. */
@@ -31,7 +31,10 @@ public final class HistoryPages {
         Math.min(workflow.journal().length(), load.hasUntil() ? load.getUntil() : Long.MAX_VALUE);
     long limit = load.hasCheckpointBefore() ? load.getCheckpointBefore() - 1 : Long.MAX_VALUE;
     return begin(
-        workflow, workflow.journal().readCheckpoint(Math.min(until, limit), page), until, page);
+        workflow,
+        workflow.journal().readCheckpoint(Math.min(until, limit), true, page),
+        until,
+        page);
   }
 
   public static Extracted extract(@Nullable WorkflowState workflow, Extract asked) {
@@ -69,7 +72,7 @@ public final class HistoryPages {
     }
     long length = workflow.journal().length();
     long most = asked.getMostEvents() == 0 ? length : asked.getMostEvents();
-    long from = length > most ? workflow.journal().readCheckpoint(length, page) : 0;
+    long from = length > most ? workflow.journal().readCheckpoint(length, false, page) : 0;
     return begin(workflow, from, Math.min(length, from + most), page);
   }
 
@@ -81,6 +84,13 @@ public final class HistoryPages {
 
   private static @Nullable HistoryCursor fill(
       WorkflowState workflow, HistoryCursor cursor, History.Builder page) {
+    if (cursor.getCheckpointPiece() > 0) {
+      workflow.journal().readPiece(cursor.getEvent(), cursor.getCheckpointPiece(), page);
+    }
+    int nextPiece = page.getCheckpoint().getPiece() + 1;
+    if (nextPiece < page.getCheckpoint().getPieces()) {
+      return cursor.toBuilder().setCheckpointPiece(nextPiece).build();
+    }
     long bytes = page.getCheckpoint().getState().size();
     long until = Math.min(cursor.getUntil(), workflow.journal().length());
     long event = cursor.getEvent();
@@ -98,7 +108,7 @@ public final class HistoryPages {
       bytes += next.getSerializedSize();
     }
     if (event < until || answer < calls.answerCount()) {
-      return cursor.toBuilder().setEvent(event).setAnswer(answer).build();
+      return cursor.toBuilder().clearCheckpointPiece().setEvent(event).setAnswer(answer).build();
     }
     calls.addOpenCalls(page);
     return null;

@@ -23,6 +23,13 @@ import java.util.Objects;
  */
 final class Journal {
   private static final int MAX_CHECKPOINTS = 32;
+
+  /** Large checkpoints are thinned out sooner, once they have this many pieces in all. */
+  private static final int MAX_PIECES = 128;
+
+  /** A piece's number is added to its checkpoint's key, above the bits of any event's number. */
+  private static final int PIECE_SHIFT = 40;
+
   private static final int MAX_TAIL_BYTES = 2 << 10;
 
   private final Store store;
@@ -60,6 +67,9 @@ final class Journal {
   void append(Progress progress) {
     var segment = progress.getSegment();
     invariant(segment.getFrom() <= length, "%s: a gap in the journal at %d", workflow, length);
+    if (isLastUnfinished() && !continuesLast(progress.getCheckpoint())) {
+      drop(checkpoints.size() - 1); // Its worker was lost between two pieces.
+    }
     cut(segment.getFrom());
     if (segment.getCount() > 0) {
       tail = tail.concat(segment.getEvents());
@@ -78,21 +88,40 @@ final class Journal {
   }
 
   /**
-   * Adds the newest checkpoint at or before {@code limit} to the history. Returns its event number,
-   * or 0 if there is none.
+   * Adds the newest checkpoint at or before {@code limit} to the history, or its first piece.
+   * Returns its event number, or 0 if there is none.
+   *
+   * @param inPieces whether one that is stored in pieces will do
    */
-  long readCheckpoint(long limit, History.Builder history) {
+  long readCheckpoint(long limit, boolean inPieces, History.Builder history) {
     for (var checkpoint : checkpoints.reversed()) {
-      if (checkpoint.getAt() <= limit) {
-        var state = store.get(Table.CHECKPOINTS.key(workflow, checkpoint.getAt()));
-        history.setCheckpoint(
-            Checkpoint.newBuilder()
-                .setAt(checkpoint.getAt())
-                .setState(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(state))));
+      if (checkpoint.getAt() <= limit
+          && checkpoint.getMissing() == 0
+          && (inPieces || checkpoint.getPieces() == 0)) {
+        history.setCheckpoint(read(checkpoint, 0));
         return checkpoint.getAt();
       }
     }
     return 0;
+  }
+
+  /** Adds a further piece of a checkpoint to the history, unless that has been dropped since. */
+  void readPiece(long at, int piece, History.Builder history) {
+    for (var checkpoint : checkpoints) {
+      if (checkpoint.getAt() == at && piece < storedPieces(checkpoint)) {
+        history.setCheckpoint(read(checkpoint, piece));
+      }
+    }
+  }
+
+  private Checkpoint read(CheckpointRef checkpoint, int piece) {
+    var state = store.get(keyOf(checkpoint.getAt(), piece));
+    return Checkpoint.newBuilder()
+        .setAt(checkpoint.getAt())
+        .setPieces(checkpoint.getPieces())
+        .setPiece(piece)
+        .setState(UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(state)))
+        .build();
   }
 
   Segment segmentWith(long event) {
@@ -160,22 +189,48 @@ final class Journal {
   }
 
   /**
-   * Stores a checkpoint. The previous one is kept only if the space was observed after it, since a
-   * rewind only goes back to an observation.
+   * Stores a checkpoint, or a piece of one. Once it is complete, the previous one is kept only if
+   * the space was observed after it, since a rewind only goes back to an observation.
    */
   private void addCheckpoint(Checkpoint checkpoint) {
-    if (!checkpoints.isEmpty()) {
-      var last = checkpoints.getLast();
-      if (!last.getObserved() || last.getAt() == checkpoint.getAt()) {
-        drop(checkpoints.size() - 1);
-      }
+    if (continuesLast(checkpoint)) {
+      checkpoints.removeLast();
+    } else if (checkpoint.getPiece() > 0) {
+      return; // The pieces before it are gone, as after a migration.
+    } else if (!checkpoints.isEmpty() && checkpoints.getLast().getAt() == checkpoint.getAt()) {
+      drop(checkpoints.size() - 1);
+    }
+    int missing = Math.max(0, checkpoint.getPieces() - checkpoint.getPiece() - 1);
+    if (missing == 0 && !checkpoints.isEmpty() && !checkpoints.getLast().getObserved()) {
+      drop(checkpoints.size() - 1);
     }
     store.put(
-        Table.CHECKPOINTS.key(workflow, checkpoint.getAt()), checkpoint.getState().toByteArray());
-    checkpoints.add(CheckpointRef.newBuilder().setAt(checkpoint.getAt()).build());
-    if (checkpoints.size() > MAX_CHECKPOINTS) {
+        keyOf(checkpoint.getAt(), checkpoint.getPiece()), checkpoint.getState().toByteArray());
+    checkpoints.add(
+        CheckpointRef.newBuilder()
+            .setAt(checkpoint.getAt())
+            .setPieces(checkpoint.getPieces())
+            .setMissing(missing)
+            .build());
+    while (missing == 0 && hasTooManyCheckpoints()) {
       drop(leastUsefulCheckpoint());
     }
+  }
+
+  private boolean isLastUnfinished() {
+    return !checkpoints.isEmpty() && checkpoints.getLast().getMissing() > 0;
+  }
+
+  private boolean continuesLast(Checkpoint piece) {
+    return isLastUnfinished()
+        && piece.getAt() == checkpoints.getLast().getAt()
+        && piece.getPieces() == checkpoints.getLast().getPieces()
+        && piece.getPiece() == storedPieces(checkpoints.getLast());
+  }
+
+  private boolean hasTooManyCheckpoints() {
+    int pieces = checkpoints.stream().mapToInt(CheckpointRef::getPieces).sum();
+    return checkpoints.size() > (pieces > MAX_PIECES ? 2 : MAX_CHECKPOINTS);
   }
 
   private int leastUsefulCheckpoint() {
@@ -193,6 +248,17 @@ final class Journal {
   }
 
   private void drop(int index) {
-    store.delete(Table.CHECKPOINTS.key(workflow, checkpoints.remove(index).getAt()));
+    var checkpoint = checkpoints.remove(index);
+    for (int piece = 0; piece < storedPieces(checkpoint); piece++) {
+      store.delete(keyOf(checkpoint.getAt(), piece));
+    }
+  }
+
+  private static int storedPieces(CheckpointRef checkpoint) {
+    return Math.max(1, checkpoint.getPieces() - checkpoint.getMissing());
+  }
+
+  private byte[] keyOf(long at, int piece) {
+    return Table.CHECKPOINTS.key(workflow, at + ((long) piece << PIECE_SHIFT));
   }
 }

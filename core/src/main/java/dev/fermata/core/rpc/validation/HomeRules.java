@@ -51,7 +51,9 @@ final class HomeRules {
   }
 
   private static void check(HistoryCursor cursor) {
-    require(cursor.getEvent() >= 0 && cursor.getAnswer() >= 0, "a page begins before its history");
+    require(
+        cursor.getEvent() >= 0 && cursor.getAnswer() >= 0 && cursor.getCheckpointPiece() >= 0,
+        "a page begins before its history");
   }
 
   static void check(Wake wake) {
@@ -83,6 +85,7 @@ final class HomeRules {
     require(
         !verdict.hasCheckpoint() || verdict.getCheckpoint().getAt() == verdict.getUntil(),
         "a checkpoint is not at the end of its journal");
+    require(verdict.getCheckpoint().getPieces() == 0, "its checkpoint is only a piece");
   }
 
   private static void check(Progress progress) {
@@ -93,6 +96,11 @@ final class HomeRules {
         !progress.hasCheckpoint()
             || progress.getCheckpoint().getAt() == segment.getFrom() + segment.getCount(),
         "a checkpoint is not at the end of its segment");
+    int piece = progress.getCheckpoint().getPiece();
+    int pieces = progress.getCheckpoint().getPieces();
+    require(
+        pieces == 0 ? piece == 0 : piece >= 0 && piece < pieces && segment.getCount() == 0,
+        "a piece of a checkpoint is misnumbered, or comes with events");
     require(progress.getMalformed().getCount() >= 0, "it passed over less than nothing");
     checkIntents(progress.getIntentsList());
   }
