@@ -54,7 +54,12 @@ record Requests(Nodes nodes) {
     }
   }
 
+  /** Refuses half a surrogate pair, which would become a question mark and join two ids in one. */
   static String encode(String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException(
+          "An id or a name holds half of a surrogate pair, which is not Unicode.");
+    }
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 }

@@ -1,6 +1,7 @@
 package dev.fermata.client;
 
 import dev.fermata.api.Channel;
+import dev.fermata.client.json.Spellings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +27,21 @@ public final class Transaction {
     return this;
   }
 
-  /** Adds a take of so many copies of one tuple, from a channel that a program declares. */
+  /**
+   * Adds a take of so many copies of one tuple, from a channel that a program declares. A record
+   * that a read or the change feed has returned finds its tuple, however that is spelled. Any other
+   * is compared as the JSON that Java writes for it.
+   */
   public <T extends Record> Transaction take(Channel<T> channel, T tuple, long count) {
-    return take(channel.name(), channel.key(), tuple, count);
+    var stored = Spellings.storedFormOf(tuple);
+    boolean isUnit = tuple.getClass().getRecordComponents().length == 0;
+    if (stored == null && !isUnit) {
+      return take(channel.name(), channel.key(), tuple, count);
+    }
+    Object exactly = stored == null ? tuple : stored;
+    takes.add(
+        Map.of("channel", channel.name(), "key", channel.key(), "exactly", exactly, "count", count));
+    return this;
   }
 
   /** Adds a put of so many copies of a tuple. */

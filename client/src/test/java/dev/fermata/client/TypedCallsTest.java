@@ -53,6 +53,14 @@ class TypedCallsTest {
   }
 
   @Test
+  void anIdThatEndsInHalfAnEmojiIsRefused() {
+    commit(JSON);
+    assertThatThrownBy(() -> client.transact("gift-" + (char) 0xD83C, new Transaction()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("surrogate");
+  }
+
+  @Test
   void aResultMayBeGenericOrPrimitive() {
     commit("[" + JSON + "]");
     assertThat(client.status("a").result(new TypeReference<List<Invoice>>() {}))
