@@ -40,7 +40,8 @@ public final class Transaction {
     }
     Object exactly = stored == null ? tuple : stored;
     takes.add(
-        Map.of("channel", channel.name(), "key", channel.key(), "exactly", exactly, "count", count));
+        Map.of(
+            "channel", channel.name(), "key", channel.key(), "exactly", exactly, "count", count));
     return this;
   }
 

@@ -68,8 +68,10 @@ final class CarriedFields {
   private final OwnChannels channels;
   private final ChannelTypes types;
   private final Encoding encoding;
+  private final ByteString input;
 
-  CarriedFields(OwnChannels channels, ChannelTypes types, Encoding encoding) {
+  CarriedFields(OwnChannels channels, ChannelTypes types, Encoding encoding, ByteString input) {
+    this.input = input;
     this.channels = channels;
     this.types = types;
     this.encoding = encoding;
@@ -96,7 +98,11 @@ final class CarriedFields {
             matching.asked().isEmpty()
                 ? types.takenFrom(want.channel().getName())
                 : List.<Class<?>>of(recordOf(matching, pick.getWant()));
-        records.forEach(it -> taken(branch, want.channel(), it, pick.getTuple(), pick.getCopies()));
+        for (var record : records) {
+          var tuple =
+              matching.asked().isEmpty() ? asGiven(pick.getTuple(), record) : pick.getTuple();
+          taken(branch, want.channel(), record, tuple, pick.getCopies());
+        }
       }
     }
   }
@@ -170,6 +176,16 @@ final class CarriedFields {
         });
     Budget.TUPLE_BYTES.check(restored.stream().mapToLong(it -> it.getTuple().size()).sum());
     return restored;
+  }
+
+  /** A consumer's tuple, with the key that was added to it if the record reads that. */
+  private ByteString asGiven(ByteString stored, Class<?> record) {
+    boolean readsKey =
+        encoding.isAtLeast(Encoding.V3)
+            && UnknownFields.areIn(stored, record, encoding)
+            && !UnknownFields.without(stored, record, encoding)
+                .equals(UnknownFields.without(input, record, encoding));
+    return readsKey ? input : stored;
   }
 
   private void taken(int branch, ChannelId from, Class<?> record, ByteString tuple, long copies) {

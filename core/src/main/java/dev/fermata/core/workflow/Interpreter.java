@@ -116,7 +116,7 @@ final class Interpreter {
   }
 
   CarriedFields carriedFields() {
-    return new CarriedFields(channels, channelTypes, encoding());
+    return new CarriedFields(channels, channelTypes, encoding(), start().getInput());
   }
 
   Queues queues() {

@@ -51,6 +51,21 @@ class TriggersTest {
   }
 
   @Test
+  void anInputThatWasGivenItsKeyKeepsItsOtherFieldsWhenItIsPutUnchanged() {
+    define("{'kind': 'consumer', 'type': 'forward', 'channel': 'jobs', 'keyField': 'name'}");
+    put("jobs", "ann", "{'seconds': 1, 'note': 'x'}", 1);
+    put("jobs", "bob", "{'name': 'other', 'seconds': 1, 'note': 'y'}", 1);
+    put("jobs", "cy", "{'seconds': 1}", 1);
+    pass(Duration.ofSeconds(20));
+
+    assertThat(tuples("forwarded"))
+        .containsExactlyInAnyOrder(
+            json("{'name': 'ann', 'seconds': 1, 'note': 'x'}"),
+            json("{'name': 'bob', 'seconds': 1, 'note': 'y'}"),
+            json("{'name': 'cy', 'seconds': 1}"));
+  }
+
+  @Test
   void aConsumerKeepsItsLimitThroughFailoversAndConsumesEachCopyOnce() {
     define("{" + CONSUMER + ", 'limit': 3}");
     for (int i = 0; i < 10; i++) {
