@@ -12,15 +12,18 @@ Stuck attempts with a part at a healthy shard therefore use up that shard's rese
 
 ## Fix
 
-None. It was found too late to try one. An attempt could be charged only to the shards that have yet to answer it. The reserve for holds, which is also kept by home and shard, may need the same.
+An attempt's whole charge counts against the shards that it waits for: those whose votes are due, or which have not yet settled it. While it waits for none, all of its shards share the charge.
+So stuck attempts fill only the dead shard's reserve, and then no further attempt with a part there is let in.
+
+The reserve for holds needs no change. An attempt asks a shard without a leader first and alone, and one that already has holds is aborted after a timeout, which releases them.
 
 ## Test
 
-`StuckCommitsTest.alsoIfTheyHaveAPartAtTheHealthyShardToo`, which is expected to fail. The same case passes if the stuck commits need only the dead shard.
+`StuckCommitsTest.alsoIfTheyHaveAPartAtTheHealthyShardToo` failed before the fix. `alsoIfTheHealthyShardHasAlreadyGrantedTheirHolds` lets the shard die amid the commits, with the memory for holds spent too.
 
 ## Cost
 
-None.
+A little bookkeeping for each vote. No format or protocol changed.
 
 ## Review
 

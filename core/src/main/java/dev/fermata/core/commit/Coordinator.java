@@ -16,11 +16,13 @@ import dev.fermata.core.schema.Decisions;
 import dev.fermata.core.schema.Forget;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Inquiry;
+import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -43,18 +45,25 @@ public final class Coordinator {
     final Attempt attempt;
     final long beganAtMillis;
 
-    /** The size of the ending that the workflow holds meanwhile, if this leader has seen it. */
-    final int endingBytes;
+    /** Its memory, with the ending that the workflow holds meanwhile if this leader has seen it. */
+    final long bytes;
+
+    /** The shards that it waits for, or else all of its own. They share its charge equally. */
+    List<Integer> chargedTo = List.of();
 
     @Nullable PreparePhase prepare;
     @Nullable Decision decision;
     int unsettledShards;
 
     OpenCommit(Attempt attempt, int endingBytes, long beganAtMillis) {
-      this.endingBytes = endingBytes;
+      this.bytes = endingBytes + attempt.getPartsList().stream().mapToLong(Coordinator::bytesOf).sum();
       this.attempt = attempt;
       this.beganAtMillis = beganAtMillis;
       this.unsettledShards = attempt.getPartsCount();
+    }
+
+    List<Integer> shards() {
+      return attempt.getPartsList().stream().map(Part::getShard).toList();
     }
   }
 
@@ -177,7 +186,10 @@ public final class Coordinator {
     return named;
   }
 
-  /** Whether there is memory for another attempt with a part at this shard. */
+  /**
+   * Whether there is memory for another attempt with a part at this shard. Attempts count only
+   * against the shards that hold them up, so those that a dead shard keeps open stop no others.
+   */
   public boolean hasRoomAt(int shard) {
     return !memory.isSpent() || bytesByShard.getOrDefault(shard, 0L) < memory.reserve();
   }
@@ -274,7 +286,8 @@ public final class Coordinator {
 
   private OpenCommit track(Attempt attempt, int endingBytes) {
     var open = new OpenCommit(attempt, endingBytes, loop.millis());
-    charge(open, 1);
+    memory.add(open.bytes);
+    chargeTo(open, open.shards());
     var earlier = openCommits.put(attempt.getId(), open);
     invariant(earlier == null, "attempt %s was begun twice", attempt.getId());
     workflows.merge(attempt.getContender().getWorkflow(), 1, Integer::sum);
@@ -282,19 +295,26 @@ public final class Coordinator {
     return open;
   }
 
-  private void charge(OpenCommit open, int sign) {
-    for (var part : open.attempt.getPartsList()) {
-      long entries = (long) part.getClaimsCount() + part.getDeltasCount();
-      long ownBytes = PART_BYTES + ENTRY_BYTES * entries + part.getSerializedSize();
-      long bytes = sign * (ownBytes + open.endingBytes / open.attempt.getPartsCount());
-      bytesByShard.merge(part.getShard(), bytes, Long::sum);
-      memory.add(bytes);
+  private static long bytesOf(Part part) {
+    long entries = (long) part.getClaimsCount() + part.getDeltasCount();
+    return PART_BYTES + ENTRY_BYTES * entries + part.getSerializedSize();
+  }
+
+  private void chargeTo(OpenCommit open, List<Integer> shards) {
+    for (int shard : open.chargedTo) {
+      bytesByShard.merge(shard, -open.bytes / open.chargedTo.size(), Long::sum);
+    }
+    open.chargedTo = shards;
+    for (int shard : shards) {
+      bytesByShard.merge(shard, open.bytes / shards.size(), Long::sum);
     }
   }
 
   private void startPreparing(OpenCommit open, boolean inherited) {
     open.prepare =
-        new PreparePhase(open.attempt, inherited, router, positions, it -> decide(open, it));
+        new PreparePhase(open.attempt, inherited, router, positions,
+            awaited -> chargeTo(open, awaited.isEmpty() ? open.shards() : awaited),
+            it -> decide(open, it));
     ticking.add(open);
     open.prepare.prepare();
   }
@@ -312,17 +332,19 @@ public final class Coordinator {
     invariant(open.decision == null, "an attempt was decided twice, lastly as %s", decision);
     stopPreparing(open);
     open.decision = decision;
+    chargeTo(open, open.shards());
     open.attempt
         .getPartsList()
         .forEach(part -> senderOf(part.getShard()).send(decision, part.getDeltasCount()));
   }
 
-  private void onSettled(AttemptId id) {
+  private void onSettled(AttemptId id, int shard) {
     var open = Objects.requireNonNull(openCommits.get(id));
     invariant(open.decision != null, "attempt %s was settled before its decision", id);
+    chargeTo(open, open.chargedTo.stream().filter(other -> other != shard).toList());
     if (--open.unsettledShards == 0) {
       openCommits.remove(id);
-      charge(open, -1);
+      memory.add(-open.bytes);
       workflows.computeIfPresent(
           open.attempt.getContender().getWorkflow(), (_, n) -> n == 1 ? null : n - 1);
       forgettable.addAttempts(id);
@@ -330,7 +352,7 @@ public final class Coordinator {
   }
 
   private DecisionSender senderOf(int shard) {
-    return senders.computeIfAbsent(shard, _ -> new DecisionSender(shard, router, this::onSettled));
+    return senders.computeIfAbsent(shard, _ -> new DecisionSender(shard, router, id -> onSettled(id, shard)));
   }
 
   private static void stopPreparing(OpenCommit open) {

@@ -35,6 +35,7 @@ final class PreparePhase {
   private final Attempt attempt;
   private final Router router;
   private final Sequencer positions;
+  private final Consumer<List<Integer>> onAwaiting;
   private final Consumer<Decide> onDecision;
   private final Map<Integer, PendingRequest> asked = new LinkedHashMap<>();
   private final List<Part> unasked;
@@ -54,17 +55,22 @@ final class PreparePhase {
   private long holdingSince;
   private boolean over;
 
-  /** An {@code inherited} attempt was begun by an earlier leader, and may already have holds. */
+  /**
+   * @param inherited whether an earlier leader began the attempt, so that it may already have holds
+   * @param onAwaiting is told the shards whose votes are due, whenever those change
+   */
   PreparePhase(
       Attempt attempt,
       boolean inherited,
       Router router,
       Sequencer positions,
+      Consumer<List<Integer>> onAwaiting,
       Consumer<Decide> onDecision) {
     this.attempt = attempt;
     this.mayHold = inherited;
     this.router = router;
     this.positions = positions;
+    this.onAwaiting = onAwaiting;
     this.onDecision = onDecision;
     this.unasked = new ArrayList<>(attempt.getPartsList());
   }
@@ -87,6 +93,7 @@ final class PreparePhase {
       int shard = part.getShard();
       asked.put(shard, router.askSpace(shard, request, 0, response -> onVote(shard, response)));
     }
+    onAwaiting.accept(List.copyOf(asked.keySet()));
     // Skip the early fetch while the control group has no leader, since requests for positions
     // cannot be cancelled and would pile up.
     if (unasked.isEmpty() && !router.isLeaderless(Groups.CONTROL)) {
@@ -127,6 +134,7 @@ final class PreparePhase {
       return;
     }
     mayHold = true;
+    onAwaiting.accept(List.copyOf(asked.keySet()));
     latestAccess =
         latestAccess != null && vote.hasLatestAccess()
             ? SerialOrder.later(latestAccess, vote.getLatestAccess())

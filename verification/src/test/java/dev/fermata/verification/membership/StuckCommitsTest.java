@@ -10,7 +10,6 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -32,24 +31,51 @@ class StuckCommitsTest {
   }
 
   @Test
-  @KnownBug(number = 84, failsWith = "the healthy workflow has committed")
   void alsoIfTheyHaveAPartAtTheHealthyShardToo() {
     commitBesideStuckCommitsTo(List.of(healthy.get(0), down));
   }
 
+  @Test
+  void alsoIfTheHealthyShardHasAlreadyGrantedTheirHolds() {
+    deploy();
+    var input = inputOf(List.of(healthy.get(0), down));
+    fleet.kill(nodeOf(down));
+    healthy
+        .subList(0, STUCK)
+        .forEach(id -> lane().clientService().start(id, "copy", input, "", _ -> {}));
+    fleet.scheduler.runFor(50);
+    assertThat(lane().scheduler().memory().used(MemoryBudget.Use.HOLDS)).isPositive();
+    spend(MemoryBudget.Use.ATTEMPTS);
+    spend(MemoryBudget.Use.HOLDS);
+
+    expectAHealthyCommit();
+  }
+
   private void commitBesideStuckCommitsTo(List<String> keys) {
+    deploy();
+    fleet.kill(nodeOf(down));
+    fleet.scheduler.runFor(5_000);
+    spend(MemoryBudget.Use.ATTEMPTS);
+    healthy.subList(0, STUCK).forEach(id -> start(id, keys));
+    fleet.scheduler.runFor(5_000);
+
+    expectAHealthyCommit();
+  }
+
+  private void deploy() {
     var jar = Program.pack(List.of(Copying.class));
     Outcome<Admin.Deployed> deployed =
         fleet.await(then -> fleet.admin(survivor).deploy(jar, Map.of(), then));
     assertThat(deployed).isInstanceOf(Outcome.Done.class);
     fleet.scheduler.runFor(3_000);
-    fleet.kill(nodeOf(down));
-    fleet.scheduler.runFor(5_000);
-    // This stands for the many thousands of commits that it takes on a real heap.
-    lane().scheduler().memory().open(MemoryBudget.Use.ATTEMPTS).add(1L << 40);
-    healthy.subList(0, STUCK).forEach(id -> start(id, keys));
-    fleet.scheduler.runFor(5_000);
+  }
 
+  /** This stands for the many thousands of commits that it takes on a real heap. */
+  private void spend(MemoryBudget.Use use) {
+    lane().scheduler().memory().open(use).add(1L << 40);
+  }
+
+  private void expectAHealthyCommit() {
     var id = healthy.getLast();
     start(id, List.of(id));
     Outcome<Status> status = fleet.await(then -> lane().clientService().status(id, 60_000, then));
@@ -59,8 +85,12 @@ class StuckCommitsTest {
         .isTrue();
   }
 
+  private static ByteString inputOf(List<String> keys) {
+    return ByteString.copyFromUtf8("{\"keys\":[\"" + String.join("\",\"", keys) + "\"]}");
+  }
+
   private void start(String id, List<String> keys) {
-    var input = ByteString.copyFromUtf8("{\"keys\":[\"" + String.join("\",\"", keys) + "\"]}");
+    var input = inputOf(keys);
     Outcome<Status> started =
         fleet.await(then -> lane().clientService().start(id, "copy", input, "", then));
     assertThat(started).isInstanceOf(Outcome.Done.class);
