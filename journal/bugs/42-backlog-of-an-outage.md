@@ -20,7 +20,7 @@ This left the workflows that wait to *read* from the shard, and a backlog that a
 
 ## Cost
 
-A deferred workflow is replayed from its last append. A home with a full backlog refuses all starts, also those that need only healthy shards. No format or protocol changed.
+A deferred workflow is replayed from its last append. A home with a full backlog refused all starts, also those that need only healthy shards, which became [bug 97](97-full-backlog-refuses-bystanders.md). No format or protocol changed.
 
 ## Review
 

@@ -110,6 +110,11 @@ public final class MemoryBudget {
       return used.get(use.ordinal()) / 2 >= share(use);
     }
 
+    /** Whether they have used three times the share, which ends every exception. */
+    public boolean isExhausted() {
+      return used.get(use.ordinal()) / 3 >= share(use);
+    }
+
     public boolean isHalfSpent() {
       return used.get(use.ordinal()) >= share(use) / 2;
     }

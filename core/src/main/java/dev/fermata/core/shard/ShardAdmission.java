@@ -11,9 +11,10 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.tuple.ChannelHashes;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -35,7 +36,7 @@ final class ShardAdmission implements Server {
   private final LaneScheduler scheduler;
   private final Log<?, ?> log;
   private final ToIntFunction<String> flowOfWorkflow;
-  private final BooleanSupplier isBacklogged;
+  private final Predicate<Start> findsNoRoom;
   private final Server leader;
   private boolean closed;
 
@@ -43,9 +44,9 @@ final class ShardAdmission implements Server {
       LaneScheduler scheduler,
       Log<?, ?> log,
       ToIntFunction<String> flowOfWorkflow,
-      BooleanSupplier isBacklogged,
+      Predicate<Start> findsNoRoom,
       Server leader) {
-    this.isBacklogged = isBacklogged;
+    this.findsNoRoom = findsNoRoom;
     this.scheduler = scheduler;
     this.log = log;
     this.flowOfWorkflow = flowOfWorkflow;
@@ -136,7 +137,7 @@ final class ShardAdmission implements Server {
             permit.releasing(reply).accept(OVERLOADED);
           } else if (timeoutMillis > 0
               && priority == Priority.START
-              && isBacklogged.getAsBoolean()) {
+              && findsNoRoom.test(request.getHome().getStart())) {
             scheduler.countRefusal(priority, Cause.BACKLOG);
             permit.releasing(reply).accept(OVERLOADED);
           } else {

@@ -108,6 +108,63 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aBacklogOfCommitsForAShardThatIsDownRefusesNoBystanders() {
+    var down = namesOn(1).findFirst().orElseThrow();
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    var stuck =
+        namesOn(0)
+            .limit(300)
+            .takeWhile(id -> tryToStart(id, "file", filing(down, 30_000)) instanceof Outcome.Done)
+            .toList();
+    assertThat(stuck).hasSizeBetween(100, 299);
+
+    expectOnlyBystandersToGetIn(down);
+  }
+
+  @Test
+  void norDoesOneOfWorkflowsThatWaitToReadFromIt() {
+    startAudits(600);
+    cluster.pass(Duration.ofSeconds(30));
+    var down = namesOn(1).findFirst().orElseThrow();
+    var late = namesOn(0).skip(600).findFirst().orElseThrow();
+    assertThat(tryToStart(late, "audit", report(0, down))).isNotInstanceOf(Outcome.Done.class);
+
+    expectOnlyBystandersToGetIn(down);
+  }
+
+  private void expectOnlyBystandersToGetIn(String down) {
+    var names = namesOn(0).skip(1_000).limit(200).toList();
+    cluster.pass(Duration.ofSeconds(3)); // A census is taken each second.
+    long running = census(0).getRunning();
+    for (var id : names.subList(0, 50)) {
+      cluster.lane().clientService().transact(id, putAt(down), _ -> {});
+      cluster.pass(Duration.ofMillis(20));
+    }
+    for (var id : names.subList(50, 100)) {
+      var _ = tryToStart(id, "lateApprove", report(0, down));
+      cluster.pass(Duration.ofMillis(200));
+    }
+    cluster.pass(Duration.ofSeconds(3));
+    assertThat(census(0).getRunning() - running).as("more that are stuck").isLessThan(15);
+
+    for (var id : names.subList(100, 105)) {
+      start(id, "approve", filing(id, 0));
+      assertThat(results(List.of(id))).containsOnly("approved");
+    }
+    for (var id : names.subList(105, 110)) {
+      cluster.lane().clientService().transact(id, putAt(id), _ -> {});
+      cluster.pass(Duration.ofMillis(20));
+      assertThat(results(List.of(id))).hasSize(1);
+      assertThat(cluster.status(id).getEnding().getCommitted()).isTrue();
+    }
+  }
+
+  private static ByteString putAt(String key) {
+    return ByteString.copyFromUtf8(
+        "{\"put\":[{\"channel\":\"notes\",\"key\":\"" + key + "\",\"tuple\":{}}]}");
+  }
+
+  @Test
   void workflowsWithLargeInputsDoNotStayCached() {
     startSleepers(BYTES);
     cluster.pass(Duration.ofSeconds(60));

@@ -10,6 +10,7 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -51,6 +52,26 @@ class StuckCommitsTest {
     expectAHealthyCommit();
   }
 
+  @Test
+  @KnownBug(number = 97, failsWith = "the start of a workflow for a healthy shard")
+  void aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType() {
+    deploy();
+    fleet.kill(nodeOf(down));
+    fleet.scheduler.runFor(5_000);
+    spend(MemoryBudget.Use.ATTEMPTS);
+    var memory = lane().scheduler().memory();
+    var deferred = MemoryBudget.Use.DEFERRED_WORKFLOWS;
+    memory.open(deferred).add(memory.share(deferred));
+    for (var id : namesOn(true).skip(STUCK + 1).limit(600).toList()) {
+      var _ = tryToStart(id, List.of(down));
+    }
+
+    var id = healthy.getLast();
+    assertThat(tryToStart(id, List.of(id)))
+        .as("the start of a workflow for a healthy shard")
+        .isInstanceOf(Outcome.Done.class);
+  }
+
   private void commitBesideStuckCommitsTo(List<String> keys) {
     deploy();
     fleet.kill(nodeOf(down));
@@ -90,10 +111,11 @@ class StuckCommitsTest {
   }
 
   private void start(String id, List<String> keys) {
-    var input = inputOf(keys);
-    Outcome<Status> started =
-        fleet.await(then -> lane().clientService().start(id, "copy", input, "", then));
-    assertThat(started).isInstanceOf(Outcome.Done.class);
+    assertThat(tryToStart(id, keys)).isInstanceOf(Outcome.Done.class);
+  }
+
+  private Outcome<Status> tryToStart(String id, List<String> keys) {
+    return fleet.await(then -> lane().clientService().start(id, "copy", inputOf(keys), "", then));
   }
 
   private Stream<String> namesOn(boolean theSurvivor) {

@@ -29,16 +29,19 @@ final class DeferredWorkflows {
   /**
    * One workflow that waits.
    *
+   * @param kind see {@link BacklogKinds}
    * @param bytes how much it needs
    * @param readAgain whether a watch of it has fired
    */
-  record Entry(String workflow, int queue, long bytes, boolean readAgain) {}
+  record Entry(String workflow, String kind, int queue, long bytes, boolean readAgain) {}
 
   private final MemoryBudget.Account memory;
+  private final BacklogKinds kinds;
   private final Map<String, Entry> entries = new HashMap<>();
   private final Map<Integer, SequencedSet<String>> queues = new TreeMap<>();
 
-  DeferredWorkflows(MemoryBudget budget) {
+  DeferredWorkflows(MemoryBudget budget, BacklogKinds kinds) {
+    this.kinds = kinds;
     memory = budget.open(MemoryBudget.Use.DEFERRED_WORKFLOWS);
   }
 
@@ -50,7 +53,11 @@ final class DeferredWorkflows {
     if (earlier != null && earlier.queue != entry.queue) {
       remove(id);
     }
-    if (entries.put(id, new Entry(id, entry.queue, entry.bytes, readAgain)) == null) {
+    var replaced = entries.put(id, new Entry(id, entry.kind, entry.queue, entry.bytes, readAgain));
+    kinds.add(entry.kind, 1);
+    if (replaced != null) {
+      kinds.add(replaced.kind, -1);
+    } else {
       queues.computeIfAbsent(entry.queue, _ -> new LinkedHashSet<>()).add(id);
       memory.add(ENTRY_BYTES);
     }
@@ -64,6 +71,7 @@ final class DeferredWorkflows {
     }
     Objects.requireNonNull(queues.get(entry.queue)).remove(workflow);
     memory.add(-ENTRY_BYTES);
+    kinds.add(entry.kind, -1);
     return entry.readAgain;
   }
 
@@ -79,6 +87,10 @@ final class DeferredWorkflows {
 
   boolean isOverdrawn() {
     return !memory.isEmpty() && memory.isOverdrawn();
+  }
+
+  boolean isExhausted() {
+    return memory.isExhausted();
   }
 
   boolean contains(String workflow) {

@@ -88,6 +88,7 @@ public final class HomeLeader implements Home.Listener {
             router.pinger(),
             loop,
             lane.memory(),
+            new BacklogKinds(router),
             coordinator::hasRoomAt,
             this::watchAgain);
     slices = new Slices(loop, lane, shard);
@@ -215,9 +216,9 @@ public final class HomeLeader implements Home.Listener {
     return Flows.of(id, home.workflows.flowOf(id));
   }
 
-  /** Whether so much accepted work waits for memory that new work must be refused. */
-  public boolean isBacklogged() {
-    return scheduler.isBacklogged();
+  /** Whether so much accepted work waits for memory that this start must be refused. */
+  public boolean mustRefuse(Start start) {
+    return scheduler.mustRefuse(start);
   }
 
   public long paused() {

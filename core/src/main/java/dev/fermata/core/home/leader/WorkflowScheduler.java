@@ -43,6 +43,7 @@ final class WorkflowScheduler implements LeaderTask {
 
   private static final class Assignment {
     final String worker;
+    final String kind;
 
     /** The calls whose answers the worker has been sent. */
     final Set<ByteString> sentAnswers = new HashSet<>();
@@ -63,7 +64,8 @@ final class WorkflowScheduler implements LeaderTask {
     long activeAt;
     long timeoutMillis;
 
-    Assignment(String worker, long timeoutMillis) {
+    Assignment(String worker, String kind, long timeoutMillis) {
+      this.kind = kind;
       this.worker = worker;
       this.timeoutMillis = timeoutMillis;
     }
@@ -81,6 +83,7 @@ final class WorkflowScheduler implements LeaderTask {
    */
   private final Map<String, Integer> workers = new LinkedHashMap<>();
 
+  private final BacklogKinds kinds;
   private final DeferredWorkflows deferred;
   private final MemoryBudget.Account memory;
   private final IntPredicate hasRoomToCommit;
@@ -103,10 +106,12 @@ final class WorkflowScheduler implements LeaderTask {
       Pinger pinger,
       Loop loop,
       MemoryBudget budget,
+      BacklogKinds kinds,
       IntPredicate hasRoomToCommit,
       Consumer<String> watchAgain) {
     this.watchAgain = watchAgain;
-    this.deferred = new DeferredWorkflows(budget);
+    this.kinds = kinds;
+    this.deferred = new DeferredWorkflows(budget, kinds);
     this.memory = budget.open(MemoryBudget.Use.WOKEN_WORKFLOWS);
     this.entryMemory = budget.open(MemoryBudget.Use.ASSIGNED_WORKFLOWS);
     this.overflow = new Overflow(workflows);
@@ -154,7 +159,7 @@ final class WorkflowScheduler implements LeaderTask {
    * Sends a start to a worker before the log has it. No further wake follows when it is applied.
    */
   void startEarly(Start start, long nonce, long revision) {
-    var assignment = assign(start.getWorkflow(), revision);
+    var assignment = assign(start.getWorkflow(), start, revision);
     assignment.woken = true;
     var wake = Wake.newBuilder().setWorkflow(start.getWorkflow()).setRevision(revision);
     workerPool.send(assignment.worker, wake.setStart(start).setStartNonce(nonce));
@@ -177,7 +182,7 @@ final class WorkflowScheduler implements LeaderTask {
     }
     var old = remove(id);
     if (old != null) {
-      defer(new DeferredWorkflows.Entry(id, shard, append.getSerializedSize(), old.readAgain));
+      defer(new DeferredWorkflows.Entry(id, old.kind, shard, append.getSerializedSize(), old.readAgain));
     }
     if (mayBeLeftOut(id)) {
       // Its worker would otherwise load it again at once, and come back here.
@@ -192,7 +197,24 @@ final class WorkflowScheduler implements LeaderTask {
         && largeBytes(workflow) > 0;
   }
 
-  boolean isBacklogged() {
+  /** Whether the backlog is full, and has too many like this start. */
+  boolean mustRefuse(Start start) {
+    return isBacklogged() && !hasReserve(kinds.kindOf(start));
+  }
+
+  /** Each kind may have a few entries in a full backlog, so that one which is stuck stops no other. */
+  private boolean hasReserve(String kind) {
+    return (long) kinds.count(kind) * ASSIGNMENT_BYTES < entryMemory.reserve()
+        && !entryMemory.isExhausted()
+        && !deferred.isExhausted();
+  }
+
+  /** Transactions are not worth telling apart until the backlog is full. */
+  private String kindOf(Start start) {
+    return isBacklogged() ? kinds.kindOf(start) : start.getType();
+  }
+
+  private boolean isBacklogged() {
     return deferred.isFull() || (!entryMemory.isEmpty() && entryMemory.isSpent());
   }
 
@@ -229,14 +251,20 @@ final class WorkflowScheduler implements LeaderTask {
     if (!mayAssign(readAgain) && !hasEntry(workflow.id())) {
       leaveOut(workflow.id(), readAgain);
     } else if (mustWait(workflow)) {
-      defer(new DeferredWorkflows.Entry(workflow.id(), TO_RUN, largeBytes(workflow), readAgain));
+      deferRun(workflow, readAgain);
     } else {
       wake(workflow, readAgain);
     }
   }
 
+  private void deferRun(WorkflowState workflow, boolean readAgain) {
+    var kind = kindOf(workflow.start());
+    defer(new DeferredWorkflows.Entry(workflow.id(), kind, TO_RUN, largeBytes(workflow), readAgain));
+  }
+
+  /** A kind whose starts are still let in is kept, since it must be counted to be refused. */
   private void defer(DeferredWorkflows.Entry entry) {
-    if (deferred.isOverdrawn() && !deferred.contains(entry.workflow())) {
+    if (deferred.isOverdrawn() && !deferred.contains(entry.workflow()) && !hasReserve(entry.kind())) {
       leaveOut(entry.workflow(), entry.readAgain());
     } else {
       deferred.add(entry);
@@ -322,6 +350,7 @@ final class WorkflowScheduler implements LeaderTask {
     if (assignment != null) {
       charge(assignment, 0);
       entryMemory.add(-ASSIGNMENT_BYTES);
+      kinds.add(assignment.kind, -1);
       readingAgain -= assignment.readAgain ? 1 : 0;
     }
     return assignment;
@@ -419,7 +448,7 @@ final class WorkflowScheduler implements LeaderTask {
     } else if ((watchesWait || !overflow.isEmpty()) && entryMemory.isSpent()) {
       leaveOut(id, old.readAgain); // It is stuck, so those that were left out get a turn.
     } else if (workflow != null && isLongStuck && mustWait(workflow)) {
-      defer(new DeferredWorkflows.Entry(id, TO_RUN, largeBytes(workflow), old.readAgain));
+      deferRun(workflow, old.readAgain);
     } else {
       wakeIfNeeded(id, old.readAgain);
     }
@@ -432,23 +461,24 @@ final class WorkflowScheduler implements LeaderTask {
 
   private Assignment assign(WorkflowState workflow) {
     boolean isNew = !assignments.containsKey(workflow.id());
-    var assignment = assign(workflow.id(), workflow.revision());
+    var assignment = assign(workflow.id(), workflow.start(), workflow.revision());
     if (isNew) {
       charge(assignment, largeBytes(workflow));
     }
     return assignment;
   }
 
-  private Assignment assign(String id, long revision) {
+  private Assignment assign(String id, Start start, long revision) {
     var assignment = assignments.get(id);
     if (assignment == null) {
       assignment =
-          new Assignment(workerPool.workerFor(id), loop.timings().workflow().remindAfterMillis);
+          new Assignment(workerPool.workerFor(id), kindOf(start), loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
       setReadAgain(assignment, deferred.remove(id));
       assignment.activeAt = loop.millis();
       assignments.put(id, assignment);
       entryMemory.add(ASSIGNMENT_BYTES);
+      kinds.add(assignment.kind, 1);
       workers.computeIfAbsent(assignment.worker, pinger::lostLinks);
     }
     return assignment;

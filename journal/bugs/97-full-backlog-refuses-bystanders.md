@@ -1,0 +1,35 @@
+# 97. A backlog for a dead shard makes its home refuse bystanders
+
+Fixed in part.
+
+## How it showed
+
+Workflows that need none of the missing shards are promised to carry on. But once those that waited for a dead shard had filled a node's share for their ids, their homes answered 429 to every start and transaction,
+until the shard was back. With a heap of 1 GB that takes 32,000 workflows. Nothing was lost.
+
+## Cause
+
+The fix of [bug 42](42-backlog-of-an-outage.md) asked only whether the backlog was full, and not what had filled it.
+
+## Fix
+
+A home counts its backlog by kind (`BacklogKinds`). A workflow's kind is its type. A transaction's is the set of shards that it names, and all that name a shard without a leader are one kind.
+Each kind may have up to 256 runnable workflows in a full backlog. A healthy kind keeps giving those places back, and a stuck one fills them and is then refused. At three times the share, all starts are refused.
+
+## What is left
+
+A workflow of the stuck type is refused even if it would need only healthy shards. Only running it shows which it needs, and by then it has been accepted.
+Accepting all, and leaving them on disk, was considered but not tried: it moves the end from the heap to the disk, and each pass over such a backlog runs every stuck workflow again.
+
+## Test
+
+`MemoryBudgetTest.aBacklogOfCommitsForAShardThatIsDownRefusesNoBystanders` and `norDoesOneOfWorkflowsThatWaitToReadFromIt` failed before the fix.
+`StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` shows what is left, and is expected to fail.
+
+## Cost
+
+While its backlog is full, a home parses each transaction up to twice more. The ids may take three times their share, where it was two and a half. No format or protocol changed.
+
+## Review
+
+The author of the budget noted it as a cost, and a reader of the promises found that it breaks one.
