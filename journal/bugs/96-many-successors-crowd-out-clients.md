@@ -1,7 +1,5 @@
 # 96. Many successors crowd out other clients
 
-Open.
-
 ## How it showed
 
 Three real nodes shared three cores, with heaps of 1 GB and three shards. One workflow was started that does nothing but start 1,000 of its own type after its commit, which is within the limits.
@@ -12,19 +10,27 @@ With two successors in place of 1,000, every put committed.
 
 ## Cause
 
-Not established. By reading, `ChildStarter` bounds the starts in flight by their memory alone, and sends a refused one again as soon as it is refused. Each child that was promised must be started, so a mended program still has to run that backlog.
+The first guess, that refused starts were sent again too fast, was wrong: the start of a child is not refused for load. A profile showed two causes.
+
+- A start is cheap, and the child's run is not. So thousands of children waited for their lanes, as accepted work, which goes before every client's start. That was two thirds of the lanes' time.
+- Parents that found no room in `ChildStarter` were read from the store again and again, 16 MiB in each tick, only to find no room. A new leader also read 256 of them in one task.
 
 ## Fix
 
-None was tried, for lack of time. Pacing the refused starts would be the first thing to try. It is not known whether nodes with more cores suffer too.
+- A child that waits for its lane takes up a place among the starts of its type (`LaneScheduler.submitCausedBy`). So children start no faster than they run, and the backlog stays in the store, as parents.
+  Only waiting for the lane counts. A child that waits for a dead shard or a service holds back nothing.
+- The scan for parents rests while no type that it seeks has room. It, and a new leader's search for active workflows, read 1 MiB at a time.
+
+Each child that was promised is still started, so such a program fills the disk in the end, and a mended one has to work off its backlog.
 
 ## Test
 
-`ReproductionsIT`, which runs `many_successors.py` and expects it to fail. It was only seen with real processes that are short of CPU, so a run that passes is reported as skipped.
+`RunPermitTest.childrenAreStartedNoFasterThanTheLaneRunsThem` and `MemoryBudgetTest.parentsThatFindNoRoomAreNotReadAgainUntilThereIsSome` failed before the fix. The new leader's search has no test of its own.
+`ReproductionsIT` runs `many_successors.py`. In 100 s of that load, 8 of 28 puts had failed. Now none of 82 did, the slowest took 1.8 s, and at most 230 workflows ran.
 
 ## Cost
 
-None.
+On a busy lane, children start later. A scan passes large workflows that it has no use for at 10 MiB a second. No format or protocol changed.
 
 ## Review
 

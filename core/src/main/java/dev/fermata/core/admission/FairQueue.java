@@ -103,6 +103,13 @@ final class FairQueue {
     return null;
   }
 
+  /** Counts one more task of a flow as in progress, until it is {@link #finished}. */
+  Flow occupy(int key) {
+    var flow = flows.computeIfAbsent(key, Flow::new);
+    flow.inProgress++;
+    return flow;
+  }
+
   void finished(Flow flow, int cost) {
     flow.inProgress -= cost;
     if (atShare.remove(flow)) {

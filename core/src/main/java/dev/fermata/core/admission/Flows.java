@@ -44,6 +44,11 @@ public final class Flows {
         : of(part.getClaimsList());
   }
 
+  /** The starts of all children of one type are one flow, so they cannot starve clients' starts. */
+  public static int ofChildren(String type) {
+    return type.hashCode();
+  }
+
   /** A workflow that depends on no channel is a flow of its own. */
   public static int of(String workflow, int flow) {
     return flow == NONE ? workflow.hashCode() : flow;

@@ -147,6 +147,25 @@ public final class LaneScheduler {
     }
   }
 
+  /**
+   * Queues work that is never refused, and that a task of another flow has caused. While it waits,
+   * it takes up a place in that flow's share of the starts. So such tasks start no faster than the
+   * lane gets through what they cause.
+   */
+  public void submitCausedBy(
+      int flowOfStarts, Priority priority, int flow, int bytes, Consumer<Permit> work) {
+    var starts = queues.get(Priority.START.ordinal());
+    var cause = starts.occupy(flowOfStarts);
+    submit(
+        priority,
+        flow,
+        bytes,
+        permit -> {
+          starts.finished(cause, 1);
+          work.accept(permit);
+        });
+  }
+
   /** Runs one slice of long work when the lane has nothing more urgent. It is never refused. */
   public void slice(int flow, Runnable slice) {
     submit(

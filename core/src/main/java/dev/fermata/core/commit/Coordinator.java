@@ -56,7 +56,8 @@ public final class Coordinator {
     int unsettledShards;
 
     OpenCommit(Attempt attempt, int endingBytes, long beganAtMillis) {
-      this.bytes = endingBytes + attempt.getPartsList().stream().mapToLong(Coordinator::bytesOf).sum();
+      this.bytes =
+          endingBytes + attempt.getPartsList().stream().mapToLong(Coordinator::bytesOf).sum();
       this.attempt = attempt;
       this.beganAtMillis = beganAtMillis;
       this.unsettledShards = attempt.getPartsCount();
@@ -312,7 +313,11 @@ public final class Coordinator {
 
   private void startPreparing(OpenCommit open, boolean inherited) {
     open.prepare =
-        new PreparePhase(open.attempt, inherited, router, positions,
+        new PreparePhase(
+            open.attempt,
+            inherited,
+            router,
+            positions,
             awaited -> chargeTo(open, awaited.isEmpty() ? open.shards() : awaited),
             it -> decide(open, it));
     ticking.add(open);
@@ -352,7 +357,8 @@ public final class Coordinator {
   }
 
   private DecisionSender senderOf(int shard) {
-    return senders.computeIfAbsent(shard, _ -> new DecisionSender(shard, router, id -> onSettled(id, shard)));
+    return senders.computeIfAbsent(
+        shard, _ -> new DecisionSender(shard, router, id -> onSettled(id, shard)));
   }
 
   private static void stopPreparing(OpenCommit open) {

@@ -80,8 +80,8 @@ final class ShardAdmission implements Server {
         queueRefusable(
             Priority.START, large ? Flows.LARGE : start.getWorkflow().hashCode(), request, reply);
       }
-      // All children of one type are one flow, so they cannot starve clients' starts.
-      case CHILD -> queue(Priority.START, home.getChild().getType().hashCode(), request, reply);
+      case CHILD ->
+          queue(Priority.START, Flows.ofChildren(home.getChild().getType()), request, reply);
       default -> leader.serve(request, reply);
     }
   }

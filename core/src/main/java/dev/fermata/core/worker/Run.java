@@ -710,6 +710,7 @@ final class Run {
     var history =
         loaded.toBuilder().setLargeCheckpoints(large).setMaxCheckpointBytes(maxBytes).build();
     trace = history.getStart().getTrace();
+    permit.startedBy(history.getStart());
     var checkpoint = history.getCheckpoint();
     loadingBytes = CheckpointPieces.areNeededFor(checkpoint) ? checkpoint.getState().size() : 0;
     givenBytes = history.getSerializedSize() - loadingBytes;

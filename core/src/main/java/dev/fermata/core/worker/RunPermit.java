@@ -5,6 +5,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,16 @@ final class RunPermit {
   private boolean countsAsLarge;
   private boolean closed;
 
+  /** If a commit has started the workflow, the flow in which its siblings wait to be started. */
+  private @Nullable Integer flowOfSiblings;
+
+  /** A child that waits for the lane holds back the starts of its type, which cannot be refused. */
+  void startedBy(Start start) {
+    if (start.hasPromisedAt()) {
+      flowOfSiblings = Flows.ofChildren(start.getType());
+    }
+  }
+
   /**
    * Calls back when the run has a permit, which may be at once. If a request is already queued,
    * only its callback is called.
@@ -43,14 +54,16 @@ final class RunPermit {
             held = permit;
             then.run();
           };
+      startedBy(wake.getStart());
       int inputBytes = wake.getStart().getInput().size();
       if (Flows.isLarge(inputBytes)) {
         countsAsLarge = true;
-        scheduler.submit(Priority.START, Flows.LARGE, inputBytes, granted);
+        submit(scheduler, Priority.START, Flows.LARGE, inputBytes, granted);
       } else if (WorkflowState.revisionCount(wake.getRevision()) > MAX_PREFERRED_REVISIONS) {
         scheduler.submit(Priority.START, Flows.LONG_RUNNING, granted);
       } else {
-        scheduler.submit(Priority.RESUME, Flows.of(wake.getWorkflow(), wake.getFlow()), granted);
+        submit(
+            scheduler, Priority.RESUME, Flows.of(wake.getWorkflow(), wake.getFlow()), 0, granted);
       }
     }
   }
@@ -69,7 +82,8 @@ final class RunPermit {
     release();
     countsAsLarge = true;
     queuedAsLarge = true;
-    scheduler.submit(
+    submit(
+        scheduler,
         Priority.START,
         Flows.LARGE,
         commitBytes,
@@ -82,6 +96,15 @@ final class RunPermit {
             then.run();
           }
         });
+  }
+
+  private void submit(
+      LaneScheduler scheduler, Priority priority, int flow, int bytes, Consumer<Permit> granted) {
+    if (flowOfSiblings == null) {
+      scheduler.submit(priority, flow, bytes, granted);
+    } else {
+      scheduler.submitCausedBy(flowOfSiblings, priority, flow, bytes, granted);
+    }
   }
 
   boolean isQueuedAsLarge() {

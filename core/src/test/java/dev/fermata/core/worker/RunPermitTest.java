@@ -7,6 +7,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.space.leader.CountingStore;
@@ -68,6 +69,39 @@ class RunPermitTest {
     permits.subList(0, 99).forEach(RunPermit::close);
     loop.runFor(500);
     assertThat(served).containsExactly("large", "start", "large");
+  }
+
+  @Test
+  void childrenAreStartedNoFasterThanTheLaneRunsThem() {
+    loop.setLagMillis(30);
+    var child = Start.newBuilder().setType("multiply").setPromisedAt(Position.getDefaultInstance());
+    int[] started = {0};
+    int[] ended = {0};
+    for (int i = 0; i < 2_000; i++) {
+      var wake = Wake.newBuilder().setWorkflow("c" + i).setStart(child).build();
+      var run = new RunPermit();
+      Runnable end =
+          () -> {
+            ended[0]++;
+            run.close();
+          };
+      scheduler.submit(
+          Priority.START,
+          child.getType().hashCode(),
+          permit -> {
+            started[0]++;
+            permit.release();
+            run.acquire(
+                scheduler,
+                wake,
+                () -> run.acquireLarge(scheduler, 2 << 20, () -> loop.after(20, end)));
+          });
+    }
+    loop.runFor(1_000);
+    assertThat(started[0] - ended[0]).as("children that wait for the lane").isBetween(1, 100);
+
+    loop.runFor(600_000);
+    assertThat(ended[0]).isEqualTo(2_000);
   }
 
   private void spin(RunPermit permit, Wake wake) {

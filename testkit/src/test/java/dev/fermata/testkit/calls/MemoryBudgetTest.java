@@ -21,6 +21,7 @@ import dev.fermata.core.workflow.Program;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -214,6 +215,31 @@ class MemoryBudgetTest {
     cluster.pass(Duration.ofSeconds(120));
     assertThat(endingsByTime.values()).allMatch(endings -> endings <= COUNT / 6);
     assertThat(parts).doesNotHaveDuplicates().hasSize(4 * COUNT);
+  }
+
+  @Test
+  void parentsThatFindNoRoomAreNotReadAgainUntilThereIsSome() {
+    var ids = namesOn(0).limit(COUNT + 1).toList();
+    var gate = ids.getLast();
+    ids.subList(0, COUNT).forEach(id -> start(id, "split", filing(gate, BYTES)));
+    var parts = new HashSet<String>();
+    onHomeCommand(
+        command -> {
+          if (command.getStart().getType().equals("part")) {
+            parts.add(command.getStart().getWorkflow());
+          }
+        });
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    start(gate, "approve", filing(gate, 0));
+    cluster.pass(Duration.ofSeconds(120));
+
+    long before = cluster.readBytes;
+    cluster.pass(Duration.ofSeconds(10));
+    assertThat(cluster.readBytes - before).isLessThan((long) COUNT * BYTES);
+
+    cluster.failOver();
+    cluster.pass(Duration.ofSeconds(120));
+    assertThat(parts).hasSize(4 * COUNT);
   }
 
   @Test

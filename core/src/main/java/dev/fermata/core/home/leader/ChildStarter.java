@@ -14,10 +14,13 @@ import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Start;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +44,8 @@ final class ChildStarter implements LeaderTask {
 
   private static final int SCAN_PAGE = 256;
 
-  /** How much one tick of a scan loads, beyond one workflow. */
-  private static final int SCAN_BYTES = 16 << 20;
+  /** How much one tick of a scan loads in vain, beyond one workflow. */
+  private static final int SCAN_BYTES = 1 << 20;
 
   private static final Due FIRST = new Due(SuspendedIndex.NOW, "");
 
@@ -64,7 +67,12 @@ final class ChildStarter implements LeaderTask {
   private final long maxBytesOfAType;
   private final Map<String, Starts> starting = new LinkedHashMap<>();
   private final Map<String, Long> bytesByType = new HashMap<>();
-  private boolean scanIsDue;
+
+  /** The types of the parents that have found no room since the last scan began. */
+  private final Set<String> dueTypes = new HashSet<>();
+
+  /** Those that the current scan looks for. It rests while none has room. */
+  private final Set<String> soughtTypes = new HashSet<>();
 
   /** The last of the active workflows that the scan has read; null between scans. */
   private @Nullable Due cursor;
@@ -96,22 +104,25 @@ final class ChildStarter implements LeaderTask {
 
   @Override
   public void tick() {
-    if (cursor == null && scanIsDue) {
-      scanIsDue = false;
+    if (cursor == null && !dueTypes.isEmpty()) {
+      soughtTypes.clear();
+      soughtTypes.addAll(dueTypes);
+      dueTypes.clear();
       cursor = FIRST;
       workflows.unwritten().forEach(this::onChange);
     }
-    if (cursor != null) {
+    if (cursor != null && isWorthScanning()) {
       var page = workflows.due(cursor, SuspendedIndex.NOW + 1, SCAN_PAGE);
       cursor = page.size() == SCAN_PAGE ? page.getLast() : null;
       long bytes = 0;
       for (var entry : page) {
-        var workflow = workflows.find(entry.workflow());
+        var workflow =
+            starting.containsKey(entry.workflow()) ? null : workflows.find(entry.workflow());
         if (workflow != null) {
           onChange(workflow);
-          bytes += workflow.historyBytes();
+          bytes += starting.containsKey(workflow.id()) ? 0 : workflow.historyBytes();
         }
-        if (bytes >= SCAN_BYTES) {
+        if (bytes >= SCAN_BYTES || !isWorthScanning()) {
           cursor = entry;
           return;
         }
@@ -119,10 +130,18 @@ final class ChildStarter implements LeaderTask {
     }
   }
 
+  private boolean isWorthScanning() {
+    return Stream.concat(soughtTypes.stream(), dueTypes.stream()).anyMatch(this::hasRoom);
+  }
+
+  private boolean hasRoom(String type) {
+    return bytesByType.getOrDefault(type, 0L) <= maxBytesOfAType;
+  }
+
   private void begin(WorkflowState parent) {
     var type = parent.status().getType();
-    if (bytesByType.getOrDefault(type, 0L) > maxBytesOfAType) {
-      scanIsDue = true;
+    if (!hasRoom(type)) {
+      dueTypes.add(type);
       return;
     }
     var children = List.copyOf(parent.children());

@@ -26,6 +26,9 @@ final class TimerQueue implements LeaderTask {
   /** How many entries one task reads, and how many timeouts may be in the log at once. */
   private static final int SLICE = 256;
 
+  /** How much one task loads of the active workflows, beyond one. */
+  private static final int SLICE_BYTES = 1 << 20;
+
   /** With this many timers in memory, the index is read only as far as the earliest of them. */
   private static final int MAX_TIMERS = 16 * SLICE;
 
@@ -99,7 +102,15 @@ final class TimerQueue implements LeaderTask {
       return;
     }
     var page = workflows.due(cursor, horizon, SLICE);
-    page.forEach(this::onIndexEntry);
+    long bytes = 0;
+    for (var entry : page) {
+      bytes += onIndexEntry(entry);
+      if (bytes >= SLICE_BYTES) {
+        cursor = entry;
+        slices.next(this::readSlice);
+        return;
+      }
+    }
     reading = page.size() == SLICE;
     cursor = reading ? page.getLast() : new Due(horizon, "");
     if (reading) {
@@ -107,15 +118,17 @@ final class TimerQueue implements LeaderTask {
     }
   }
 
-  private void onIndexEntry(Due entry) {
+  /** Returns about how many bytes it has loaded. */
+  private long onIndexEntry(Due entry) {
     if (entry.time() != SuspendedIndex.NOW) {
       set(entry.workflow(), entry.time());
-      return;
+      return 0;
     }
     var workflow = workflows.find(entry.workflow());
     if (workflow != null && !workflow.isDormant()) {
       activate.accept(workflow);
     }
+    return workflow == null ? 0 : workflow.historyBytes();
   }
 
   /**

@@ -182,7 +182,9 @@ final class WorkflowScheduler implements LeaderTask {
     }
     var old = remove(id);
     if (old != null) {
-      defer(new DeferredWorkflows.Entry(id, old.kind, shard, append.getSerializedSize(), old.readAgain));
+      defer(
+          new DeferredWorkflows.Entry(
+              id, old.kind, shard, append.getSerializedSize(), old.readAgain));
     }
     if (mayBeLeftOut(id)) {
       // Its worker would otherwise load it again at once, and come back here.
@@ -202,7 +204,9 @@ final class WorkflowScheduler implements LeaderTask {
     return isBacklogged() && !hasReserve(kinds.kindOf(start));
   }
 
-  /** Each kind may have a few entries in a full backlog, so that one which is stuck stops no other. */
+  /**
+   * Each kind may have a few entries in a full backlog, so that one which is stuck stops no other.
+   */
   private boolean hasReserve(String kind) {
     return (long) kinds.count(kind) * ASSIGNMENT_BYTES < entryMemory.reserve()
         && !entryMemory.isExhausted()
@@ -259,12 +263,15 @@ final class WorkflowScheduler implements LeaderTask {
 
   private void deferRun(WorkflowState workflow, boolean readAgain) {
     var kind = kindOf(workflow.start());
-    defer(new DeferredWorkflows.Entry(workflow.id(), kind, TO_RUN, largeBytes(workflow), readAgain));
+    defer(
+        new DeferredWorkflows.Entry(workflow.id(), kind, TO_RUN, largeBytes(workflow), readAgain));
   }
 
   /** A kind whose starts are still let in is kept, since it must be counted to be refused. */
   private void defer(DeferredWorkflows.Entry entry) {
-    if (deferred.isOverdrawn() && !deferred.contains(entry.workflow()) && !hasReserve(entry.kind())) {
+    if (deferred.isOverdrawn()
+        && !deferred.contains(entry.workflow())
+        && !hasReserve(entry.kind())) {
       leaveOut(entry.workflow(), entry.readAgain());
     } else {
       deferred.add(entry);
@@ -472,7 +479,8 @@ final class WorkflowScheduler implements LeaderTask {
     var assignment = assignments.get(id);
     if (assignment == null) {
       assignment =
-          new Assignment(workerPool.workerFor(id), kindOf(start), loop.timings().workflow().remindAfterMillis);
+          new Assignment(
+              workerPool.workerFor(id), kindOf(start), loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
       setReadAgain(assignment, deferred.remove(id));
       assignment.activeAt = loop.millis();
