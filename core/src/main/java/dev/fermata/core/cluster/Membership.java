@@ -202,9 +202,14 @@ public final class Membership {
       var sought = Views.isBootstrapped(newest) ? List.<String>of() : nodeState.settings().seeds();
       var movedTo = moved.addresses(nodeState.view());
       var answer = GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought, movedTo);
-      router.send(node, relayable ? GossipWriter.relayable(answer) : answer);
+      Runnable send = () -> router.send(node, relayable ? GossipWriter.relayable(answer) : answer);
       if (isCompatible(gossip.getCluster(), nodeState.view())) {
         newcomers.onQuestion(gossip, nodeState.view());
+      }
+      if (answer.getGossip().hasView()) {
+        newcomers.onceSaved(gossip.getSender().getPeer(), send);
+      } else {
+        send.run();
       }
       if (gossip.getCluster().equals(newest.getCluster())
           && gossip.getVersion() > newest.getVersion()) {

@@ -199,6 +199,10 @@ public final class NodeState {
     return record;
   }
 
+  NodeRecords records() {
+    return records;
+  }
+
   void adopt(NodeRecord record) {
     listener.viewChanged(record.getView());
     saved = record;

@@ -39,11 +39,30 @@ class NewcomerTest {
   }
 
   @Test
-  @KnownBug(number = 71, failsWith = "the new node is admitted")
   void itAlsoJoinsIfThatMemberRestartsBeforeThereIsAnother() {
     fleet.kill("n1");
     fleet.start("n1");
     replaceN1();
+    expectAdmitted();
+  }
+
+  @Test
+  void itAlsoJoinsIfTheOtherMemberRestartsAfterThatOneHasLeft() {
+    fleet.cutOff.add("n3");
+    replaceN1();
+    fleet.kill("n2");
+    fleet.start("n2");
+    fleet.cutOff.clear();
+    expectAdmitted();
+  }
+
+  @Test
+  @KnownBug(number = 71, failsWith = "the new node is admitted")
+  void itAlsoJoinsIfItIsCutOffForLongerThanItIsSought() {
+    fleet.cutOff.add("n3");
+    replaceN1();
+    fleet.scheduler.runFor(1_500_000);
+    fleet.cutOff.clear();
     expectAdmitted();
   }
 
