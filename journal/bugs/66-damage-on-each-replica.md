@@ -14,20 +14,25 @@ A repair copied everything from one peer, failed at that peer's damage, and bega
 - A repair has the other voters, and its own node, freeze their states at the same moment. It asks them for any chunk that does not come, and takes it only from a state at the same index (`CopyReceiver`).
 - A replica whose read has failed goes on from its last save, as after a restart. It keeps up by its leader's diffs, which need no reads, and leads only if nobody else has for some seconds.
 - A state that is being repaired is no longer compacted, since a compaction that meets damage makes all later writes fail. No write follows one that was lost.
+- If a compaction has met it all the same, the database is closed and opened without compactions (`Disk.restoreWrites`). That takes it back to its last flush, as a crash would, and the replica goes on from there with its log.
+  It is done once for a database, and only after the replica has given up its state, so it cannot hide a lost write. If the database does not open again, its files stay as they are.
 
-What is left: each key must be readable in some state at one common index. That fails if two replicas can no longer follow the log while the third is damaged too. Either compactions met their damage
-before any repair had found it, or they missed a diff and must read the damaged part to apply an entry. The sound value is then only in an older state, and nothing says whether it has changed since.
+What is left: each key must be readable in some state at one common index. That fails if two replicas can no longer follow the log while the third is damaged too. They lack a diff, and must read
+the damaged part to apply an entry: the diff was lost, or it was for a save that the reopening undid. The sound value is then only in an older state, and nothing says whether it has changed since.
 Replaying the log over values from a newer state was ruled out: the replay could read a value from its own future, and then fail to write the very key that would show this.
 A cure needs the keys that each save wrote to be kept, or a checksum of each range in the state.
 
 ## Test
 
 `DamageEverywhereTest`, and `DamagedFilesTest.aDamagedStateTakesWritesWhileItWaitsForItsRepair`. Both failed before the fix. `ReproductionsIT` runs [damage_on_each_replica.py](../../verification/reproductions/damage_on_each_replica.py) on real nodes.
-`KnownClusterBugsTest.aShardOutlivesDamageOnEachReplicaThoughTwoNoLongerTakeWrites` shows what is left, and is expected to fail.
+`KnownClusterBugsTest.aShardOutlivesDamageOnEachReplicaThoughTwoNoLongerTakeWrites`, `DamageEverywhereTest.soTheyAreIfCompactionsMeetTheDamageUnderLoad` and, with a real compaction,
+`DamagedFilesTest.aStateTakesWritesAgainAfterACompactionHasMetItsDamage` failed without the reopening.
+`KnownClusterBugsTest.aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs` shows what is left, and is expected to fail.
 
 ## Cost
 
 A repair freezes three states in place of one, and gets two needless chunks every five seconds. Each damaged place in a source costs it 0.4 s. No message or format changes: an older source just stops at its damage.
+While a database is reopened, a lane that reads it waits, and so may the node's other writes of state. That was not measured.
 
 ## Review
 

@@ -249,6 +249,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       var standIns = repair.standIns(sources, source);
       receiver = new CopyReceiver(host, group, source, standIns, atLeast, this::install);
     }
+    if (!sources.isEmpty() && applier.store.beginsToRestoreWrites()) {
+      afterAllSaves(List.of(), applier.store::restoreWrites);
+    }
     if (!sources.isEmpty() && leadership() == null && repair.beginsToReopen(applier.store)) {
       StateStore failed = applier.store;
       afterAllSaves(List.of(), () -> reopen(failed));

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * <p>All replicas may be damaged, each in another place. A copy can then be pieced together only
  * from states at one index. So a state whose read has failed is <i>reopened</i> at its last save,
  * and keeps up by its leader's diffs, which need no reads. It leads again only if no other replica
- * does.
+ * does. One that has lost writes is reopened too, at its last flush.
  */
 final class StateRepair {
   private static final Logger LOG = LoggerFactory.getLogger(StateRepair.class);

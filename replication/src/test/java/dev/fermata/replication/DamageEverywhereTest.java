@@ -44,6 +44,20 @@ class DamageEverywhereTest {
     expectRepaired(all);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soTheyAreIfCompactionsMeetTheDamageUnderLoad(boolean onAll) {
+    s.links = (_, _, sent) -> !sent.hasChunk();
+    keepWritingElsewhere();
+    for (var server : all) {
+      s.runFor(700);
+      server.disk.scrub(onAll || server != s.c);
+    }
+    s.runFor(700);
+    s.connectAll();
+    expectRepaired(all);
+  }
+
   @Test
   void twoRepairEachOtherWhileTheThirdIsDown() {
     s.c.stop(MemoryDisk::crash);

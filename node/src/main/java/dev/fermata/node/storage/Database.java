@@ -23,6 +23,8 @@ import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One RocksDB database. Thread-safe. A call that finds damage, or comes after closing, throws
@@ -33,12 +35,14 @@ final class Database implements Disk.Reader, AutoCloseable {
     T run() throws RocksDBException;
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
   private static final int SMALL_CHANGE_BYTES = 96;
 
   final Path folder;
 
   private final DamageReports damageReports;
-  private final RocksDB db;
+  private final Options options;
   private final WriteOptions writing;
 
   /** Closing waits for the calls under way, which would otherwise crash in native code. */
@@ -47,12 +51,17 @@ final class Database implements Disk.Reader, AutoCloseable {
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Disk.@Nullable Damage> damage = new AtomicReference<>();
   private final AtomicBoolean stoppedCompacting = new AtomicBoolean();
+  private RocksDB db;
   private boolean closed;
+
+  /** The options with which it was reopened, if that has been tried. */
+  private @Nullable Options withoutCompactions;
 
   /** Opens the database without a write-ahead log, so a write is durable only after a flush. */
   Database(Path folder, Options options, DamageReports damageReports) throws IOException {
     this.folder = folder;
     this.damageReports = damageReports;
+    this.options = options;
     db = DatabaseRecovery.open(folder, options, damageReports);
     writing = new WriteOptions().setDisableWAL(true);
   }
@@ -73,8 +82,8 @@ final class Database implements Disk.Reader, AutoCloseable {
     call(
         () -> {
           try (var end = new Slice(to);
-              var options = new ReadOptions().setIterateUpperBound(end).setSnapshot(snapshot);
-              var entries = db.newIterator(options.setFillCache(snapshot == null))) {
+              var reading = readingAt(snapshot).setIterateUpperBound(end);
+              var entries = db.newIterator(reading.setFillCache(snapshot == null))) {
             entries.seek(from);
             while (entries.isValid() && visitor.visit(entries.key(), entries.value())) {
               entries.next();
@@ -83,6 +92,13 @@ final class Database implements Disk.Reader, AutoCloseable {
             return true;
           }
         });
+  }
+
+  private ReadOptions readingAt(@Nullable Snapshot snapshot) {
+    if (snapshot != null && !snapshots.contains(snapshot)) {
+      throw new Disk.UnreadableException("a snapshot of " + folder + " has been released");
+    }
+    return new ReadOptions().setSnapshot(snapshot);
   }
 
   Disk.View freeze() {
@@ -97,8 +113,8 @@ final class Database implements Disk.Reader, AutoCloseable {
       @Override
       public byte @Nullable [] get(byte[] key) {
         return call(() -> {
-              try (var options = new ReadOptions().setSnapshot(snapshot)) {
-                return Optional.ofNullable(db.get(options, key));
+              try (var reading = readingAt(snapshot)) {
+                return Optional.ofNullable(db.get(reading, key));
               }
             })
             .orElse(null);
@@ -160,8 +176,8 @@ final class Database implements Disk.Reader, AutoCloseable {
   void flush() {
     change(
         () -> {
-          try (var options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-            db.flush(options);
+          try (var flushing = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            db.flush(flushing);
             return true;
           }
         });
@@ -178,6 +194,33 @@ final class Database implements Disk.Reader, AutoCloseable {
       // It could not save its options. Its next write or flush meets that fault too.
     } finally {
       use.readLock().unlock();
+    }
+  }
+
+  /**
+   * See {@link Disk#restoreWrites}. RocksDB forgets a failed compaction only when it is closed. If
+   * it then does not open, its files stay as they are, and every call fails.
+   */
+  void reopenWithoutCompactions() {
+    use.writeLock().lock();
+    try {
+      Disk.Damage known = damage.get();
+      if (closed || withoutCompactions != null || known == null || !known.writesLost()) {
+        return;
+      }
+      withoutCompactions =
+          new Options(options).setDisableAutoCompactions(true).setCreateIfMissing(false);
+      if (DatabaseRecovery.mayBeReopened(folder)) {
+        closeDb();
+        db = RocksDB.open(withoutCompactions, folder.toString());
+        closed = false;
+        damage.set(new Disk.Damage(known.description(), false));
+        LOG.info("Reopened {} without compactions, so that it takes writes again", folder);
+      }
+    } catch (RocksDBException e) {
+      LOG.warn("Cannot reopen {}: {}", folder, e.getMessage());
+    } finally {
+      use.writeLock().unlock();
     }
   }
 
@@ -251,14 +294,21 @@ final class Database implements Disk.Reader, AutoCloseable {
     use.writeLock().lock();
     try {
       if (!closed) {
-        closed = true;
-        snapshots.forEach(db::releaseSnapshot);
-        snapshots.clear();
-        db.close();
-        writing.close();
+        closeDb();
+      }
+      writing.close();
+      if (withoutCompactions != null) {
+        withoutCompactions.close();
       }
     } finally {
       use.writeLock().unlock();
     }
+  }
+
+  private void closeDb() {
+    closed = true;
+    snapshots.forEach(db::releaseSnapshot);
+    snapshots.clear();
+    db.close();
   }
 }

@@ -53,6 +53,15 @@ final class DatabaseRecovery {
     }
   }
 
+  /** Whether a database that is open now looks as if it could be opened again. */
+  static boolean mayBeReopened(Path folder) {
+    try {
+      return Files.exists(folder.resolve("CURRENT")) && faultBeforeOpening(folder) == null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /**
    * Checks what RocksDB does not survive, and describes the fault if there is one. Without CURRENT
    * it would begin afresh, and on some damage to the manifest it never returns.

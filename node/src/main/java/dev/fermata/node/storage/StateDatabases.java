@@ -276,6 +276,13 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     generationsOf(group).forEach(generation -> generation.database.stopCompactingIfDamaged());
   }
 
+  void restoreWrites(int group, long generation) {
+    Database database = find(group, generation);
+    if (database != null) {
+      database.reopenWithoutCompactions();
+    }
+  }
+
   void flush(int group) {
     generationsOf(group).forEach(generation -> generation.database.flush());
   }

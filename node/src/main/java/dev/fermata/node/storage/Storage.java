@@ -286,6 +286,11 @@ public final class Storage implements NodeRecords, AutoCloseable {
     }
 
     @Override
+    public void restoreWrites(int group, long generation) {
+      state.restoreWrites(group, generation);
+    }
+
+    @Override
     public boolean headPrecedesGap(int group) {
       return log.groupsBeforeAGap.contains(group);
     }

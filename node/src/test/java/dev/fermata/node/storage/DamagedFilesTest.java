@@ -146,6 +146,60 @@ class DamagedFilesTest {
     }
   }
 
+  @Test
+  void aStateTakesWritesAgainAfterACompactionHasMetItsDamage() throws IOException {
+    try (var storage = Storage.open(root)) {
+      var disk = loseWrites(storage);
+      var before = disk.freezeState(HURT);
+      disk.restoreWrites(HURT, 7);
+
+      assertThat(StateStore.headIn(before, HURT)).as("a view from before").isNull();
+      before.close();
+      assertThat(StateStore.headIn(disk.state(), HURT).getGeneration()).isEqualTo(7);
+      byte[] key = Arrays.copyOf(Keys.of(HURT, 7), Keys.head(HURT).length + 1);
+      disk.writeState(List.of(new Change.Put(key, key)), () -> {});
+      IntStream.range(0, 50).forEach(_ -> save(disk, HURT, 7));
+      assertThat(disk.state().get(key)).isEqualTo(key);
+      assertThat(disk.stateDamage(HURT, 7).writesLost()).isFalse();
+      replaceState(disk);
+    }
+    expectTheRepairToLast();
+  }
+
+  @ParameterizedTest
+  @MethodSource("harmsToAState")
+  void aStateThatMayNotOpenAgainIsStillReplaced(String files, Harm harm) throws IOException {
+    try (var storage = Storage.open(root)) {
+      var disk = loseWrites(storage);
+      inflict(harm, find(files));
+      disk.restoreWrites(HURT, 7);
+      assertThat(disk.stateDamage(HURT, 7)).isNotNull();
+      replaceState(disk);
+    }
+    expectTheRepairToLast();
+  }
+
+  static Stream<Arguments> harmsToAState() {
+    return Stream.of("CURRENT", "MANIFEST-*", "*.sst")
+        .map("state/1-1-7/"::concat)
+        .flatMap(files -> Stream.of(Harm.values()).map(harm -> Arguments.of(files, harm)));
+  }
+
+  /** Damages a table, and writes until a compaction has met that. */
+  private Disk loseWrites(Storage storage) throws IOException {
+    fill(storage);
+    inflict(Harm.FLIPPED, find("state/1-1-7/*.sst"));
+    var disk = storage.diskFor(Runnable::run);
+    await(
+        "writes are lost",
+        () -> {
+          save(disk, HURT, 7);
+          var damage = disk.stateDamage(HURT, 7);
+          return damage != null && damage.writesLost();
+        });
+    return disk;
+  }
+
   /** RocksDB writes these anew at each start. */
   private static boolean isUnused(String files) {
     return files.contains("IDENTITY") || files.contains("OPTIONS");

@@ -96,6 +96,13 @@ public interface Disk {
    */
   default void stopCompacting(int group) {}
 
+  /**
+   * Tries to make a generation that loses writes take them again, without background work. It goes
+   * back to an earlier write, as in a crash, and stays damaged. No write to it may be under way.
+   * This is done at most once for a generation, so a late call cannot hide a later loss. It blocks.
+   */
+  void restoreWrites(int group, long generation);
+
   /** Calls back once all of a group's state that was readable at this call is durable. */
   void flushState(int group, Runnable durable);
 

@@ -65,6 +65,10 @@ public final class MemoryDisk {
     byte[] firstKey() {
       return ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(group).putLong(number).array();
     }
+
+    byte[] end() {
+      return new Generation(group, number + 1).firstKey();
+    }
   }
 
   /** One group's writes of the state. Groups are flushed apart from each other. */
@@ -78,6 +82,7 @@ public final class MemoryDisk {
   private final ArrayDeque<List<Change>> unsyncedLog = new ArrayDeque<>();
   private final Map<Integer, Unflushed> unflushedState = new TreeMap<>();
   private final Map<Generation, Disk.Damage> damageFound = new HashMap<>();
+  private final Set<Generation> restored = new HashSet<>();
   private final Set<Integer> logLosses = new HashSet<>();
 
   /** The old values from the most recent write that overwrote log entries. */
@@ -117,6 +122,7 @@ public final class MemoryDisk {
     keepSome(unsyncedLog, log);
     unflushedState.values().forEach(group -> keepSome(group.writes, flushedState));
     damageFound.clear();
+    restored.clear();
     logLosses.clear();
     state = flushedState.copy();
   }
@@ -259,21 +265,40 @@ public final class MemoryDisk {
     unflushed.count++;
   }
 
-  /**
-   * Whether these changes go to a generation that loses writes. A head belongs to the one it names.
-   */
   private boolean isLost(List<Change> changes) {
-    if (damageFound.isEmpty()) {
-      return false;
-    }
+    return !damageFound.isEmpty() && losesWrites(placeOf(changes).firstKey());
+  }
+
+  /** The generation that these changes go to. A head belongs to the one it names. */
+  private static Generation placeOf(List<Change> changes) {
     var last = changes.getLast();
     var place = Generation.of(last.key());
     var head =
         place.number == 0 && last instanceof Change.Put put
             ? Checksummed.open(put.value(), StateHead.parser())
             : null;
-    return losesWrites(
-        head == null ? last.key() : new Generation(place.group, head.getGeneration()).firstKey());
+    return head == null ? place : new Generation(place.group, head.getGeneration());
+  }
+
+  /** Undoes the generation's writes that were not flushed, and lets it take new ones. */
+  private void restoreWrites(Generation generation) {
+    if (!losesWrites(generation.firstKey()) || !restored.add(generation)) {
+      return;
+    }
+    damageFound.computeIfPresent(generation, (_, it) -> new Disk.Damage(it.description(), false));
+    var head = new Generation(generation.group, 0);
+    state.revertTo(flushedState, generation.firstKey(), generation.end());
+    state.revertTo(flushedState, head.firstKey(), head.end());
+    var writes = unflushed(generation.group).writes;
+    for (int left = writes.size(); left > 0; left--) {
+      var changes = writes.remove();
+      // An empty write keeps its place, since flushes that are under way count on that.
+      boolean undone = changes.isEmpty() || placeOf(changes).equals(generation);
+      writes.add(undone ? List.of() : changes);
+      if (!undone && Generation.of(changes.getLast().key()).equals(head)) {
+        state.apply(List.of(changes.getLast()));
+      }
+    }
   }
 
   private void forgetDeletedRot(List<Change> changes) {
@@ -435,6 +460,13 @@ public final class MemoryDisk {
             forgetDeletedRot(changes);
             readable.run();
           });
+    }
+
+    @Override
+    public void restoreWrites(int group, long generation) {
+      if (owner == process) {
+        MemoryDisk.this.restoreWrites(new Generation(group, generation));
+      }
     }
 
     @Override

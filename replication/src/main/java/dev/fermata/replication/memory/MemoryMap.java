@@ -46,6 +46,12 @@ final class MemoryMap implements Disk.View {
     }
   }
 
+  /** Makes a range of keys what it is in another map. */
+  void revertTo(MemoryMap other, byte[] from, byte[] to) {
+    entries.subMap(from, to).clear();
+    entries.putAll(other.entries.subMap(from, to));
+  }
+
   /** Flips one bit of one value. */
   void corrupt(RandomGenerator random) {
     if (!entries.isEmpty()) {

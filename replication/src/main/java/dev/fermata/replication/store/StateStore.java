@@ -47,6 +47,8 @@ public final class StateStore implements Store {
   private boolean saving;
   private boolean closed;
   private boolean metDamage;
+  private boolean lostWrites;
+  private boolean restoringWrites;
   private long savedIndex;
   private long flushedIndex;
   private @Nullable String readFailure;
@@ -146,6 +148,8 @@ public final class StateStore implements Store {
     Disk.Damage damage = host.disk.stateDamage(group, generation);
     if (damage != null && damage.writesLost()) {
       giveUp(damage.description());
+      metDamage = true;
+      lostWrites = true;
     }
     return damage == null ? readFailure : damage.description();
   }
@@ -161,7 +165,24 @@ public final class StateStore implements Store {
     return new DamagedStoreException(cause, stopMachine);
   }
 
-  /** Whether only a read has failed, so that a new machine could go on from the last save. */
+  /** Whether to call {@link #restoreWrites}: true once, after this store has given up for that. */
+  public boolean beginsToRestoreWrites() {
+    boolean begins = lostWrites && !restoringWrites;
+    restoringWrites |= begins;
+    return begins;
+  }
+
+  /** Has the disk take writes again, so that the state can be reopened. All saves must be over. */
+  public void restoreWrites() {
+    host.loop.offload(
+        () -> {
+          host.disk.restoreWrites(group, generation);
+          return true;
+        },
+        _ -> {});
+  }
+
+  /** Whether it met damage, but the disk takes writes, so that a new machine could go on. */
   public boolean canBeReopened() {
     Disk.Damage damage = host.disk.stateDamage(group, generation);
     return metDamage && (damage == null || !damage.writesLost());
@@ -175,7 +196,7 @@ public final class StateStore implements Store {
 
   /** Takes the place of a store of the same generation, whose last saves may not be flushed. */
   public void succeed(StateStore earlier) {
-    flushedIndex = earlier.flushedIndex;
+    flushedIndex = Math.min(savedIndex, earlier.flushedIndex);
   }
 
   public long unsavedBytes() {

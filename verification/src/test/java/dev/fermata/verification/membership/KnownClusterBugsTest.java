@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.port.Timings;
 import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AwaitChange;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Request;
@@ -20,6 +22,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.memory.MemoryNode;
+import dev.fermata.replication.schema.Envelope;
 import dev.fermata.verification.known.KnownBug;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +74,6 @@ class KnownClusterBugsTest {
 
   /** Compactions meet the damage of two replicas before either repair has had an answer. */
   @Test
-  @KnownBug(number = 66, failsWith = "all damage is repaired")
   void aShardOutlivesDamageOnEachReplicaThoughTwoNoLongerTakeWrites() {
     expectRepairOfAll(Set.of("n1", "n2"));
   }
@@ -81,7 +83,41 @@ class KnownClusterBugsTest {
     expectRepairOfAll(Set.of("n1"));
   }
 
+  /** Each follower stops at the entry that takes the tuple which it cannot read. */
+  @Test
+  @KnownBug(number = 66, failsWith = "all damage is repaired")
+  void aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs() {
+    var fleet = damagedOnEachReplica();
+    var leader = fleet.overview().shards().getFirst().leader();
+    var client = fleet.node(leader).lane(1).clientService();
+    fleet.dropped = (_, packet) -> isDiffOrChunk(packet);
+    for (var node : fleet.machines.keySet()) {
+      if (!node.equals(leader)) {
+        var take = "{\"take\":[{\"channel\":\"notes\",\"key\":\"rots on %s\"}]}".formatted(node);
+        Outcome<Status> taken =
+            fleet.await(then -> client.transact("take " + node, ByteString.copyFromUtf8(take), then));
+        assertThat(taken.toString()).contains("committed: true");
+        fleet.scheduler.runFor(40_000);
+      }
+    }
+
+    fleet.dropped = (_, _) -> false;
+    fleet.machines.values().forEach(machine -> machine.disk.scrub(false));
+    expectRepair(fleet);
+  }
+
+  private static boolean isDiffOrChunk(Packet packet) {
+    var envelope = Stored.parse(Envelope.parser(), packet.getReplication().toByteArray());
+    return envelope.hasDiff() || envelope.hasChunk();
+  }
+
   private static void expectRepairOfAll(Set<String> losingWrites) {
+    var fleet = damagedOnEachReplica();
+    fleet.machines.forEach((node, machine) -> machine.disk.scrub(losingWrites.contains(node)));
+    expectRepair(fleet);
+  }
+
+  private static Fleet damagedOnEachReplica() {
     var fleet = Fleet.founded(1, 3, 1, 3);
     var nodes = List.of("n1", "n2", "n3");
     var client = fleet.node("n1").lane(1).clientService();
@@ -94,10 +130,10 @@ class KnownClusterBugsTest {
       disk.rotState((key, _) -> new String(key, ISO_8859_1).contains("rots on " + node));
       assertThat(disk.hasRot()).isTrue();
     }
+    return fleet;
+  }
 
-    for (var node : nodes) {
-      fleet.machines.get(node).disk.scrub(losingWrites.contains(node));
-    }
+  private static void expectRepair(Fleet fleet) {
     fleet.scheduler.runFor(120_000);
     assertThat(fleet.machines.values())
         .as("all damage is repaired")
