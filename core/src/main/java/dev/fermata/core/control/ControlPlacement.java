@@ -4,10 +4,13 @@ import static java.util.Comparator.comparingInt;
 import static java.util.function.Predicate.not;
 
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.GroupInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,6 +33,16 @@ final class ControlPlacement {
 
   boolean isCovered(List<String> voters) {
     return isCovered(voters, shardsBut(Groups.CONTROL));
+  }
+
+  /** Whether these voters are covered by the shards where they are now, before their moves. */
+  boolean isCoveredNow(List<String> voters) {
+    return isCovered(voters, shardsBut(Groups.CONTROL, this::presentVoters));
+  }
+
+  /** A move lists its new replicas last. */
+  private List<String> presentVoters(GroupInfo shard) {
+    return shard.getReplicasList().stream().limit(draft.replicasPerShard()).toList();
   }
 
   /** Whether the control group is covered, and would not be if this shard had these voters. */
@@ -63,16 +76,30 @@ final class ControlPlacement {
    * if every shard has a node that is lost or draining.
    */
   Optional<List<String>> best() {
-    return shardsBut(Groups.CONTROL)
-        .filter(shard -> shard.stream().allMatch(this::mayVote))
-        .min(preference())
-        .map(shard -> shard.size() < layout.size(Groups.CONTROL) ? withTwoMore(shard) : shard);
+    return bestOn(shardsBut(Groups.CONTROL).toList(), this::mayVote);
   }
 
-  private List<String> withTwoMore(List<String> first) {
+  /** Like {@link #best}, for the shards where they are now. A draining voter may stay. */
+  Optional<List<String>> bestNow() {
+    var now = draft.group(Groups.CONTROL).getWantedList();
+    return bestOn(
+        shardsBut(Groups.CONTROL, this::presentVoters).toList(),
+        node -> draft.node(node).getUp() && (mayVote(node) || now.contains(node)));
+  }
+
+  private Optional<List<String>> bestOn(List<List<String>> shards, Predicate<String> eligible) {
+    int size = layout.size(Groups.CONTROL);
+    return shards.stream()
+        .filter(shard -> shard.stream().allMatch(eligible))
+        .min(preference())
+        .map(shard -> shard.size() < size ? withTwoMore(shard, shards, eligible) : shard);
+  }
+
+  private List<String> withTwoMore(
+      List<String> first, List<List<String>> shards, Predicate<String> eligible) {
     var choices = new ArrayList<List<String>>();
-    for (var shard : shardsBut(Groups.CONTROL).toList()) {
-      var others = shard.stream().filter(not(first::contains)).filter(this::mayVote).toList();
+    for (var shard : shards) {
+      var others = shard.stream().filter(not(first::contains)).filter(eligible).toList();
       for (int i = 0; i < others.size(); i++) {
         for (var second : others.subList(i + 1, others.size())) {
           choices.add(Stream.concat(first.stream(), Stream.of(others.get(i), second)).toList());
@@ -103,8 +130,12 @@ final class ControlPlacement {
 
   /** The wanted voters of each shard that has keys, apart from one group. */
   private Stream<List<String>> shardsBut(int except) {
+    return shardsBut(except, GroupInfo::getWantedList);
+  }
+
+  private Stream<List<String>> shardsBut(int except, Function<GroupInfo, List<String>> voters) {
     return IntStream.range(Groups.ofShard(0), draft.groups().size())
         .filter(group -> group != except && !draft.isPending(group))
-        .mapToObj(group -> draft.group(group).getWantedList());
+        .mapToObj(group -> voters.apply(draft.group(group)));
   }
 }

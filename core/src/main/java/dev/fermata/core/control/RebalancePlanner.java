@@ -41,17 +41,28 @@ final class RebalancePlanner {
   void plan() {
     rebuildAll();
     for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
-      // A pending shard is not moved, since its replicas may not run yet, or be loading their copy.
-      if (!draft.group(group).getMoving()
-          && !draft.isPending(group)
-          && hasMajority(draft.group(group))) {
-        var better = group == Groups.CONTROL ? improvedControlGroup() : improved(group);
+      if (isFreeToMove(group)) {
+        var better =
+            group == Groups.CONTROL
+                ? controlGroupInStep()
+                : improved(group);
         if (better.isPresent()) {
           layout.want(group, better.get());
         }
       }
     }
+    // With no shard on its way, the control group has nothing to wait for.
+    if (isFreeToMove(Groups.CONTROL) && !isAnyCopying()) {
+      improvedControlGroup().ifPresent(voters -> layout.want(Groups.CONTROL, voters));
+    }
     LeaderBalancer.spread(draft);
+  }
+
+  /** A pending shard is not moved, since its replicas may not run yet, or be loading their copy. */
+  private boolean isFreeToMove(int group) {
+    return !draft.group(group).getMoving()
+        && !draft.isPending(group)
+        && hasMajority(draft.group(group));
   }
 
   /** Plans only what cannot wait: it replaces lost replicas, and reassigns leads. */
@@ -144,10 +155,33 @@ final class RebalancePlanner {
     boolean mustMove = staying.size() < now.size() || now.size() > layout.size(Groups.CONTROL);
     return control
         .best()
-        .filter(best -> areUp(staying) && areUp(best))
-        .filter(best -> best.stream().allMatch(node -> mayJoin(Groups.CONTROL, node)))
+        .filter(best -> areUp(staying) && mayTakeControl(best))
         .filter(best -> mustMove || !control.isCovered(now) || isSafer(best, now))
         .or(() -> mustMove ? usual : Optional.empty());
+  }
+
+  private boolean mayTakeControl(List<String> voters) {
+    return areUp(voters) && voters.stream().allMatch(node -> mayJoin(Groups.CONTROL, node));
+  }
+
+  /**
+   * The control group's next move that does not take it ahead of the shards. A shard's copy may take
+   * hours, and its own takes a moment. So it keeps to where the shards are now, if it can.
+   */
+  private Optional<List<String>> controlGroupInStep() {
+    var now = draft.group(Groups.CONTROL).getWantedList();
+    var next = improvedControlGroup();
+    if (!areUp(now) || next.filter(control::isCoveredNow).isPresent()) {
+      return next;
+    }
+    if (control.isCoveredNow(now)) {
+      return Optional.empty();
+    }
+    return isAnyCopying() ? control.bestNow().filter(this::mayTakeControl).or(() -> next) : next;
+  }
+
+  private boolean isAnyCopying() {
+    return draft.groups().stream().anyMatch(this::isCopying);
   }
 
   private boolean isSafer(List<String> voters, List<String> than) {

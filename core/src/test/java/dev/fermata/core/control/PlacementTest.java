@@ -11,6 +11,7 @@ import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -228,9 +229,56 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 3", "5, 0", "5, 5"})
+  void itAlsoDoesWhileShardsAreCopied(int replicas, int zones) {
+    for (int nodes : List.of(5, 6, 7, 9, 12, 40)) {
+      for (int shards : List.of(1, 2, 3, 4, 8, 64)) {
+        bootstrap(nodes, zones, shards, replicas);
+        edit(
+            draft ->
+                IntStream.range(nodes, nodes + 4)
+                    .forEach(i -> draft.enter("n" + i, node(i, zones), true)));
+        rebalanceWithSlowShards();
+
+        for (int voter = 0; voter < 3; voter++) {
+          var drained = view.getGroups(0).getWanted(voter);
+          edit(draft -> assertThat(draft.drain(drain(drained))).isNull());
+          rebalanceWithSlowShards();
+          assertThat(Views.groupsOn(view, drained)).isEmpty();
+        }
+      }
+    }
+  }
+
+  /** The control group moves at once, and must be covered until the next shard arrives. */
+  private void rebalanceWithSlowShards() {
+    var voters = new ArrayList<List<String>>();
+    view.getGroupsList().forEach(group -> voters.add(group.getReplicasList()));
+    while (true) {
+      edit(draft -> new RebalancePlanner(draft, this).plan());
+      var moving =
+          IntStream.range(0, voters.size()).filter(g -> view.getGroups(g).getMoving()).findFirst();
+      if (!view.getGroups(0).getMoving()) {
+        assertIsCovered(voters.getFirst(), voters.subList(1, voters.size()));
+      }
+      if (moving.isEmpty()) {
+        return;
+      }
+      int group = moving.getAsInt();
+      edit(draft -> draft.finishMove(moved(group)));
+      voters.set(group, view.getGroups(group).getReplicasList());
+      assertThat(view.getVersion()).as("the planner comes to rest").isLessThan(2_000);
+    }
+  }
+
   private void assertControlGroupIsCovered() {
-    var control = view.getGroups(0).getReplicasList();
-    var shards = view.getGroupsList().stream().skip(1).map(GroupInfo::getReplicasList).toList();
+    assertIsCovered(
+        view.getGroups(0).getReplicasList(),
+        view.getGroupsList().stream().skip(1).map(GroupInfo::getReplicasList).toList());
+  }
+
+  private static void assertIsCovered(List<String> control, List<? extends List<String>> shards) {
     for (int bits = 0; bits < 1 << control.size(); bits++) {
       int chosen = bits;
       var lost = control.stream().filter(it -> (chosen >> control.indexOf(it) & 1) == 1).toList();

@@ -4,6 +4,8 @@ import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Query;
@@ -141,6 +143,22 @@ class MinoritiesTest {
             .orElseThrow();
 
     lost.forEach(fleet::wipe);
+    assertServes();
+  }
+
+  @Test
+  void soItDoesWhileAShardIsCopiedToANewNode() {
+    found(3, 3);
+    fleet.dropped =
+        (to, packet) ->
+            to.equals("n4") && packet.hasReplication() && packet.getGroup() == Groups.ofShard(0);
+    fleet.add("n4");
+    fleet.awaitThat("n4 has joined", () -> Views.node(fleet.view(), "n4").isPresent());
+    fleet.drain("n3");
+    fleet.scheduler.runFor(30_000);
+
+    fleet.kill("n2");
+    fleet.kill("n4");
     assertServes();
   }
 
