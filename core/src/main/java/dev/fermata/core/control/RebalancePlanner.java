@@ -42,10 +42,7 @@ final class RebalancePlanner {
     rebuildAll();
     for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
       if (isFreeToMove(group)) {
-        var better =
-            group == Groups.CONTROL
-                ? controlGroupInStep()
-                : improved(group);
+        var better = group == Groups.CONTROL ? controlGroupInStep() : improved(group);
         if (better.isPresent()) {
           layout.want(group, better.get());
         }
@@ -165,8 +162,8 @@ final class RebalancePlanner {
   }
 
   /**
-   * The control group's next move that does not take it ahead of the shards. A shard's copy may take
-   * hours, and its own takes a moment. So it keeps to where the shards are now, if it can.
+   * The control group's next move that does not take it ahead of the shards. A shard's copy may
+   * take hours, and its own takes a moment. So it keeps to where the shards are now, if it can.
    */
   private Optional<List<String>> controlGroupInStep() {
     var now = draft.group(Groups.CONTROL).getWantedList();

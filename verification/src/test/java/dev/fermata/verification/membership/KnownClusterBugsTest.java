@@ -95,7 +95,8 @@ class KnownClusterBugsTest {
       if (!node.equals(leader)) {
         var take = "{\"take\":[{\"channel\":\"notes\",\"key\":\"rots on %s\"}]}".formatted(node);
         Outcome<Status> taken =
-            fleet.await(then -> client.transact("take " + node, ByteString.copyFromUtf8(take), then));
+            fleet.await(
+                then -> client.transact("take " + node, ByteString.copyFromUtf8(take), then));
         assertThat(taken.toString()).contains("committed: true");
         fleet.scheduler.runFor(40_000);
       }
