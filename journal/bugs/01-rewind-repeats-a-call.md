@@ -29,6 +29,10 @@ Format 8 adds three things:
   Before a new call is sent, a copy of the workflow runs ahead with other orders of the old draws, and sends nothing. If an order brings back a cut-off request byte for byte,
   further rehearsals find the draws that this needs, and those move. It does not matter what the program computes from them. A draw never moves without such evidence.
 - **If they cannot move**, since another item's request has left with them, the workflow is paused as `possible-repeat`. A resume lets the call go.
+- **`OtherLines` offers the draws of other lines**, for a recursion, a first item that is handled apart, and a migration. A new call takes the last draws of a missing one, readings for readings and numbers for numbers. The evidence must be the same.
+- **A checkpoint is put off** while cut-off calls with draws are open, since a rehearsal cannot go back behind one. It is never put off beyond the usual 1,000 events.
+- **A call that no whole search has examined pauses the workflow**, if it follows a draw that a missing call of its operation did not follow. That is so if the budget has run out, or if a checkpoint that could not be put off hides the draw.
+  One resume lets all such calls of the run go. To load an earlier checkpoint in place of that pause was weighed and not built: it would replay more than 1,000 events, for each call near a checkpoint.
 
 A workflow from before format 7 whose rewind needs a load, as it does behind a checkpoint or in a sandbox, is first replayed to its end, which takes the missing notes.
 
@@ -36,12 +40,12 @@ A workflow from before format 7 whose rewind needs a load, as it does behind a c
 
 These concern requests that hold `now()` or `random()`, in a loop or in a fork that is given an index:
 
-- A rehearsal cannot go back behind a checkpoint, and must guess the answers of new calls. So it misses a request that also holds the answer of a changed call,
-  if a checkpoint lies between the draw and that answer. `KnownRewindBugsTest` shows it, and is expected to fail.
-- A search ends after 100,000 moves, and later ones of the same run sooner. Shifts by one or two items are tried first. Each farther one costs a rehearsal of the whole list.
-  A list of 600 that changed in nine places used that up, and was paused with nothing sent.
-- A draw that is reached through other callers, or that a migration finds cut off and shifted, is not recognized. `KnownRewindBugsTest` shows the first.
-- Only a workflow's first 60,000 notes are kept, and only the first 200 draws in a row.
+- Only a workflow's first 60,000 notes are kept, and only the first 200 draws in a row. The search does not see the others. `KnownRewindBugsTest` shows it, and is expected to fail.
+  A pause in their place would hit any program that shuffles a long list and then makes a changed call.
+- The search tries shifts, and the last 12 draws before each missing call. It misses values that were drawn farther ahead and are now needed in another order, and two values of one kind that have changed places.
+  To try all orders takes exponential time, and nothing else says what a program computes from a draw.
+- A search ends after 100,000 moves, and later ones of the same run sooner. The workflow is then paused, but not for the first draw at a line in a `forkEach` whose item is no bare number.
+  So an index that is wrapped in a record is searched for only as far as the budget goes.
 
 A workflow that took notes under format 7 keeps that format's hashes of items. One from before has no notes on what a rewind cut off before the upgrade.
 
@@ -52,7 +56,7 @@ Two histories cannot be told apart: an item whose request has changed, and a new
 `RewindsTest`, with and without checkpoints. `GeneratedRewindsTest` runs generated programs on the in-memory cluster, rewinds each three
 times among failovers, and fails if a service sees a once request more often than one run made it. It found that the first version of this fix gave
 a removed item's random numbers to a new item. The simulation has such programs too (`Improvisations`), and `SENT_ONCE` fails on the old code.
-`ShiftedDrawsTest` has loops, indexes, draws in bulk and draws for only some items, and the pause. `RewindsTest.itemsThatDifferOnlyFarInsideAreToldApart` and `RewindAfterUpgradeTest` have the rest.
+`ShiftedDrawsTest` has loops, indexes, draws in bulk, draws for only some items, recursions, a first item apart, and the three pauses. `RewindsTest.itemsThatDifferOnlyFarInsideAreToldApart` and `RewindAfterUpgradeTest` have the rest.
 
 ## Cost
 
@@ -64,6 +68,8 @@ Format 8: a call's note also has its operation and the draws that led up to it, 
 A run that has cut-off calls and makes a draw is rehearsed once. If requests have changed or gone, it is rehearsed about once more for each of those, which can move it to a sandbox. That takes some seconds of CPU time at most, unless it makes many draws in a row: with 3,000, one rewind took 40 s.
 On three nodes that shared two busy cores, a loop of 600 calls that had all changed took 45 s to run again. Before memos counted the costly searches, each load in the sandbox searched anew, and it made one call a second.
 That was seen with a script on real nodes, and has no test in the project.
+A search that cannot finish now pauses a workflow that may have been right: a loop in which all requests had changed went on with 140 items and was paused with 200. If each also held a changed answer, it went on with 20 and was paused with 28.
+After a rewind, a sandbox may replay up to 1,000 events at each load, where it had a checkpoint at each wait.
 The rewind of a workflow from before format 7 can replay more than 1,000 events.
 
 ## Review
@@ -82,7 +88,7 @@ But a loop that checks its receipts, or that draws a varying number of times, is
 looked alike, and 9,000 forks that shared a string of 900 KB took 12 s. Both are fixed. Not tried: a guessed answer that sends a rehearsal into a long loop inside the JDK, which would pause the workflow as a runaway.
 
 A third reviewer rewound 15 more shapes of program three times each, in six runs with draws in their requests and six without. Without draws nothing was sent twice or paused.
-With them, nested loops, chunks, waves, random sleeps and ids of 16 draws held. A recursion, and a loop whose first item is handled apart, paid twice without a pause. That is open, and no fix was tried.
+With them, nested loops, chunks, waves, random sleeps and ids of 16 draws held. A recursion, and a loop whose first item is handled apart, paid twice without a pause. `OtherLines` has since fixed both.
 Two branches that shared a queue were paused in five runs of six, and a loop that asks for one of four quotes by chance in one.
 Counting draws against the search's budget shortened the 40 s above to about 7. It was dropped, since a shorter search misses more repeats.
 Tidewell's purchase was never paused: not in 16 runs with a negotiation whose stock or funds vanished, nor in 26,000 purchases of the scenario `hot-item` on real nodes.

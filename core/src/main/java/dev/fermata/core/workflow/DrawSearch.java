@@ -11,6 +11,7 @@ import dev.fermata.core.workflow.Rehearsal.Call;
 import dev.fermata.core.workflow.Shifts.Site;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>As things stand, does it leave out a call that was cut off, and make a new one instead?
  *   <li>If so, does it make the very same request again when its draws are {@linkplain Shifts
- *       shifted}?
+ *       shifted}, or are those of {@link OtherLines}?
  *   <li>If so, which draws does that request need? Each test takes back about half of the shift.
  *   <li>With just those moved, does it still make all the other recorded calls? Then they stay
  *       moved.
@@ -50,6 +51,11 @@ final class DrawSearch {
   private static final Answer EMPTY_ANSWER =
       Answer.newBuilder().setBody(ByteString.copyFromUtf8("{}")).build();
 
+  /**
+   * @param items the draws that move together, or none if they are those of whole sites
+   */
+  private record Shift(Map<Identity, ByteString> keys, List<List<Draw>> items) {}
+
   private final KnownCalls calls;
   private final Notes notes;
   private final Names names;
@@ -58,7 +64,7 @@ final class DrawSearch {
   private final LongFunction<Rehearsal> rehearsals;
   private final Map<Find, Found> pages = new HashMap<>();
   private final Map<Integer, Answer> answersByOperation = new HashMap<>();
-  private final ArrayDeque<Map<Identity, ByteString>> guesses = new ArrayDeque<>();
+  private final ArrayDeque<Shift> guesses = new ArrayDeque<>();
 
   /** The cut-off calls that some shift has brought back. */
   private final Set<Call> evidence = new LinkedHashSet<>();
@@ -69,7 +75,7 @@ final class DrawSearch {
   private long budget;
   private long from = Long.MAX_VALUE;
   private List<Site> sites = List.of();
-  private Supplier<@Nullable Map<Identity, ByteString>> shifts = () -> null;
+  private Supplier<@Nullable Shift> shifts = () -> null;
 
   /** Whether calls count that may rest on a guessed answer. */
   private boolean guessing;
@@ -78,6 +84,7 @@ final class DrawSearch {
   private Map<Identity, ByteString> best = new HashMap<>();
 
   private boolean hasMoves;
+  private boolean isCutShort;
   private Rehearsal standing;
   private @Nullable Rehearsal running;
   private Consumer<Rehearsal> then;
@@ -125,6 +132,7 @@ final class DrawSearch {
         rehearsal.pageCache().found(page);
       } else if (rehearsal.cost() >= budget) {
         budget = 0;
+        isCutShort = true;
         running = null;
       } else if (!rehearsal.next(wallMillis, this::answerFor)) {
         budget -= rehearsal.cost();
@@ -144,6 +152,16 @@ final class DrawSearch {
 
   long budgetLeft() {
     return budget;
+  }
+
+  /** Whether the budget ran out before all shifts were tried. */
+  boolean isCutShort() {
+    return isCutShort;
+  }
+
+  /** The calls that the workflow has made since its checkpoint, and is expected to make. */
+  Collection<Call> expectedCalls() {
+    return standing.calls.values();
   }
 
   /** The requests that the workflow is expected to make. They need no further search. */
@@ -188,15 +206,38 @@ final class DrawSearch {
     first.names().draws.forEach(draw -> best.put(draw.identity(), draw.note().getName()));
     var proposals = new Shifts(first.names().draws, notes, newKeys);
     sites = proposals.sites;
-    from = sites.stream().flatMap(it -> it.draws().stream()).mapToLong(Draw::event).min().orElse(0);
+    sites.forEach(site -> site.draws().forEach(this::reach));
     var operations = operationsOfNewCalls();
-    proposals.propose(
+    var missing =
         cutOff.stream()
             .filter(call -> isMissing(call) && operations.contains(call.getOperation()))
-            .toList(),
-        this::isMissing);
-    shifts = proposals::next;
+            .toList();
+    proposals.propose(missing, this::isMissing);
+    var otherLines = new OtherLines(calls, () -> standing, call -> isNew(call) || call.guessed());
+    otherLines.propose(missing, this::isMissing);
+    shifts =
+        () -> {
+          var inOrder = shiftOf(otherLines.nextInOrder());
+          if (inOrder != null) {
+            return inOrder;
+          }
+          var keys = proposals.next();
+          return keys == null ? shiftOf(otherLines.next()) : new Shift(keys, List.of());
+        };
     nextShift();
+  }
+
+  private @Nullable Shift shiftOf(List<OtherLines.Item> items) {
+    var keys = new HashMap<Identity, ByteString>();
+    items.forEach(item -> item.keys().forEach((draw, key) -> keys.put(draw.identity(), key)));
+    var draws = items.stream().map(item -> List.copyOf(item.keys().keySet())).toList();
+    draws.forEach(item -> item.forEach(this::reach));
+    return items.isEmpty() ? null : new Shift(keys, draws);
+  }
+
+  /** Makes rehearsals begin early enough to give this draw another key. */
+  private void reach(Draw draw) {
+    from = Math.min(from, draw.event());
   }
 
   private boolean isMissing(CallNote call) {
@@ -227,13 +268,12 @@ final class DrawSearch {
     var shift = guessing ? guesses.poll() : sure;
     if (shift != null && mayRepeat()) {
       var shifted = new HashMap<>(best);
-      shifted.putAll(shift);
+      shifted.putAll(shift.keys());
       rehearse(shifted, rehearsal -> look(shift, shifted, rehearsal));
     }
   }
 
-  private void look(
-      Map<Identity, ByteString> shift, Map<Identity, ByteString> shifted, Rehearsal rehearsal) {
+  private void look(Shift shift, Map<Identity, ByteString> shifted, Rehearsal rehearsal) {
     var gained = new HashSet<Long>();
     boolean later = false;
     for (var call : rehearsal.calls.values()) {
@@ -253,11 +293,15 @@ final class DrawSearch {
     }
     if (gained.isEmpty()) {
       nextShift();
+    } else if (!shift.items().isEmpty()) {
+      var attribution = new Attribution(shifted, gained, List.of());
+      attribution.addItems(shift.items());
+      attribution.run(this::nextShift);
     } else {
       // The draws of one item move together if they can, which keeps the sites in step.
       var changed =
           sites.stream()
-              .filter(site -> shift.containsKey(site.draws().getFirst().identity()))
+              .filter(site -> shift.keys().containsKey(site.draws().getFirst().identity()))
               .toList();
       var together = new Attribution(shifted, gained, List.of(changed));
       var apart = new Attribution(shifted, gained, changed.stream().map(List::of).toList());
@@ -298,6 +342,19 @@ final class DrawSearch {
           units.put(site.draws().get(i), new Unit(group, i / stride));
         }
       }
+      addTests(group, items);
+    }
+
+    void addItems(List<List<Draw>> items) {
+      for (int i = 0; i < items.size(); i++) {
+        for (var draw : items.get(i)) {
+          units.put(draw, new Unit(0, i));
+        }
+      }
+      addTests(0, items.size());
+    }
+
+    private void addTests(int group, int items) {
       for (int bit = 1; bit < items; bit <<= 1) {
         int mask = bit;
         tests.add(unit -> unit.group() == group && (unit.item() & mask) == 0);
@@ -377,6 +434,19 @@ final class DrawSearch {
           inUse.add(key);
           keys.put(draw.identity(), key);
         }
+      }
+    }
+    var fromOtherLines = new HashSet<ByteString>();
+    draws().stream()
+        .filter(draw -> !keyOf(draw, keys).equals(keyOf(draw, best)))
+        .forEach(draw -> fromOtherLines.add(keyOf(draw, keys)));
+    for (var draw : draws()) {
+      var key = keyOf(draw, keys);
+      if (key.equals(keyOf(draw, best)) && fromOtherLines.contains(key)) {
+        key = unusedAfter(key, inUse);
+        inUse.add(key);
+        keys.put(draw.identity(), key);
+        reach(draw);
       }
     }
     return keys;

@@ -16,6 +16,7 @@ import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.workflow.binding.Encoding;
@@ -71,6 +72,9 @@ public final class Execution {
 
   /** The value of {@link #effort} at which the next checkpoint is due. */
   private long checkpointDue;
+
+  /** The value of {@link #effort} from which a checkpoint is no longer put off for a search. */
+  private long checkpointOverdue;
 
   private long sliceEnd;
   private int sliceMoves;
@@ -130,6 +134,7 @@ public final class Execution {
     started = checkpoint.getAt() > 0;
     interpreter = restore(start, calls);
     checkpointDue = interpreter.computeUnits() + interval();
+    checkpointOverdue = interpreter.computeUnits() + CHECKPOINT_EVENTS;
   }
 
   /**
@@ -279,6 +284,7 @@ public final class Execution {
   /** Makes a preempted slice yield when it goes on, and the next drain take a checkpoint. */
   public void endSlice() {
     sliceEnd = 0;
+    checkpointOverdue = 0;
     checkpointSoon();
   }
 
@@ -420,6 +426,7 @@ public final class Execution {
     calls = calls.detachedCopy();
     interpreter = restore(interpreter.start(), calls);
     checkpointDue = interpreter.computeUnits() + interval();
+    checkpointOverdue = interpreter.computeUnits() + CHECKPOINT_EVENTS;
     started = checkpoint.getAt() > 0;
     preempted = false;
     start();
@@ -455,7 +462,13 @@ public final class Execution {
       }
       search = check.searchBeforeDrain(calls, interpreter.names(), this::rehearsal);
       if (search == null) {
-        return pause;
+        var call = check.unexamined(calls, interpreter.names());
+        if (call == null) {
+          return pause;
+        }
+        pausedFor = List.of(check.keyOfUnexamined());
+        end = pauseAsUnexamined(call);
+        return end;
       }
     }
   }
@@ -481,6 +494,16 @@ public final class Execution {
                 + " random(). The old values cannot be given back. Nothing was sent twice or"
                 + " committed. Resume the workflow to let it make that call, or cancel it.")
             .formatted(call.text());
+    return new Stop(Stop.POSSIBLE_REPEAT, detail).pause(true);
+  }
+
+  private static Pause pauseAsUnexamined(Intent call) {
+    var detail =
+        ("After a rewind, it was about to make the call %s, which may repeat an earlier one with"
+                + " other values from now() or random(). The workflow is too long to find that out."
+                + " Nothing was sent twice or committed. Resume the workflow to let it make this"
+                + " call and others like it, or cancel it.")
+            .formatted(Rehearsal.textOf(call));
     return new Stop(Stop.POSSIBLE_REPEAT, detail).pause(true);
   }
 
@@ -597,6 +620,12 @@ public final class Execution {
       return; // A transaction has no frames to save, and the size of its request bounds its
       // journal.
     }
+    var check = repeatCheck;
+    boolean hidesDraws = check != null && check.needsDraws(calls, interpreter.names());
+    if (hidesDraws && effort() < checkpointOverdue) {
+      checkpointDue = Math.min(checkpointDue, checkpointOverdue);
+      return;
+    }
     try {
       var state = Frames.metered(() -> Checkpoints.save(interpreter, edition));
       if (state.size() > maxCheckpointBytes) {
@@ -626,6 +655,10 @@ public final class Execution {
     }
     progress.setCheckpoint(checkpoint);
     journal.checkpointed();
+    checkpointOverdue = effort() + CHECKPOINT_EVENTS;
+    if (check != null && hidesDraws) {
+      check.losesDraws(calls);
+    }
     whyUnsaved = null;
     pauseAt = MAX_UNSAVED_EVENTS;
     interpreter.names().draws.clear();

@@ -262,6 +262,11 @@ final class KnownCalls {
     return any(unrecorded, entry -> entry.needsIntent() && !entry.isTimer());
   }
 
+  /** Returns the {@link RecentDraws} of the branch that waits for this call. */
+  List<Long> drawsBefore(Intent call) {
+    return Objects.requireNonNull(entry(call.getCall()).waiter).recentDraws.asList();
+  }
+
   /** Returns the calls that the next drain would send for the first time. */
   List<Intent> unsentCalls() {
     return unrecorded.stream()

@@ -48,6 +48,9 @@ final class Names {
   /** Further draws in a row are known by their position alone, since finding a line is slow. */
   private static final int MAX_NOTED_DRAWS = 200;
 
+  /** From format 8, this bit of {@link Branch#item} says that the item is no bare number. */
+  private static final int NO_INDEX = 1;
+
   private final Notes notes;
   private final JournalTail journal;
   private final ByteString secret;
@@ -136,6 +139,9 @@ final class Names {
       child.recentDraws = parent.recentDraws;
       child.content = Keys.mix(whole, repeats);
       child.item = child.hasItem ? Long.hashCode(child.content) : parent.item;
+      if (child.hasItem && notes.isFullFromTheStart()) {
+        child.item = given instanceof Number ? child.item & ~NO_INDEX : child.item | NO_INDEX;
+      }
       child.parts = Arrays.copyOf(fingerprint.parts(), fingerprint.parts().length + 1);
       child.parts[fingerprint.parts().length] = repeats;
       unstarted.add(identity(note(parent, child)));
@@ -385,7 +391,16 @@ final class Names {
   private NameNote note(Branch parent, Branch child) {
     var note = note(parent.path, child.site, child.content, nameOf(child.path)).toBuilder();
     Arrays.stream(child.parts).forEach(note::addParts);
-    return note.build();
+    boolean forAnItem = notes.isFullFromTheStart() && child.hasItem && (child.item & NO_INDEX) != 0;
+    return note.setForAnItem(forAnItem).build();
+  }
+
+  /** Whether the draw is the first at its line in a branch that says which item it is for. */
+  boolean hasKnownItem(long key) {
+    var draw = notes.draws().get(key);
+    return draw != null
+        && draw.getContent() == 0
+        && notes.usesOf(nameOf(draw.getScope())).stream().anyMatch(NameNote::getForAnItem);
   }
 
   private NameNote note(long scope, long site, long content, ByteString name) {

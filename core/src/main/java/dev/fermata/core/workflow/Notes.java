@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +53,9 @@ public final class Notes {
 
   /** The first note of each draw's key, by site and in the order in which they were taken. */
   private final Map<Long, List<NameNote>> drawsBySite = new HashMap<>();
+
+  /** The first note of each draw's key, by how the key begins and in the same order. */
+  private final Map<Long, NameNote> draws = new LinkedHashMap<>(0);
 
   private final Map<Long, MatchNote> matches = new HashMap<>();
   private final List<NameNote> provisional = new ArrayList<>(0);
@@ -204,6 +208,10 @@ public final class Notes {
     return drawsBySite.getOrDefault(site, List.of());
   }
 
+  Map<Long, NameNote> draws() {
+    return draws;
+  }
+
   /** Returns the key that a {@link DrawSearch} has given to this draw, if any. */
   @Nullable ByteString movedTo(NameNote draw) {
     return moves.get(identity(draw));
@@ -278,6 +286,7 @@ public final class Notes {
     if (name.getPartsCount() == 0
         && usesOf(name.getName()).stream().noneMatch(use -> use.getSite() == name.getSite())) {
       drawsBySite.computeIfAbsent(name.getSite(), _ -> new ArrayList<>(1)).add(name);
+      draws.putIfAbsent(Keys.number(name.getName()), name);
     }
     namesByIdentity.computeIfAbsent(identity(name), _ -> new ArrayList<>(1)).add(name.getName());
     name.getPartsList().forEach(part -> index(name, part));

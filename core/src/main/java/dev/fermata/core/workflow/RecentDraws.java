@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 record RecentDraws(long[] sites, long[] keys, int earlier) {
   static final RecentDraws NONE = new RecentDraws(new long[0], new long[0], 0);
 
-  private static final int MAX_DRAWS = 12;
+  static final int MAX_DRAWS = 12;
 
   /** Adds a draw, in place of the earlier ones at its site. */
   RecentDraws with(long site, long key) {

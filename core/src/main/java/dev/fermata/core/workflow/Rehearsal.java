@@ -22,8 +22,11 @@ final class Rehearsal {
    *
    * @param place its branch's place and how many calls of its operation that had made, hashed
    * @param guessed whether its branch's latest answer from some other operation was a guess
+   * @param draws the {@link RecentDraws} that led up to it
+   * @param drawsBefore how many of the rehearsal's draws came before it
    */
-  record Call(long place, long request, int operation, boolean guessed, String text) {}
+  record Call(
+      long place, long request, int operation, boolean guessed, String text, List<Long> draws, int drawsBefore) {}
 
   record Loan(Answer answer, boolean isGuess) {}
 
@@ -96,21 +99,21 @@ final class Rehearsal {
     int operation = Requests.operation(intent);
     long series = Keys.mix(branch.place, operation);
     long place = Keys.mix(series, counts.merge(series, 1, Integer::sum));
-    var text =
-        intent.getService()
-            + "/"
-            + intent.getOperation()
-            + " "
-            + Descriptions.clip(intent.getRequest());
     guessesOf(branch).remove(operation);
     long request = Keys.request(interpreter.start().getSecret(), intent);
-    var call = new Call(place, request, operation, !guessesOf(branch).isEmpty(), text);
+    boolean guessed = !guessesOf(branch).isEmpty();
+    var call =
+        new Call(place, request, operation, guessed, textOf(intent), branch.recentDraws.asList(), names().draws.size());
     if (!call.guessed()) {
       sureRequests.add(request);
     }
     calls.put(place, call);
     requests.add(call.request());
     latest.put(branch.number(), call);
+  }
+
+  static String textOf(Intent call) {
+    return call.getService() + "/" + call.getOperation() + " " + Descriptions.clip(call.getRequest());
   }
 
   private Set<Integer> guessesOf(Branch branch) {
@@ -133,7 +136,7 @@ final class Rehearsal {
       } else {
         var call =
             latest.getOrDefault(
-                branch.number(), new Call(0, 0, Requests.operation(intent), true, ""));
+                branch.number(), new Call(0, 0, Requests.operation(intent), true, "", List.of(), 0));
         var loan = lender.apply(call);
         if (loan.isGuess()) {
           guessesOf(branch).add(call.operation());

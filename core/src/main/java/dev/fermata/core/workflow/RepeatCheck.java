@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.CallNote;
 import dev.fermata.core.schema.journal.NameNote;
 import java.util.ArrayList;
@@ -8,12 +9,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between a rewound workflow and its new calls. It decides when a {@link DrawSearch} is
  * needed, and keeps what the searches have found. Without cut-off calls it does nothing.
+ *
+ * <p>A search cannot go back behind a checkpoint, and has a budget. A call that may be a repeat and
+ * that no search could examine is {@linkplain #unexamined reported}, so that an operator decides.
  */
 final class RepeatCheck {
   /** The moves that one run may spend on rehearsals. Each search gets half of the rest. */
@@ -23,6 +28,15 @@ final class RepeatCheck {
   private final long replayedUntil;
   private final Set<Long> foreseen = new HashSet<>(0);
   private final Set<Notes.Identity> searchedDraws = new HashSet<>(0);
+
+  /**
+   * The requests that a whole search has examined, with their draws in reach. A call is also known
+   * by its operation and its draws, if the clock had yet to be read for it.
+   */
+  private final Set<Long> examined = new HashSet<>(0);
+
+  /** The requests that the latest search expects, and that rest on no guess. */
+  private Set<Long> expected = Set.of();
 
   /** The recorded calls that this run has not made. Null until they are first needed. */
   private @Nullable List<CallNote> cutOff;
@@ -45,24 +59,12 @@ final class RepeatCheck {
    */
   @Nullable DrawSearch searchBeforeDrain(
       KnownCalls calls, Names names, LongFunction<Rehearsal> rehearsals) {
-    if (!calls.notes().isFull() || names.draws.isEmpty() || budget <= 1) {
+    if (names.draws.isEmpty() || budget <= 1) {
       return null;
     }
-    if (cutOff == null) {
-      cutOff = new ArrayList<>(calls.notes().calls());
-    }
-    // Only a timer's note names a program.
-    cutOff.removeIf(
-        it ->
-            it.getProgram() != 0 || names.isUsed(it.getCall()) || !calls.isRecorded(it.getCall()));
+    var cutOff = cutOff(calls, names);
     if (cutOff.isEmpty()) {
       return null;
-    }
-    if (lastCutOff == 0) {
-      lastCutOff = cutOff.stream().mapToInt(CallNote::getOrder).max().orElseThrow();
-      for (; calls.answerTo(keyOfCostlySearch()) != null; costlySearches++) {
-        budget /= 2;
-      }
     }
     var operations = cutOff.stream().map(CallNote::getOperation).collect(Collectors.toSet());
     boolean needed = false;
@@ -81,6 +83,90 @@ final class RepeatCheck {
     return new DrawSearch(calls, names, cutOff, rehearsals, budget);
   }
 
+  private List<CallNote> cutOff(KnownCalls calls, Names names) {
+    if (!calls.notes().isFull() || calls.notes().draws().isEmpty()) {
+      return List.of();
+    }
+    if (cutOff == null) {
+      cutOff = new ArrayList<>(calls.notes().calls());
+    }
+    // Only a timer's note names a program.
+    cutOff.removeIf(
+        it ->
+            it.getProgram() != 0 || names.isUsed(it.getCall()) || !calls.isRecorded(it.getCall()));
+    if (lastCutOff == 0 && !cutOff.isEmpty()) {
+      lastCutOff = cutOff.stream().mapToInt(CallNote::getOrder).max().orElseThrow();
+      for (; calls.answerTo(keyOfCostlySearch()) != null; costlySearches++) {
+        budget /= 2;
+      }
+    }
+    return cutOff;
+  }
+
+  /** Whether a later search may need the draws that a checkpoint would put out of its reach. */
+  boolean needsDraws(KnownCalls calls, Names names) {
+    return !names.draws.isEmpty()
+        && cutOff(calls, names).stream().anyMatch(call -> call.getDrawsCount() > 0);
+  }
+
+  /** Notes a checkpoint that was taken though it {@link #needsDraws}. */
+  void losesDraws(KnownCalls calls) {
+    var _ = calls.memo(keyOfRun("out of reach"), ByteString.EMPTY);
+  }
+
+  /** Returns an unsent call that may repeat a cut-off one, and that no search has examined. */
+  @Nullable Intent unexamined(KnownCalls calls, Names names) {
+    if (calls.notes().draws().isEmpty() || !calls.hasUnsentCall()) {
+      return null;
+    }
+    var missing = missing(calls, names);
+    if (missing.isEmpty() || calls.answerTo(keyOfUnexamined()) != null) {
+      return null;
+    }
+    var isInReach = inReach(names.draws);
+    var isInQuestion = isInReach.or(lost(calls, isInReach)).and(key -> !names.hasKnownItem(key));
+    for (var call : calls.unsentCalls()) {
+      int operation = Requests.operation(call);
+      var draws = calls.drawsBefore(call);
+      if (!examined.contains(Keys.request(secret, call))
+          && !examined.contains(hashOf(operation, draws))
+          && differs(operation, draws, isInQuestion, missing)) {
+        return call;
+      }
+    }
+    return null;
+  }
+
+  private static long hashOf(int operation, List<Long> draws) {
+    return draws.stream().reduce((long) operation, Keys::mix);
+  }
+
+  private List<CallNote> missing(KnownCalls calls, Names names) {
+    return cutOff(calls, names).stream()
+        .filter(call -> call.getDrawsCount() > 0 && !expected.contains(call.getRequest()))
+        .toList();
+  }
+
+  private static Predicate<Long> inReach(List<Names.Draw> draws) {
+    return draws.stream().map(it -> Keys.number(it.note().getName())).collect(Collectors.toSet())
+        ::contains;
+  }
+
+  /** Other draws behind a checkpoint came before the rewind, so they are as they were. */
+  private Predicate<Long> lost(KnownCalls calls, Predicate<Long> isInReach) {
+    return calls.answerTo(keyOfRun("out of reach")) == null ? _ -> false : isInReach.negate();
+  }
+
+  /** Whether a call follows a draw in question that a missing call of its operation did not. */
+  private static boolean differs(
+      int operation, List<Long> draws, Predicate<Long> isInQuestion, List<CallNote> missing) {
+    var inQuestion = draws.stream().filter(isInQuestion).toList();
+    return !inQuestion.isEmpty()
+        && missing.stream()
+            .anyMatch(
+                it -> it.getOperation() == operation && !it.getDrawsList().containsAll(inQuestion));
+  }
+
   /** Notes what a search has found. Returns the first event that a moved draw precedes, or -1. */
   long finish(DrawSearch search, KnownCalls calls, Names names) {
     if (search.budgetLeft() < budget / 2) {
@@ -89,6 +175,29 @@ final class RepeatCheck {
     }
     budget += search.budgetLeft();
     foreseen.addAll(search.foreseen());
+    expected =
+        search.expectedCalls().stream()
+            .filter(call -> !call.guessed())
+            .map(Rehearsal.Call::request)
+            .collect(Collectors.toSet());
+    if (!search.isCutShort()) {
+      var missing = missing(calls, names);
+      var comingReadings =
+          search.draws().stream()
+              .filter(draw -> !draw.unique() && calls.answerTo(draw.note().getName()) == null)
+              .map(draw -> Keys.number(draw.note().getName()))
+              .collect(Collectors.toSet());
+      var isLost = lost(calls, inReach(search.draws()));
+      search.expectedCalls().stream()
+          .filter(call -> !differs(call.operation(), call.draws(), isLost, missing))
+          .forEach(
+              call -> {
+                examined.add(call.request());
+                if (!call.guessed() && call.draws().stream().anyMatch(comingReadings::contains)) {
+                  examined.add(hashOf(call.operation(), call.draws()));
+                }
+              });
+    }
     search.draws().forEach(draw -> searchedDraws.add(draw.identity()));
     if (!search.hasMoves()) {
       return -1;
@@ -115,6 +224,15 @@ final class RepeatCheck {
   /** A memo counts each costly search, since a sandbox loads the workflow anew for every call. */
   private ByteString keyOfCostlySearch() {
     return Keys.derive(secret, Keys.mix(lastCutOff, costlySearches), "search", ByteString.EMPTY);
+  }
+
+  /** The key of the memo which says that this run was paused for calls that were not examined. */
+  ByteString keyOfUnexamined() {
+    return keyOfRun("unexamined");
+  }
+
+  private ByteString keyOfRun(String purpose) {
+    return Keys.derive(secret, lastCutOff, purpose, ByteString.EMPTY);
   }
 
   /** The key of the memo which says that the workflow was paused for this call. */

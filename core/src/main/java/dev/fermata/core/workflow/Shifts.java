@@ -77,6 +77,7 @@ final class Shifts {
   void propose(List<CallNote> missing, Predicate<CallNote> isStillMissing) {
     addShifts(sites, NEAR);
     var inBulk = new LinkedHashMap<Integer, List<Site>>();
+    var tried = new HashSet<Map<Integer, List<ByteString>>>();
     for (var call : missing) {
       var led =
           call.getDrawsList().stream()
@@ -88,7 +89,7 @@ final class Shifts {
         proposals.add(() -> isStillMissing.test(call) ? everywhere(bySite(inherited)) : Map.of());
       }
       var before = bySite(led);
-      proposals.add(() -> isStillMissing.test(call) ? everywhere(before) : Map.of());
+      proposals.add(() -> isStillMissing.test(call) && tried.add(before) ? everywhere(before) : Map.of());
       var all = before.keySet().stream().map(sites::get).toList();
       before.forEach(
           (site, keys) -> {

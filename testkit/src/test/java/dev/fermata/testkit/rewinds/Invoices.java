@@ -5,6 +5,7 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,27 @@ final class Invoices {
           paid.add(flow.fork(branch -> pay(branch, invoice, reference + stamp(branch))).join());
         }
       }
+      case "in bulk" -> {
+        var numbers = due.stream().map(_ -> flow.random(Long.MAX_VALUE)).toList();
+        for (int i : indexes) {
+          paid.add(pay(flow, due.get(i), numbers.get(i) + " "));
+        }
+      }
+      case "each" -> {
+        var invoices = due.stream().map(Invoice::new).toList();
+        var total = "" + due.size();
+        paid.addAll(
+            flow.forkEach(invoices, (branch, it) -> pay(branch, it.number(), stamp(branch) + total))
+                .join());
+      }
+      case "recursion" -> payFrom(flow, due, started, paid);
+      case "on the way back" -> payLast(flow, due, paid);
+      case "first apart" -> {
+        paid.add(pay(flow, due.getFirst(), uuid(flow) + flow.now() + started));
+        for (int invoice : due.subList(1, due.size())) {
+          paid.add(pay(flow, invoice, uuid(flow) + flow.now() + started));
+        }
+      }
       default -> {
         for (int invoice : due) {
           paid.add(pay(flow, invoice, reference(flow, way, invoice, due) + started));
@@ -57,6 +79,21 @@ final class Invoices {
     }
     flow.call(SIGN, new Payment(0, due + " " + started));
     return new Paid(paid);
+  }
+
+  private static void payFrom(Flow flow, List<Integer> due, Instant started, List<Payment> paid) {
+    if (!due.isEmpty()) {
+      paid.add(pay(flow, due.getFirst(), stamp(flow) + started));
+      payFrom(flow, List.copyOf(due.subList(1, due.size())), started, paid);
+    }
+  }
+
+  private static void payLast(Flow flow, List<Integer> due, List<Payment> paid) {
+    if (!due.isEmpty()) {
+      var reference = uuid(flow);
+      payLast(flow, List.copyOf(due.subList(1, due.size())), paid);
+      paid.add(pay(flow, due.getFirst(), reference));
+    }
   }
 
   /** Returns how many different numbers it has drawn. */
@@ -78,6 +115,14 @@ final class Invoices {
           stamp(flow) + flow.count(Channels.named("notes", Invoice.class).at("" + invoice));
       case "checked" -> stamp(flow) + flow.call(CHECK, new Payment(invoice, "" + due)).invoice();
       case "looked up" -> stamp(flow) + flow.call(CHECK, new Payment(invoice, "")).invoice();
+      case "requoted" -> stamp(flow) + flow.call(CHECK, new Payment(invoice, "" + due.size()));
+      case "checked late" -> {
+        var stamp = stamp(flow);
+        for (int i = 0; i < 1_100; i++) {
+          var _ = flow.count(Channels.named("notes", Invoice.class).at("" + i));
+        }
+        yield stamp + flow.call(CHECK, new Payment(invoice, "" + due)).invoice();
+      }
       case "changed" -> stamp(flow) + due;
       default -> stamp(flow);
     };

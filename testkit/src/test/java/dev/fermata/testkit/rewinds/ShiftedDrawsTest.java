@@ -5,7 +5,6 @@ import static dev.fermata.testkit.rewinds.Invoices.DUE;
 import static dev.fermata.testkit.rewinds.Invoices.PAY;
 import static dev.fermata.testkit.rewinds.Invoices.SIGN;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
@@ -56,6 +55,55 @@ class ShiftedDrawsTest {
     assertPaidOnce(run);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"recursion", "first apart", "on the way back"})
+  void soItIsIfItGetsToItsDrawsThroughOtherLines(String way) {
+    var run =
+        rewound(
+            way,
+            List.of(List.of(4), List.of(2, 8), List.of(1, 6, 9), List.of(1), List.of(2, 4, 10)));
+
+    assertPaidOnce(run);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"recursion", "first apart", "on the way back"})
+  void soItIsAmongManyThatDoSo(String way) {
+    var many = IntStream.range(0, 40).mapToObj(i -> 2 * i + 10).toList();
+
+    assertPaidOnce(rewound(way, List.of(many, List.of(1, 41))));
+  }
+
+  @Test
+  void aLoopInWhichEveryAnswerAndRequestChangesIsNotPaused() {
+    rewound("requoted", List.of(IntStream.range(0, 12).boxed().toList(), List.of(99))).committed();
+  }
+
+  @Test
+  void norAreForksWithItemsIfTheirSearchIsCutShort() {
+    rewound("each", List.of(IntStream.range(0, 220).boxed().toList(), List.of(999))).committed();
+  }
+
+  @Test
+  void aCallWhoseDrawIsBehindACheckpointWaitsForAnOperator() {
+    var run = rewound("checked late", List.of(List.of(3, 4), List.of(1)));
+
+    assertThat(bank.requests()).extracting(Payment::invoice).doesNotHaveDuplicates();
+    assertThat(run.paused().getReason()).isEqualTo("possible-repeat");
+    run.resume();
+    run.committed();
+  }
+
+  @Test
+  void soDoesOneWhoseSearchIsCutShort() {
+    var many = IntStream.range(0, 190).mapToObj(i -> i + 1_000).toList();
+    var more = IntStream.range(0, 190).boxed().toList();
+    var run = rewound("in bulk", List.of(many, more));
+
+    assertThat(bank.requests()).extracting(Payment::invoice).doesNotHaveDuplicates();
+    assertThat(run.paused().getReason()).isEqualTo("possible-repeat");
+  }
+
   @Test
   void soItIsIfAForkIsGivenItsParentsDraws() {
     assertPaidOnce(rewound("captured", List.of(List.of(4, 7, 9, 11), List.of(7), List.of(8))));
@@ -86,7 +134,6 @@ class ShiftedDrawsTest {
   /** The new invoice is paid with the old one's number before the answer that would show that. */
   @Test
   void aRepeatThatCannotBeAvoidedWaitsForAnOperator() {
-    assumeFalse(checkpoints, "the open rest of bug 1");
     var run = rewound("checked", List.of(List.of(3, 4), List.of(1)));
 
     assertThat(run.paused().getReason()).isEqualTo("possible-repeat");

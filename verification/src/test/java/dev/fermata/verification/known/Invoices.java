@@ -6,6 +6,7 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -24,31 +25,17 @@ final class Invoices {
   private Invoices() {}
 
   @Workflow
-  static int payAll(Flow flow, Invoice summary) {
+  static void payAfterManyDraws(Flow flow, Invoice summary) {
     var numbers = due(flow);
+    var references = new ArrayList<Long>();
+    for (int i = 0; i < 200 + numbers.size(); i++) {
+      references.add(flow.random(Long.MAX_VALUE));
+    }
+    int next = 200;
     for (int number : numbers) {
-      long reference = flow.random(Long.MAX_VALUE);
-      var checked = flow.call(CHECK, new Payment(number, numbers.size()));
-      flow.call(PAY, new Payment(checked.invoice(), reference));
+      flow.call(PAY, new Payment(number, references.get(next++)));
     }
     flow.call(SIGN, summary);
-    return numbers.size();
-  }
-
-  /** Pays the first invoice at another line than the others. */
-  @Workflow
-  static int payTheFirstApart(Flow flow, Invoice summary) {
-    var numbers = due(flow);
-    pay(flow, numbers.removeFirst());
-    for (int number : numbers) {
-      pay(flow, number);
-    }
-    flow.call(SIGN, summary);
-    return numbers.size();
-  }
-
-  private static void pay(Flow flow, int number) {
-    flow.call(PAY, new Payment(number, flow.random(Long.MAX_VALUE)));
   }
 
   /** Races a check of what is due against a timer, and then tells the boss which has won. */

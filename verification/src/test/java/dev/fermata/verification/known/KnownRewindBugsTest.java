@@ -18,32 +18,12 @@ import org.junit.jupiter.api.Test;
 class KnownRewindBugsTest {
   @Test
   @KnownBug(number = 1, failsWith = "invoices that were paid")
-  void aDrawBeforeACheckpointAndAChangedCallStaysWithItsItem() {
-    var cluster = TestCluster.resumingAtEveryWait(Invoices.class);
-    var bank = cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);
-    cluster.stub(Invoices.CHECK, Payment.class).answer(payment -> payment);
-    var boss = cluster.stub(Invoices.SIGN, Invoice.class);
-    cluster.put(Invoices.DUE, new Invoice(2));
-    cluster.put(Invoices.DUE, new Invoice(3));
-    cluster.start("payAll", new Invoice(0));
-    var signature = boss.next();
-    cluster.put(Invoices.DUE, new Invoice(1));
-    signature.answer(new Invoice(0));
-    cluster.skip(Duration.ofMinutes(1));
-
-    assertThat(bank.requests().stream().map(Payment::invoice))
-        .as("invoices that were paid")
-        .doesNotHaveDuplicates();
-  }
-
-  @Test
-  @KnownBug(number = 1, failsWith = "invoices that were paid")
-  void aDrawStaysWithAnItemThatMovesToAnotherLine() {
+  void aDrawBeyondTheFirst200InARowStaysWithItsItem() {
     var cluster = TestCluster.of(Invoices.class);
     var bank = cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);
     var boss = cluster.stub(Invoices.SIGN, Invoice.class);
     cluster.put(Invoices.DUE, new Invoice(2));
-    cluster.start("payTheFirstApart", new Invoice(0));
+    cluster.start("payAfterManyDraws", new Invoice(0));
     var signature = boss.next();
     cluster.put(Invoices.DUE, new Invoice(1));
     signature.answer(new Invoice(0));
