@@ -14,15 +14,25 @@ A shard compares JSON, and knew of several spellings for only four types, and on
 An equality can carry an outline of the program's type. `Outlines` brings a stored value into one normal form by it: times, periods, zones, floating-point
 numbers, sets, other names of fields and constants, and fields that are missing or undeclared, at any depth. Indexes are kept on that form, so such a match is still one look-up.
 
-What is left: a shard cannot run a record's constructor, so a value that the constructor changes is compared as it is stored. `exactly` of a record
-without components still matches only `{}`, since stock and money are counted so. Both are known issues, with `KnownValueBugsTest`.
-A worker could fetch and decode the whole channel in place of the shard, but it would then have to claim all of it. Any record that checks its arguments would lose its indexes, and conflict with every writer.
+A shard cannot run a record's constructor, so a value that the constructor changes is compared as it is stored. And `exactly` of a record without components matches only `{}`, since stock and money are counted so.
+From format 8, `AlteredValues` writes each tuple that was read once more, and notes the paths at which the result differs from the stored one. A later match on such a path throws at its line.
+So the workflow gets an error where it got a count of 0 or waited for ever. Constructors that only check, copy or rescale are not affected.
+
+## What is left
+
+A match still misses such a tuple if the workflow has read none (`KnownValueBugsTest`). The worker has then seen nothing that tells this channel from one whose tuples are all stored as they are read. Three ways were weighed, and none was built:
+
+- The worker could fetch and decode the whole channel in place of the shard, but it would then have to claim all of it. Every record whose constructor may change the field would lose its indexes, and conflict with every writer.
+- A deploy could refuse `where` on such a field. That refuses programs which are right, since workflows write all of their tuples.
+- Such a tuple could count as malformed. Then a plain `take` would pass over it, which works today.
 
 ## Test
 
-`EqualValuesTest`.
+`EqualValuesTest` and `AlteredValuesTest`.
 
 ## Cost
+
+From format 8, each tuple that is read from a shared channel is decoded and encoded once more. That was not measured. A refused match may be one that would have missed nothing.
 
 Patterns and indexes have a new field, used only by workflows of the third encoding (format 7). Those that were started earlier keep the old rules.
 `exactly` of a tuple without numbers was a look-up by bytes. It is now a condition, as it always was with numbers: it asks the shard in place of guessing,

@@ -236,6 +236,7 @@ final class BranchScheduler {
       queues.readAgain(); // Blocked branches may have read before this snapshot.
     }
     interpreter.carriedFields().matched(branch.number(), matching, finding);
+    interpreter.alteredValues().matched(branch.number(), matching, finding);
     for (var pick : finding.getPicksList()) {
       if (!matching.wants().get(pick.getWant()).shared()) {
         branch.follow(interpreter.names().latestOnPrivateChannels);

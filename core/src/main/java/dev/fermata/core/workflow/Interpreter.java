@@ -119,6 +119,10 @@ final class Interpreter {
     return new CarriedFields(channels, channelTypes, encoding(), start().getInput());
   }
 
+  AlteredValues alteredValues() {
+    return new AlteredValues(channels, encoding());
+  }
+
   Queues queues() {
     return queues;
   }

@@ -78,7 +78,8 @@ final class OtherLines {
     int first = proposals.size();
     var numbers = row(true, drawn);
     var readings = row(false, drawn);
-    int farthest = drawn.isEmpty() ? 0 : Math.max(numbers.keys().size(), readings.keys().size()) / 2;
+    int farthest =
+        drawn.isEmpty() ? 0 : Math.max(numbers.keys().size(), readings.keys().size()) / 2;
     addShifts(numbers, readings, 1, Math.min(NEAR_DRAWS, farthest));
     for (var call : drawn) {
       atEachDepth(depth -> isStillMissing.test(call) ? everywhere(call, depth) : List.of());
@@ -191,12 +192,17 @@ final class OtherLines {
     return own;
   }
 
-  /** The draws of one kind at lines that the run comes to just once, and the keys that they might take. */
+  /**
+   * The draws of one kind at lines that the run comes to just once, and the keys that they might
+   * take.
+   */
   private record Row(List<Draw> draws, List<ByteString> keys) {
     Stream<Item> shifted(int distance) {
       return IntStream.range(0, draws.isEmpty() || distance % keys.size() == 0 ? 0 : draws.size())
           .mapToObj(
-              i -> new Item(Map.of(draws.get(i), keys.get(Math.floorMod(i + distance, keys.size())))));
+              i ->
+                  new Item(
+                      Map.of(draws.get(i), keys.get(Math.floorMod(i + distance, keys.size())))));
     }
   }
 
@@ -208,7 +214,8 @@ final class OtherLines {
       visits.merge(site, i > 0 && all.get(i - 1).note().getSite() == site ? 0 : 1, Integer::sum);
     }
     Predicate<NameNote> isAlone = note -> visits.getOrDefault(note.getSite(), 0) <= 1;
-    var draws = all.stream().filter(it -> it.unique() == random && isAlone.test(it.note())).toList();
+    var draws =
+        all.stream().filter(it -> it.unique() == random && isAlone.test(it.note())).toList();
     var keys = new ArrayList<ByteString>();
     draws.forEach(draw -> keys.add(draw.note().getName()));
     var seen = new HashSet<>(keys);

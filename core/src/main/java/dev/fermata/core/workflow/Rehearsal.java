@@ -26,7 +26,13 @@ final class Rehearsal {
    * @param drawsBefore how many of the rehearsal's draws came before it
    */
   record Call(
-      long place, long request, int operation, boolean guessed, String text, List<Long> draws, int drawsBefore) {}
+      long place,
+      long request,
+      int operation,
+      boolean guessed,
+      String text,
+      List<Long> draws,
+      int drawsBefore) {}
 
   record Loan(Answer answer, boolean isGuess) {}
 
@@ -103,7 +109,14 @@ final class Rehearsal {
     long request = Keys.request(interpreter.start().getSecret(), intent);
     boolean guessed = !guessesOf(branch).isEmpty();
     var call =
-        new Call(place, request, operation, guessed, textOf(intent), branch.recentDraws.asList(), names().draws.size());
+        new Call(
+            place,
+            request,
+            operation,
+            guessed,
+            textOf(intent),
+            branch.recentDraws.asList(),
+            names().draws.size());
     if (!call.guessed()) {
       sureRequests.add(request);
     }
@@ -113,7 +126,11 @@ final class Rehearsal {
   }
 
   static String textOf(Intent call) {
-    return call.getService() + "/" + call.getOperation() + " " + Descriptions.clip(call.getRequest());
+    return call.getService()
+        + "/"
+        + call.getOperation()
+        + " "
+        + Descriptions.clip(call.getRequest());
   }
 
   private Set<Integer> guessesOf(Branch branch) {
@@ -136,7 +153,8 @@ final class Rehearsal {
       } else {
         var call =
             latest.getOrDefault(
-                branch.number(), new Call(0, 0, Requests.operation(intent), true, "", List.of(), 0));
+                branch.number(),
+                new Call(0, 0, Requests.operation(intent), true, "", List.of(), 0));
         var loan = lender.apply(call);
         if (loan.isGuess()) {
           guessesOf(branch).add(call.operation());

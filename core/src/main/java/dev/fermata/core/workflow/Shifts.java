@@ -89,7 +89,8 @@ final class Shifts {
         proposals.add(() -> isStillMissing.test(call) ? everywhere(bySite(inherited)) : Map.of());
       }
       var before = bySite(led);
-      proposals.add(() -> isStillMissing.test(call) && tried.add(before) ? everywhere(before) : Map.of());
+      proposals.add(
+          () -> isStillMissing.test(call) && tried.add(before) ? everywhere(before) : Map.of());
       var all = before.keySet().stream().map(sites::get).toList();
       before.forEach(
           (site, keys) -> {

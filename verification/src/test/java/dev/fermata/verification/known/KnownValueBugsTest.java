@@ -9,23 +9,13 @@ import org.junit.jupiter.api.Test;
 /** The README's known issues about the matching of values. */
 class KnownValueBugsTest {
   @Test
-  @KnownBug(number = 28, failsWith = "tuples that equal the one read")
-  void aValueThatAConstructorHasChangedIsMatched() {
-    expectOne("addresses");
-  }
-
-  @Test
-  @KnownBug(number = 28, failsWith = "tuples that equal the one read")
-  void aRecordWithoutComponentsMatchesATupleWithFields() {
-    expectOne("units");
-  }
-
-  private static void expectOne(String type) {
+  @KnownBug(number = 28, failsWith = "tuples that would be read so")
+  void aValueThatAConstructorWouldChangeIsMatched() {
     var cluster = TestCluster.of(Mailing.class);
     cluster.put(Channels.named("list", Mailing.Typed.class).at(""), new Mailing.Typed("Ann@x.org"));
 
-    assertThat(cluster.start(type, new Mailing.Unit()).result(Long.class))
-        .as("tuples that equal the one read")
+    assertThat(cluster.start("count", new Mailing.Typed("ann@x.org")).result(Long.class))
+        .as("tuples that would be read so")
         .isOne();
   }
 }
