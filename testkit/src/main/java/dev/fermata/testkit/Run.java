@@ -108,7 +108,10 @@ public final class Run {
 
   /** Moves it to the latest deploy, as {@code fermata migrate} would. Fails if that is refused. */
   public void migrate() {
-    var options = new Migrator.Options(false, false);
+    migrate(new Migrator.Options(false, false));
+  }
+
+  void migrate(Migrator.Options options) {
     List<MigrationResult> results =
         cluster.done(then -> cluster.lane().migrator().migrate(List.of(id), options, then));
     var result = results.getFirst();

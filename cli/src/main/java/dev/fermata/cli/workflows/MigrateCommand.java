@@ -58,7 +58,8 @@ public final class MigrateCommand implements Callable<Integer> {
       names = "--allow-repeats",
       description =
           "Also moves a workflow if the new code changes a call or a timer that is open, or whose"
-              + " answer its journal has not used. That call is made again, under a new key.")
+              + " answer its journal has not used. That call is made again, under a new key, and"
+              + " the old one is cancelled. Also lets a possible-repeat go.")
   private boolean allowRepeats;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();

@@ -4,6 +4,7 @@ import dev.fermata.client.Client;
 import dev.fermata.client.Filter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -58,6 +59,13 @@ final class Selection {
 
   /** The ids that were given, or else those that match, fetched a page at a time. */
   Stream<String> ids(Client client, boolean onlyPaused) {
+    return ids(client, onlyPaused, _ -> false);
+  }
+
+  /**
+   * @param isLeftOut is asked about the reason of each match's pause, unless a reason was given
+   */
+  Stream<String> ids(Client client, boolean onlyPaused, Predicate<String> isLeftOut) {
     if (bulk == null) {
       return ids.stream().distinct();
     }
@@ -68,9 +76,11 @@ final class Selection {
     var pages =
         new Listing(client, onlyPaused || bulk.paused ? filter.onlyPaused() : filter).withRetries();
     listing = pages;
+    boolean byReason = bulk.reason != null;
     return Stream.generate(() -> pages)
         .takeWhile(Listing::hasMore)
         .flatMap(more -> more.nextPage().stream())
+        .filter(it -> byReason || !isLeftOut.test(it.path("paused").path("reason").asText()))
         .map(status -> status.path("id").asText());
   }
 

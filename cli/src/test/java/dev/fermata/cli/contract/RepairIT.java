@@ -70,6 +70,30 @@ class RepairIT {
     run("cancel", "refund-changed").succeeds();
   }
 
+  @Test
+  void aPossibleRepeatIsNotResumedInPassing() throws IOException {
+    deploy(Payments.class);
+    run("put", "invoices", "batch", "{\"number\": 3}").succeeds();
+    rig.http
+        .put("/v1/workflows/batch", "{'type': 'payments', 'input': {'order': 'batch'}}")
+        .is(202);
+    Await.require("the first payment", () -> rig.services.calls("batch").size() == 1);
+    run("put", "invoices", "batch", "{\"number\": 1}").succeeds();
+    run("answer", "batch", "{\"number\": 3}").succeeds();
+    Await.require("the second payment", () -> rig.services.calls("batch").size() == 2);
+    run("answer", "batch", "{\"number\": 1}").succeeds();
+    Await.require("the pause", () -> rig.http.get("/v1/workflows/batch").is(200).has("paused"));
+
+    run("pause", "--all", "--type", "payments").succeeds();
+    assertThat(run("resume", "--all", "--type", "payments").succeeds())
+        .contains("Resumed 0. 1 left paused as possible-repeat.");
+    assertThat(rig.services.calls("batch")).hasSize(2);
+
+    run("resume", "--all", "--type", "payments", "--reason", "possible-repeat").succeeds();
+    Await.require("the repeat", () -> rig.services.calls("batch").size() == 3);
+    run("cancel", "batch").succeeds();
+  }
+
   private void start(String id, int parts) {
     var body = "{'type': 'refund', 'input': {'order': '%s', 'parts': %d}}".formatted(id, parts);
     rig.http.put("/v1/workflows/" + id, body).is(202);

@@ -138,6 +138,9 @@ public final class Formats {
   /** Notes also hold operations, winners of races, the order of answers and whole items. */
   public static final int FULL_NOTES = 8;
 
+  /** A migration stores the new program's notes, and cancels the calls that it leaves behind. */
+  public static final int FULL_MIGRATIONS = 8;
+
   /** The view says how long a shard's log was when it arrived on its only voter. */
   public static final int ARRIVAL_INDEX = 8;
 

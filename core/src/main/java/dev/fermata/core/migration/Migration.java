@@ -1,6 +1,7 @@
 package dev.fermata.core.migration;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult.Kind;
 import dev.fermata.core.rpc.Outcome;
@@ -139,17 +140,18 @@ final class Migration {
     if (abandoned) {
       return;
     }
-    var facts = found.getMigrationFacts();
+    boolean full = Formats.isOn(Formats.FULL_MIGRATIONS, migrator.router.view());
     var question =
         MigrationQuestion.newBuilder()
-            .setHistory(found.getHistory())
-            .setFacts(options.allowRepeats() ? facts.toBuilder().clearCalls().build() : facts)
-            .setFailed(found.getStatus().getPaused().getReason().equals("failed"))
+            .setHistory(found.getHistory().toBuilder().setTakesNotes(full).setTakesFullNotes(full))
+            .setFacts(found.getMigrationFacts())
+            .setAllowRepeats(options.allowRepeats())
+            .setPausedAs(found.getStatus().getPaused().getReason())
             .setWallMillis(migrator.loop.wallMillis());
     Runnable decide =
         () -> replay(found, program, question.build(), it -> onVerdict(found, program.hash(), it));
-    if (question.getFacts().getCallsCount() == 0) {
-      decide.run(); // No call can be repeated, so a rewind after the migration does no harm.
+    if (options.allowRepeats() || question.getFacts().getCallsCount() == 0) {
+      decide.run(); // A rewind after the migration can repeat no call, or is allowed to.
       return;
     }
     var claimsOnly = question.clone().setClaimsOnly(true).build();

@@ -346,6 +346,11 @@ public final class Execution {
     interpreter.keyListener = listener;
   }
 
+  /** Returns the noted draws since the checkpoint. */
+  List<Names.Draw> draws() {
+    return interpreter.names().draws;
+  }
+
   JournalTail journal() {
     return journal;
   }

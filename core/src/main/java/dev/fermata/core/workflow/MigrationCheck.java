@@ -1,13 +1,17 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MadeCall;
 import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.journal.NameNote;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,12 +30,21 @@ import org.jspecify.annotations.Nullable;
  * <p>The staged effects may differ, since that is the purpose of a fix. But a match sees them, so
  * the same finding may then rest on other claims. Those would be false, and the rewind that follows
  * could change the requests. So the new program may claim no more than the old one did.
+ *
+ * <p>The {@link Notes} on draws, forks and timers hold for one program. A worker takes them anew as
+ * it replays. The verdict has those of the parts that no worker will replay.
  */
 public final class MigrationCheck {
   private final Program program;
   private final MigrationQuestion question;
   private final Set<ByteString> derivedKeys = new HashSet<>();
   private @Nullable Claim newClaim;
+
+  /** The draws that the program makes along the rewound journals that had to be replayed. */
+  private final List<NameNote> cutOffDraws = new ArrayList<>();
+
+  /** The memo of those, once the history under check has it. */
+  private @Nullable Intent cutOffNotes;
 
   private MigrationCheck(Program program, MigrationQuestion question) {
     this.program = program;
@@ -40,6 +53,11 @@ public final class MigrationCheck {
 
   /** Runs the check. It replays the whole workflow, so it takes as much CPU as that has used. */
   public static MigrationVerdict of(Program program, MigrationQuestion question) {
+    if (question.getPausedAs().equals(Stop.POSSIBLE_REPEAT) && !question.getAllowRepeats()) {
+      return differs(
+          "It is paused since its next call may be a repeat, and a migration would let that go."
+              + " Allow repeats, resume it first, or cancel it.");
+    }
     var check = new MigrationCheck(program, question);
     return question.getClaimsOnly() ? check.claims() : check.check(question.getHistory());
   }
@@ -98,11 +116,14 @@ public final class MigrationCheck {
     var pause = replay(execution);
     compareClaims(0, execution);
     var progress = execution.drain();
+    var notes =
+        progress.getIntentsList().stream().filter(it -> Notes.isKeyOfNotes(it.getCall())).toList();
     // The checkpoint is unusable if there are cancels, since the home has not recorded them.
     if (progress.hasCheckpoint()
         && progress.getCheckpoint().getAt() == history.getUntil()
-        && progress.getCancelsCount() == 0) {
-      verdict.setCheckpoint(progress.getCheckpoint());
+        && progress.getCancelsCount() == 0
+        && (notes.isEmpty() || isFull())) {
+      verdict.setCheckpoint(progress.getCheckpoint()).addAllNotes(notes);
     }
     if (pause instanceof Pause.Preempted || pause instanceof Pause.Yielded) {
       // Run one more slice, as far as the recorded answers reach.
@@ -112,7 +133,9 @@ public final class MigrationCheck {
     if (pause instanceof Pause.Aborted(var ending)) {
       var why = ending.getDetail().split("\\s*Nothing was committed", 2)[0];
       boolean diverged = ending.getReason().equals(Stop.DIVERGED);
-      if (diverged && question.getFailed() && journal.hasOnlyJoinsToReplay()) {
+      // The joins at the end of its journal passed on the exception that paused it.
+      boolean failed = question.getPausedAs().equals(Stop.FAILED);
+      if (diverged && failed && journal.hasOnlyJoinsToReplay()) {
         derivedKeys.clear();
         return check(history.toBuilder().setUntil(journal.position()).build());
       } else if (diverged) {
@@ -126,8 +149,15 @@ public final class MigrationCheck {
       }
     }
     var missing = missingCalls();
-    if (!missing.isEmpty()) {
-      return differs(describe(missing, execution));
+    if (cutOffNotes == null && (cutOffNotes = memoOfCutOffDraws(history)) != null) {
+      // With these notes the steps after the journal's end may draw otherwise.
+      var memo = Answer.newBuilder().setCall(cutOffNotes.getCall());
+      derivedKeys.clear();
+      return check(history.toBuilder().addAnswers(memo.setBody(cutOffNotes.getRequest())).build());
+    }
+    var needed = missing.stream().filter(call -> !call.getDropped()).toList();
+    if (!needed.isEmpty() && !question.getAllowRepeats()) {
+      return differs(describe(needed, execution));
     }
     if (newClaim != null) {
       return differs(
@@ -136,8 +166,33 @@ public final class MigrationCheck {
               + Descriptions.claim(newClaim)
               + " from the space.");
     }
+    if (isFull()) {
+      missing.forEach(call -> verdict.addDroppedCalls(call.getCall()));
+      if (cutOffNotes != null) {
+        verdict.addNotes(0, cutOffNotes);
+      }
+    } else if (cutOffNotes != null || missing.stream().anyMatch(MadeCall::getOpen)) {
+      return differs(
+          "It has calls that a rewind has cut off, or that the new code leaves open. It can be"
+              + " migrated once the cluster's upgrade is finished.");
+    }
     boolean waits = pause instanceof Pause.Waiting(var blockedOn) && blockedOn.isEmpty();
     return verdict.setIdle(waits && quiet).build();
+  }
+
+  /** Whether the cluster's format lets a verdict have notes and dropped calls. */
+  private boolean isFull() {
+    return question.getHistory().getTakesFullNotes();
+  }
+
+  private @Nullable Intent memoOfCutOffDraws(History history) {
+    if (cutOffDraws.isEmpty()) {
+      return null;
+    }
+    var notes = new Notes(history.getTakesNotes(), history.getTakesFullNotes());
+    history.getAnswersList().forEach(new KnownCalls(notes)::answer);
+    cutOffDraws.forEach(notes::add);
+    return notes.drain();
   }
 
   private List<MadeCall> missingCalls() {
@@ -148,7 +203,14 @@ public final class MigrationCheck {
         var _ = replay(execution);
         compareClaims(number, execution);
         var _ = execution.run(question.getWallMillis());
-        missing = notDerived();
+        var rest = notDerived();
+        if (rest.size() < missing.size()) {
+          long until = question.getFacts().getRewound(number - 1).getUntil();
+          execution.draws().stream()
+              .filter(draw -> draw.event() <= until)
+              .forEach(draw -> cutOffDraws.add(draw.note()));
+        }
+        missing = rest;
       }
     }
     return missing;
@@ -169,9 +231,10 @@ public final class MigrationCheck {
   private String describe(List<MadeCall> missing, Execution execution) {
     var first = missing.getFirst();
     var what = first.getTimer() ? "timer" : ("call " + first.getName()).strip();
+    var closed = first.getCancelled() ? "cancelled " + what : what + " whose answer is recorded";
     var text =
         new StringBuilder("The new code does not make the ")
-            .append(first.getOpen() ? "open " + what : what + " whose answer is recorded")
+            .append(first.getOpen() ? "open " + what : closed)
             .append(missing.size() > 1 ? " (or " + (missing.size() - 1) + " more)" : "")
             .append(" with the same request, so it could be repeated.");
     var known =

@@ -543,7 +543,7 @@ paths:
                 allowRepeats:
                   type: boolean
                   default: false
-                  description: Also move one whose open or unused calls the new code would make under new keys.
+                  description: Also move one whose open or unused calls the new code would make under new keys, which cancels the old ones, or one that is paused as possible-repeat.
       responses:
         '200':
           description: A result for each different id.

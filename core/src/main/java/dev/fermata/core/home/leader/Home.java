@@ -323,7 +323,7 @@ public final class Home {
   }
 
   private HomeResponse migrate(WorkflowState workflow, Migrate migrate) {
-    boolean migrated = workflow.migrate(migrate);
+    boolean migrated = workflow.migrate(migrate, time);
     if (migrated) {
       listener.migrated(workflow);
     }

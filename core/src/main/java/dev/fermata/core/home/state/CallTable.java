@@ -11,6 +11,7 @@ import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MadeCall;
+import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
@@ -58,6 +59,9 @@ public final class CallTable {
     int answeredAs;
     boolean seen;
 
+    /** Whether the last migration found that its program does not make this call. */
+    boolean dropped;
+
     Entry(int number, ByteString call, Intent.Kind kind, long deadline) {
       this.number = number;
       this.call = call;
@@ -83,6 +87,7 @@ public final class CallTable {
 
     static Entry fromStored(int number, Call call) {
       var entry = new Entry(number, call.getCall(), call.getKind(), call.getDeadline());
+      entry.dropped = call.getDropped();
       if (call.hasAnswer()) {
         entry.answer = call.getAnswer().toBuilder().setCall(entry.call).build();
         entry.storedBytes = call.getSeparateAnswerBytes();
@@ -95,6 +100,7 @@ public final class CallTable {
 
     Call.Builder toStored() {
       var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
+      stored.setDropped(dropped);
       if (answer != null) {
         var keyless = answer.toBuilder().clearCall();
         stored.setAnswer(storedBytes > 0 ? keyless.clearBody() : keyless);
@@ -240,22 +246,39 @@ public final class CallTable {
 
   /**
    * The calls and timers that a migration must preserve. A program that derived other keys for them
-   * would repeat them.
+   * would repeat them. A cancelled call counts, since it may have been sent, and a rewind may lead
+   * to it again.
    */
   List<MadeCall> made() {
     var made = new ArrayList<MadeCall>();
     for (var entry : Stream.concat(open.stream(), answered.stream()).toList()) {
-      if (entry.kind != Intent.Kind.MEMO
-          && (entry.answer == null || entry.answer.getKind() != Answer.Kind.CANCELLED)) {
+      boolean timer = entry.kind == Intent.Kind.TIMER;
+      if (entry.kind != Intent.Kind.MEMO && !(timer && entry.isCancelled())) {
         var call = MadeCall.newBuilder().setCall(entry.call).setOpen(entry.answer == null);
+        call.setCancelled(entry.isCancelled()).setDropped(entry.dropped);
         if (entry.delivery != null && entry.delivery.hasIntent()) {
           var report = entry.delivery.report();
           call.setName(report.getService() + "/" + report.getOperation());
         }
-        made.add(call.setTimer(entry.kind == Intent.Kind.TIMER).build());
+        made.add(call.setTimer(timer).build());
       }
     }
     return made;
+  }
+
+  /** Stores the notes of a migration's program, and gives up the calls that it does not make. */
+  void migrate(MigrationVerdict verdict, long time) {
+    for (var memo : verdict.getNotesList()) {
+      var _ = enter(memo, time);
+    }
+    var dropped = Set.copyOf(verdict.getDroppedCallsList());
+    for (var entry : numbered) {
+      if (entry.dropped != dropped.contains(entry.call)) {
+        entry.dropped = !entry.dropped;
+        changed(entry);
+      }
+    }
+    verdict.getDroppedCallsList().forEach(call -> cancel(call, time));
   }
 
   /** The deadlines of its open calls, given what must be added to shard time to get wall time. */
@@ -659,6 +682,7 @@ public final class CallTable {
     unseen.remove(entry);
     entry.answer = null;
     entry.seen = false;
+    entry.dropped = false;
     changed(entry);
     if (cancellation.getWithdrawn() || entries.containsKey(Delivery.keyOfNotice(entry.call))) {
       addAnswer(entry, cancellation.toBuilder().setWithdrawn(true).build());

@@ -375,7 +375,7 @@ public final class WorkflowState {
    * Applies a migration, and returns whether it took effect. The new revision fences a worker that
    * still has the old program.
    */
-  public boolean migrate(Migrate migrate) {
+  public boolean migrate(Migrate migrate, long time) {
     var verdict = migrate.getVerdict();
     if (hasEnded()
         || record.hasAttempt()
@@ -395,6 +395,7 @@ public final class WorkflowState {
     journal.append(
         (verdict.hasCheckpoint() ? progress.setCheckpoint(verdict.getCheckpoint()) : progress)
             .build());
+    calls.migrate(verdict, time);
     record.setStart(start().toBuilder().setProgram(migrate.getProgram()));
     record.setParked(record.getParked() && !record.hasBlocked() && verdict.getIdle());
     record.setRevision(revision() + 1).clearBlocked().clearConflict();

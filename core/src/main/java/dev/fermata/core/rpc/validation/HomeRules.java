@@ -86,6 +86,9 @@ final class HomeRules {
         !verdict.hasCheckpoint() || verdict.getCheckpoint().getAt() == verdict.getUntil(),
         "a checkpoint is not at the end of its journal");
     require(verdict.getCheckpoint().getPieces() == 0, "its checkpoint is only a piece");
+    for (var memo : verdict.getNotesList()) {
+      require(memo.getKind() == Intent.Kind.MEMO, "a note is no memo");
+    }
   }
 
   private static void check(Progress progress) {

@@ -1,0 +1,35 @@
+package dev.fermata.cli.contract;
+
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.util.TreeSet;
+
+/**
+ * An invoice that a rewind adds takes another's reference, which pauses it as a possible repeat.
+ */
+final class Payments {
+  record Batch(String order) {}
+
+  record Invoice(int number) {}
+
+  record Payment(String order, int number, long reference) {}
+
+  private Payments() {}
+
+  @Workflow
+  static void payments(Flow flow, Batch batch) {
+    var due = new TreeSet<Integer>();
+    for (var each : flow.takeAll(Channels.named("invoices", Invoice.class).at(batch.order()))) {
+      due.add(each.tuple().number());
+    }
+    for (int number : due) {
+      var payment = new Payment(batch.order(), number, flow.random(1_000_000_000));
+      if (flow.call(Operation.of("approver", "approve", Invoice.class), payment).number()
+          != number) {
+        throw flow.abort("wrong-receipt");
+      }
+    }
+  }
+}

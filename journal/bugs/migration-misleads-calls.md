@@ -1,0 +1,37 @@
+# Four ways in which a migration repeated or misdirected a call
+
+A tester of the operator's tools found all four, on three nodes with no fault. The author found the second half of the first.
+
+## Draws lost their notes
+
+A workflow with a checkpoint was migrated. A rewind then gave its charge another `random()`, and the card was charged twice.
+Notes on draws, forks and timers hold for one program, and a worker takes them anew as it replays. But no worker replays what lies
+before the checkpoint that a migration installs, nor a journal that a rewind had cut before the migration.
+
+The verdict now has the notes of both, and the home stores them in the same entry. Before format 8, the checkpoint is left out instead,
+and a workflow whose cut-off calls follow draws is refused until the upgrade is finished.
+
+## A cancelled call could be changed
+
+A once call had reached the bank and was cancelled. The new code changed its request, and a rewind sent that under a new key.
+`CallTable.made` left out all that was cancelled. It now leaves out only cancelled timers.
+
+## The old code's calls stayed open
+
+After `--allow-repeats`, a wrong charge that had never left went out after the corrected one, and an approver got no notice.
+The flag skipped the comparison of calls, so nobody knew which were left behind. The verdict now lists them. The home cancels the open
+ones, and marks them all, so that they hinder no later migration. Before format 8, a migration that leaves a call open is refused.
+
+## A `possible-repeat` pause was lifted in passing
+
+The pause stores the consent for whichever run comes next, and a migration ends every pause. So did `resume --all`, which follows
+`pause --all`. A migration of such a workflow now needs `--allow-repeats`. `resume --all` leaves it paused, unless that is the `--reason`.
+
+## Tests
+
+`MigratedCallsTest`, and `RepairIT.aPossibleRepeatIsNotResumedInPassing`.
+
+## Cost
+
+Three fields under format 8. A long workflow stores its notes once more for each migration. One with cut-off calls that follow draws is
+replayed once more, and `--allow-repeats` now replays rewound journals too. A fix that changes a cancelled call is refused even if that was never sent.

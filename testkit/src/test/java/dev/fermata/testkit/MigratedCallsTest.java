@@ -1,0 +1,131 @@
+package dev.fermata.testkit;
+
+import static dev.fermata.testkit.Orders.APPROVE;
+import static dev.fermata.testkit.Orders.CHARGE;
+import static dev.fermata.testkit.Orders.GO;
+import static dev.fermata.testkit.Orders.PLANS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fermata.core.migration.Migrator;
+import dev.fermata.testkit.Orders.Charge;
+import dev.fermata.testkit.Orders.Order;
+import dev.fermata.testkit.Orders.Plan;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A migration leads to no call that the operator has not asked for, now or after a rewind. */
+class MigratedCallsTest {
+  private static final Migrator.Options ALLOW_REPEATS = new Migrator.Options(false, true);
+
+  private final TestCluster cluster = TestCluster.of(FirstShop.class);
+  private final Stub<Charge, Charge> bank = cluster.stub(CHARGE, Charge.class);
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 1_500})
+  void drawsBeforeTheNewCheckpointKeepTheirValuesInARewind(int lines) {
+    bank.answer(charge -> charge);
+    var run = start("draws", lines, 0);
+
+    cluster.redeploy(SameShop.class);
+    run.migrate();
+    cluster.failOver();
+    replan(0, 1);
+
+    assertThat(finish(run)).isEqualTo("SameShop");
+    assertThat(run.status().getRewinds()).isPositive();
+    assertThat(bank.requests()).hasSize(1);
+  }
+
+  @Test
+  void soDoTheDrawsOfACallThatWasCutOffBeforeTheMigration() {
+    bank.answer(charge -> charge);
+    var run = start("draws", 0, 1);
+    replan(1, 2);
+    cluster.put(GO.at("k"), new Plan(0));
+    cluster.skip(Duration.ofMinutes(1));
+    assertThat(run.status().getRewinds()).isPositive();
+
+    cluster.redeploy(SameShop.class);
+    run.migrate();
+
+    assertThat(run.result(String.class)).isEqualTo("SameShop");
+    assertThat(bank.requests()).hasSize(1);
+  }
+
+  @Test
+  void aCancelledCallMustKeepItsRequest() {
+    var run = start("cancels", 0, 0);
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("does not make the cancelled call");
+    cluster.redeploy(SameShop.class);
+    run.migrate();
+    replan(0, 1);
+
+    assertThat(finish(run)).isEqualTo("SameShop");
+    assertThat(bank.requests()).hasSize(1);
+  }
+
+  @Test
+  void callsThatTheNewCodeDoesNotMakeAreCancelledAndHinderNoLaterMigration() {
+    var boss = cluster.stub(APPROVE, Charge.class);
+    bank.answer(charge -> charge).refuseConnections(12);
+    var run = start("asks", 0, 0);
+    var old = boss.next();
+
+    cluster.redeploy(ChangedShop.class);
+    run.migrate(ALLOW_REPEATS);
+    var approval = boss.next();
+    cluster.skip(Duration.ofMinutes(10));
+
+    assertThat(bank.requests()).extracting(Charge::text).containsExactly("new");
+    assertThat(old.isCancelled()).isTrue();
+    assertThat(old.answer(old.request())).isFalse();
+    cluster.failOver();
+    cluster.redeploy(FirstShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("is not migrated: REFUSED");
+    cluster.redeploy(ChangedShopAgain.class);
+    run.migrate();
+    approval.answer(approval.request());
+    assertThat(finish(run)).isEqualTo("ChangedShopAgain");
+  }
+
+  @Test
+  void aPossibleRepeatIsLetGoOnlyIfRepeatsAreAllowed() {
+    bank.answer(charge -> charge);
+    cluster.put(PLANS.at("k"), new Plan(4));
+    var run = start("loops", 0, 3);
+    cluster.put(PLANS.at("k"), new Plan(1));
+    cluster.put(GO.at("k"), new Plan(0));
+    assertThat(run.paused().getReason()).isEqualTo("possible-repeat");
+
+    cluster.redeploy(SameShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("may be a repeat");
+    cluster.skip(Duration.ofMinutes(1));
+    assertThat(bank.requests()).extracting(Charge::text).doesNotHaveDuplicates();
+
+    run.migrate(ALLOW_REPEATS);
+    cluster.skip(Duration.ofMinutes(1));
+    assertThat(bank.requests()).extracting(Charge::text).startsWith("3", "4", "1", "3");
+  }
+
+  private Run start(String way, int lines, int plan) {
+    cluster.put(PLANS.at("k"), new Plan(plan));
+    var run = cluster.start("order", new Order(way, lines));
+    cluster.skip(Duration.ofSeconds(5));
+    return run;
+  }
+
+  private void replan(int from, int to) {
+    cluster.put(PLANS.at("k"), new Plan(to));
+    cluster.take(PLANS.at("k"), new Plan(from), 1);
+  }
+
+  private String finish(Run run) {
+    cluster.put(GO.at("k"), new Plan(0));
+    return run.result(String.class);
+  }
+}

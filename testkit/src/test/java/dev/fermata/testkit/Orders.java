@@ -1,0 +1,85 @@
+package dev.fermata.testkit;
+
+import dev.fermata.api.CallFailed;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import java.time.Duration;
+import java.util.TreeSet;
+
+/** What the versions of a shop's program share. Each gives its own text for a charge. */
+final class Orders {
+  record Order(String way, int lines) {}
+
+  record Plan(int number) {}
+
+  record Charge(String text, long reference) {}
+
+  static final Channels<Plan> PLANS = Channels.named("plans", Plan.class);
+  static final Channels<Plan> GO = Channels.named("go", Plan.class);
+  static final Operation<Charge, Charge> CHARGE = Operation.of("bank", "charge", Charge.class);
+  static final Operation<Charge, Charge> APPROVE =
+      Operation.<Charge, Charge>of("boss", "approve", Charge.class).keyed().onCancel("withdraw");
+
+  private Orders() {}
+
+  static void run(Flow flow, Order order, String text) {
+    switch (order.way()) {
+      case "draws" -> draws(flow, order.lines());
+      case "cancels" -> cancels(flow, text);
+      case "asks" -> asks(flow, text);
+      default -> loops(flow);
+    }
+    flow.take(GO.at("k"));
+  }
+
+  /** Plan 1 draws a gift code before the charge. Plan 2 does not, and waits there. */
+  private static void draws(Flow flow, int lines) {
+    int plan = flow.read(PLANS.at("k")).number();
+    if (plan == 1) {
+      var _ = flow.random(1_000_000_000) + "@" + flow.now();
+    } else if (plan == 2) {
+      flow.sleep(Duration.ofHours(1));
+    }
+    flow.call(CHARGE, new Charge(flow.now().toString(), flow.random(1_000_000_000)));
+    var own = flow.privateChannel(Plan.class);
+    for (int line = 0; line < lines; line++) {
+      flow.put(own, new Plan(line));
+      flow.take(own);
+    }
+  }
+
+  private static void cancels(Flow flow, String text) {
+    int plan = flow.read(PLANS.at("k")).number();
+    var charge = flow.fork(branch -> branch.call(CHARGE, new Charge(text, 0)));
+    if (plan == 0) {
+      flow.sleep(Duration.ofSeconds(1));
+      charge.cancel();
+      return;
+    }
+    try {
+      charge.join();
+    } catch (CallFailed _) {
+      flow.put(PLANS.at("ask the bank"), new Plan(plan));
+    }
+  }
+
+  private static void asks(Flow flow, String text) {
+    var approval = flow.fork(branch -> branch.call(APPROVE, new Charge(text, 0)));
+    flow.call(CHARGE, new Charge(text, 0));
+    approval.join();
+  }
+
+  private static void loops(Flow flow) {
+    var due = new TreeSet<Integer>();
+    for (var each : flow.takeAll(PLANS.at("k"))) {
+      due.add(each.tuple().number());
+    }
+    for (int number : due) {
+      var text = String.valueOf(number);
+      if (!flow.call(CHARGE, new Charge(text, flow.random(1_000_000_000))).text().equals(text)) {
+        throw flow.abort("wrong-receipt");
+      }
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package dev.fermata.testkit;
+
+import dev.fermata.api.Flow;
+import dev.fermata.api.Workflow;
+
+/** A version of {@link Orders}. */
+final class SameShop {
+  private SameShop() {}
+
+  @Workflow
+  static String order(Flow flow, Orders.Order order) {
+    Orders.run(flow, order, "old");
+    return "SameShop";
+  }
+}
