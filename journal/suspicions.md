@@ -9,7 +9,7 @@ The outside review of ed741bd2 ended with suspicions that it had not proved. Thi
 - **The cache of pages adds up over matches.** True, and [fixed](bugs/small-matches-add-up.md).
 - **A once call that waits for a connection is sent after its workflow was cancelled.** Only for a second, since [bug 23's fix](bugs/23-late-calls.md). The call was recorded before the cancel, and calls that were made stay made. Judged by reading.
 - **Two `read` entries of a transaction need separate copies.** True, and meant: its takes and reads are one join, in which no copy serves twice. The OpenAPI file now says so.
-- **After 24 fields have been matched on, small counts on a further field need counters.** True: 33 of them abort a workflow as `too-costly`. It is open as [bug 95](bugs/95-indexes-are-never-given-up.md).
+- **After 24 fields have been matched on, small counts on a further field need counters.** True: 33 of them abort a workflow as `too-costly`. It was fixed as [bug 95](bugs/95-indexes-are-never-given-up.md).
 
 ## Programs
 

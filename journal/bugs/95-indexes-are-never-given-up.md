@@ -1,7 +1,5 @@
 # 95. A channel's indexes are never given up
 
-Open.
-
 ## How it showed
 
 On a channel of 1,000 tuples, a workflow counts those with each of 33 numbers, and finds none. It commits if other workflows have matched on 23 other fields before.
@@ -14,18 +12,24 @@ So it needs a counter, and one request may have only 32.
 
 ## Fix
 
-None was built. A higher limit only moves the bug, and makes every change of the channel dearer. A real fix gives up an old index for a new one. That changes how the log is applied, since an index's entries are stored
-under its place in the list, so it needs a new format. The entries must be deleted in slices, and requests must take turns, or they evict each other's indexes as in [bug 56](56-counters-evict-each-other.md).
+From format 8 on, such a channel has 24 more places, whose indexes replace each other (`ExtraIndex`). A request that would be too costly, and has a field without an index, takes the channel's turn
+as for [counters](56-counters-evict-each-other.md), builds its indexes there, and is weighed again. A read never gets that far, so it still creates at most eight indexes.
 
-Until then, match a large channel on a fixed, small set of fields, and not on the keys of a map. A channel that has been emptied begins again without indexes.
+- The leader chooses the place, and the choice is in the log. An old index is cleared in slices, as it was built, and serves no match from the first slice on.
+- A request leases the extra indexes that it relies on, since it may be judged seconds later. Without them it would scan the channel once for each claim, in one task.
+- While a request has the turn, no other renews a lease. So it waits for at most one, and never replaces an index that it needs itself.
+
+The first 24 indexes are still kept for good. Giving those up was rejected: it could take the index of a busy field away, and only a request that is too costly would bring it back.
 
 ## Test
 
-`KnownIndexBugsTest.smallCountsCommitWhateverOthersHaveMatchedOn`, which is expected to fail. The same with 23 fields passes.
+`FullChannelTest`, `ExtraIndexesTest` and `ExtraIndexModelTest`.
 
 ## Cost
 
-None.
+A channel can have 56 indexes in place of 32, and each change updates them all. If all 24 extra ones are in use, a request that needs another waits for 8 s, or for as long as a contender that relies on one may queue.
+Meanwhile the others that rely on extra indexes wait behind it. The first workflow on a further field still scans for each of its matches, since the index is built only for its check.
+Until format 8 is on, the workflow aborts as before. The simulation's programs match on too few fields to reach any of this.
 
 ## Review
 

@@ -126,6 +126,9 @@ public final class Formats {
    */
   public static final int LARGE_CHECKPOINTS = 8;
 
+  /** A channel whose indexes are all taken may have extra ones, which replace each other. */
+  public static final int EXTRA_INDEXES = 8;
+
   /** Candidates discard fenced votes, so a group of five admits replicas without hearing all. */
   public static final int ADMISSIONS_BY_MAJORITY = 8;
 

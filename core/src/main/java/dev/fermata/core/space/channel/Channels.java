@@ -157,6 +157,28 @@ public final class Channels {
   }
 
   /**
+   * Returns the fields of the pattern that only an {@link ExtraIndex} can serve, since the
+   * channel's other indexes are all taken.
+   */
+  public List<ExtendIndex> fieldsWithoutRoom(Pattern pattern) {
+    var indexedContents = indexedContentsFor(pattern);
+    return indexedContents == null ? List.of() : indexedContents.fieldsWithoutRoom(pattern);
+  }
+
+  /** Returns the channel's extra indexes, in the order of their places. */
+  public List<ExtraIndex> extraIndexes(ChannelId id) {
+    return channel(id).contents instanceof IndexedContents indexedContents
+        ? indexedContents.extraIndexes()
+        : List.of();
+  }
+
+  /** Whether this step, which names an extra place, has yet to be repeated. */
+  public boolean lacksExtraIndex(ExtendIndex step) {
+    return channel(step.getChannel()).contents instanceof IndexedContents indexedContents
+        && indexedContents.lacksExtraIndex(step);
+  }
+
+  /**
    * Returns the next step in building a counter for this pattern, or null if the counter is
    * complete or the channel is too small to need one.
    */

@@ -75,7 +75,19 @@ final class FieldIndex {
   }
 
   boolean isComplete() {
-    return record.getCoveredBelow() == ALL;
+    return record.getCoveredBelow() == ALL && !isBeingCleared();
+  }
+
+  boolean isBeingCleared() {
+    return record.getClearedBelow() > 0;
+  }
+
+  boolean covers(long age) {
+    return record.getClearedBelow() <= age && age < record.getCoveredBelow();
+  }
+
+  void clearedBelow(long age) {
+    record = record.toBuilder().setClearedBelow(age).build();
   }
 
   void coverBelow(long age) {

@@ -11,6 +11,7 @@ import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Patterns;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
@@ -41,7 +42,7 @@ final class IndexedContents implements Contents {
     this.store = store;
     this.tuples = Tables.within(Tables.TUPLES, id);
     this.ages = new AgeRange(store, Tables.within(Tables.AGES, id), record.getHead());
-    this.indexes = new Indexes(store, id, ages, record.getIndexesList());
+    this.indexes = new Indexes(store, id, ages, record);
     this.counters = new Counters(record.getCountersList());
     this.distinct = record.getDistinct();
     this.largestBytes = record.getLargestBytes();
@@ -83,9 +84,23 @@ final class IndexedContents implements Contents {
   }
 
   @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
-    return distinct > Indexes.SHORT_SCAN || isOfWholeTuples(pattern)
-        ? indexes.lacking(pattern, forRead)
-        : null;
+    return isWorthIndexing(pattern) ? indexes.lacking(pattern, forRead) : null;
+  }
+
+  List<ExtendIndex> fieldsWithoutRoom(Pattern pattern) {
+    return isWorthIndexing(pattern) ? indexes.withoutRoom(pattern) : List.of();
+  }
+
+  List<ExtraIndex> extraIndexes() {
+    return indexes.extras();
+  }
+
+  boolean lacksExtraIndex(ExtendIndex step) {
+    return indexes.lacksExtra(step);
+  }
+
+  private boolean isWorthIndexing(Pattern pattern) {
+    return distinct > Indexes.SHORT_SCAN || isOfWholeTuples(pattern);
   }
 
   boolean hasCounter(Pattern pattern) {
@@ -201,12 +216,12 @@ final class IndexedContents implements Contents {
 
   @Override
   public void describeIn(StoredChannel.Builder record) {
-    record.setMany(
-        StoredMany.newBuilder()
+    indexes.describeIn(
+        record
+            .getManyBuilder()
             .setDistinct(distinct)
             .setHead(ages.head())
             .setLargestBytes(largestBytes)
-            .addAllIndexes(indexes.records())
             .addAllCounters(counters.records()));
   }
 

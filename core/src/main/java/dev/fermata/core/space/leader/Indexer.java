@@ -11,14 +11,17 @@ import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.Counters;
+import dev.fermata.core.space.channel.ExtraIndex;
 import dev.fermata.core.tuple.ChannelHashes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  * the lane's commits, and every replica has the index before it must judge a claim.
  *
  * <p>All the claims of a request are then judged in one task. So a request is refused if its claims
- * would together examine too many tuples, or need more counters than a channel keeps.
+ * would together examine too many tuples, or need more counters than a channel keeps. If that is
+ * for want of an index, it first tries again with {@link ExtraIndex extra ones}, in a turn of its
+ * own.
  */
 final class Indexer {
   /**
@@ -57,6 +62,7 @@ final class Indexer {
   private record Build(Supplier<@Nullable ExtendIndex> lacking, List<Runnable> waiting) {}
 
   private final Channels channels;
+  private final ExtraPlaces extraPlaces;
   private final LaneScheduler scheduler;
   private final SpaceLeader.Host host;
 
@@ -71,7 +77,9 @@ final class Indexer {
   private boolean stepping;
   private boolean closed;
 
-  Indexer(Channels channels, LaneScheduler scheduler, SpaceLeader.Host host) {
+  Indexer(
+      Channels channels, ExtraPlaces extraPlaces, LaneScheduler scheduler, SpaceLeader.Host host) {
+    this.extraPlaces = extraPlaces;
     this.channels = channels;
     this.scheduler = scheduler;
     this.host = host;
@@ -99,7 +107,8 @@ final class Indexer {
       boolean mayQueue =
           !request.hasPrepare()
               || request.getPrepare().getContender().getConflicts() >= CONFLICTS_FOR_QUEUEING;
-      new Preparation(patterns, counts, mayQueue, task, tooCostly).proceed();
+      long queuedMillis = request.getReservation().getWaitMillis();
+      new Preparation(patterns, counts, mayQueue, queuedMillis, task, tooCostly).proceed();
     }
   }
 
@@ -127,7 +136,7 @@ final class Indexer {
   }
 
   void whenCountable(Pattern pattern, Runnable task) {
-    new Preparation(List.of(pattern), true, true, task, task).proceed();
+    new Preparation(List.of(pattern), true, true, 0, task, task).proceed();
   }
 
   void close() {
@@ -139,25 +148,36 @@ final class Indexer {
     final List<Pattern> patterns;
     final boolean counts;
     final boolean mayQueue;
+    final long queuedMillis;
     final Runnable task;
     final Runnable tooCostly;
 
     /** The patterns examined so far that rely on a counter, by channel. */
     final Map<ChannelId, List<Pattern>> counted = new HashMap<>(0);
 
+    /** The fields of those patterns that rely on an extra index, by channel. */
+    final Map<ChannelId, Set<ExtendIndex>> extraFields = new LinkedHashMap<>(0);
+
     int next;
     long cost;
     boolean hasTurn;
+
+    /** Whether a channel had no room to index one of the fields so far. */
+    boolean lackedRoom;
+
+    boolean buildsExtras;
 
     Preparation(
         List<Pattern> patterns,
         boolean counts,
         boolean mayQueue,
+        long queuedMillis,
         Runnable task,
         Runnable tooCostly) {
       this.patterns = patterns;
       this.counts = counts;
       this.mayQueue = mayQueue;
+      this.queuedMillis = queuedMillis;
       this.task = task;
       this.tooCostly = tooCostly;
     }
@@ -173,6 +193,9 @@ final class Indexer {
           return;
         }
         var build = build(() -> channels.lackingIndex(pattern, false));
+        if (build == null && counts && !hasExtraIndexes(pattern)) {
+          return;
+        }
         if (build == null && counts && !addCost(pattern)) {
           if (!hasTurn) {
             awaitTurn(pattern.getChannel());
@@ -185,14 +208,60 @@ final class Indexer {
           return;
         }
         if (cost > MAX_SCAN_COST || needsTooManyCounters(pattern.getChannel())) {
-          finish(tooCostly);
+          refuseOrBuildExtras(pattern.getChannel());
           return;
         }
       }
-      if (counted.values().stream().flatMap(List::stream).allMatch(channels::hasCounter)) {
+      var extras = extraFields.values().stream().flatMap(Set::stream).toList();
+      if (!extras.isEmpty() && !hasTurn && counterTurns.wouldWait(patterns)) {
+        // It must not renew a lease, for whose end the request that has the turn may be waiting.
+        awaitTurn(extras.getFirst().getChannel());
+      } else if (counted.values().stream().flatMap(List::stream).allMatch(channels::hasCounter)
+          && extras.stream().allMatch(extraPlaces::isIndexed)) {
+        extras.forEach(field -> extraPlaces.lease(field, queuedMillis));
         finish(task);
-      } else { // A counter has been evicted meanwhile. None that it builds in its turn can be.
+      } else { // One has been evicted meanwhile. None that it builds in its turn can be.
         startAgain();
+      }
+    }
+
+    private void refuseOrBuildExtras(ChannelId channel) {
+      if (buildsExtras || !lackedRoom || !extraPlaces.areAllowed()) {
+        finish(tooCostly);
+        return;
+      }
+      buildsExtras = true;
+      if (hasTurn) {
+        scheduler.slice(ChannelHashes.of(channel), this::startAgain);
+      } else {
+        awaitTurn(channel);
+      }
+    }
+
+    /**
+     * Notes the extra indexes that the pattern relies on. Returns false if it must wait for one,
+     * after which it proceeds again.
+     */
+    private boolean hasExtraIndexes(Pattern pattern) {
+      for (var field : channels.fieldsWithoutRoom(pattern)) {
+        lackedRoom = true;
+        var own = extraFields.computeIfAbsent(field.getChannel(), _ -> new LinkedHashSet<>());
+        if (own.contains(field) || extraPlaces.isIndexed(field)) {
+          own.add(field);
+        } else if (buildsExtras && own.size() < ExtraIndex.PLACES) {
+          buildExtra(extraPlaces.stepFor(field, own));
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private void buildExtra(@Nullable ExtendIndex step) {
+      var build = step == null ? null : build(() -> channels.lacksExtraIndex(step) ? step : null);
+      if (build == null) {
+        extraPlaces.later(this::proceed);
+      } else {
+        build.waiting.add(this::proceed);
       }
     }
 
@@ -208,6 +277,7 @@ final class Indexer {
 
     private void startAgain() {
       counted.clear();
+      extraFields.clear();
       next = 0;
       cost = 0;
       proceed();
@@ -222,7 +292,8 @@ final class Indexer {
 
     /** Adds the cost of counting the pattern. Returns false if that needs a counter first. */
     private boolean addCost(Pattern pattern) {
-      if (channels.hasCounter(pattern)) {
+      // Counters that were made for want of an index must not count against it once it has one.
+      if (channels.hasCounter(pattern) && !(buildsExtras && scanCost(pattern).isPresent())) {
         counted.computeIfAbsent(pattern.getChannel(), _ -> new ArrayList<>()).add(pattern);
         return true;
       }

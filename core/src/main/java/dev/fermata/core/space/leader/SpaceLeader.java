@@ -85,7 +85,9 @@ public final class SpaceLeader {
     this.loop = loop;
     this.host = host;
     this.deadlines = new DeadlineQueue(loop);
-    this.indexer = new Indexer(space.channels, scheduler, host);
+    this.indexer =
+        new Indexer(
+            space.channels, new ExtraPlaces(space.channels, deadlines, router), scheduler, host);
     this.finder = new MatchFinder(space, deadlines, scheduler.budgets());
     this.timestampCache = new TimestampCache(sequencer);
     this.snapshotReader = new SnapshotReader(space, deadlines, scheduler, timestampCache);

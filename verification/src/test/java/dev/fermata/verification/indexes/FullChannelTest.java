@@ -1,20 +1,19 @@
-package dev.fermata.verification.known;
+package dev.fermata.verification.indexes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.TestCluster;
-import dev.fermata.verification.known.Catalogue.Many;
+import dev.fermata.verification.indexes.Catalogue.Many;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issue about indexes. */
-class KnownIndexBugsTest {
+/** A workflow does not abort because others have taken a channel's indexes. */
+class FullChannelTest {
   @Test
   void smallCountsCommitOnAChannelThatHasRoomForTheirIndex() {
     countAfterMatchesOn(23);
   }
 
   @Test
-  @KnownBug(number = 95, failsWith = "too-costly")
   void smallCountsCommitWhateverOthersHaveMatchedOn() {
     countAfterMatchesOn(24);
   }
