@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.Table;
+import dev.fermata.core.workflow.WorkflowSummary;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -56,7 +57,7 @@ public final class AnswerCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
-      var chosen = choose(openCalls(client.inspect(id)));
+      var chosen = choose(client.inspect(id));
       var key = chosen.path("call").asText();
       boolean first = client.admin().answer(id, key, status, answer);
       var name = Table.text(chosen.path("subject"));
@@ -78,8 +79,33 @@ public final class AnswerCommand implements Callable<Integer> {
         .toList();
   }
 
-  private JsonNode choose(List<JsonNode> open) {
+  /** Whether so many branches wait that the inspection may have left some out. */
+  private static boolean hidesBranches(JsonNode inspection) {
+    var portrait = inspection.path("portrait");
+    long waiting =
+        portrait
+            .path("branches")
+            .valueStream()
+            .filter(it -> it.path("state").asText().equals("waiting"))
+            .count();
+    return inspection.path("state").asText().equals("running")
+        && waiting == WorkflowSummary.MAX_BRANCHES
+        && portrait.path("forked").asInt() > waiting;
+  }
+
+  JsonNode choose(JsonNode inspection) {
+    var open = openCalls(inspection);
     var matching = open.stream().filter(this::isNamed).toList();
+    if (hidesBranches(inspection)) {
+      if (call == null || call.contains("/")) {
+        throw new IllegalStateException(
+            Table.text(id)
+                + " has too many waiting branches to list. Give --call the call's Idempotency-Key.");
+      }
+      if (matching.isEmpty()) {
+        return JsonNodeFactory.instance.objectNode().put("call", call).put("subject", call);
+      }
+    }
     if (matching.size() == 1) {
       return matching.getFirst();
     }

@@ -6,8 +6,11 @@ import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.TracedReplay;
+import dev.fermata.core.workflow.TracedReplay.Request;
 import dev.fermata.core.workflow.WorkflowSummary;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -77,7 +80,32 @@ public record Replay(TracedReplay run, Optional<String> difference) {
   private static Optional<String> between(TracedReplay old, TracedReplay run) {
     return differ(old.ending(), run.ending())
         .or(() -> onlyIn(run, old).map("It stages %s, which it did not before."::formatted))
-        .or(() -> onlyIn(old, run).map("It no longer stages %s."::formatted));
+        .or(() -> onlyIn(old, run).map("It no longer stages %s."::formatted))
+        .or(
+            () ->
+                surplus(run.stagedActions(), old.stagedActions())
+                    .map("It stages %s for after its commit, which it did not before."::formatted))
+        .or(
+            () ->
+                surplus(old.stagedActions(), run.stagedActions())
+                    .map("It no longer stages %s for after its commit."::formatted))
+        .or(
+            () ->
+                surplus(run.waits(), old.waits())
+                    .map("It waits for %s, which it did not before."::formatted))
+        .or(() -> surplus(old.waits(), run.waits()).map("It no longer waits for %s."::formatted));
+  }
+
+  /** Describes the first request that the others have less often. */
+  private static Optional<String> surplus(List<Request> requests, List<Request> others) {
+    var left = new HashMap<List<?>, Integer>();
+    others.forEach(other -> left.merge(other.identity(), 1, Integer::sum));
+    for (var request : requests) {
+      if (left.merge(request.identity(), -1, Integer::sum) < 0) {
+        return Optional.of(request.text());
+      }
+    }
+    return Optional.empty();
   }
 
   private static Optional<String> onlyIn(TracedReplay one, TracedReplay other) {

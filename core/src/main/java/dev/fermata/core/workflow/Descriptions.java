@@ -79,7 +79,7 @@ final class Descriptions {
         : text.substring(0, MAX_BYTES).toStringUtf8() + "…";
   }
 
-  private static String subject(Intent call) {
+  static String subject(Intent call) {
     var http = call.getHttp();
     var target = http.getTarget().isEmpty() ? call.getOperation() : clip(http.getTargetBytes());
     return (http.getMethod() + " " + call.getService() + "/" + target).strip();

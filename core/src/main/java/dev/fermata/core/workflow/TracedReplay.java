@@ -27,8 +27,18 @@ import org.jspecify.annotations.Nullable;
  * before any that would add an event, so it never needs the space or a service.
  */
 public final class TracedReplay {
-  private static final int MAX_BRANCHES = 300;
+  private static final int MAX_BRANCHES = WorkflowSummary.MAX_BRANCHES;
   private static final int MAX_EFFECTS = 300;
+
+  /** Twice the branches that can live at once, so that a sweep removes at least half. */
+  private static final int MAX_UNSHOWN = 20_000;
+
+  /**
+   * Something that a program asks for, and of which the journal has no event yet.
+   *
+   * @param identity equal in two replays if they ask for the same
+   */
+  public record Request(List<?> identity, String text) {}
 
   private static final class JournalEnds extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -54,6 +64,10 @@ public final class TracedReplay {
   private final Deque<WorkflowSummary.Entry> entries = new ArrayDeque<>();
   private final List<Lifetime> living = new ArrayList<>();
   private final Deque<Lifetime> ended = new ArrayDeque<>();
+
+  /** The branches that found no room among the living, oldest first. Some may have ended. */
+  private final Deque<Lifetime> unshown = new ArrayDeque<>();
+
   private int noticed;
   private long wallMillis;
   private @Nullable Ending ending;
@@ -94,6 +108,43 @@ public final class TracedReplay {
 
   public List<Delta> staged() {
     return interpreter.channels().deltas();
+  }
+
+  /** Returns the calls and starts that are staged for after the commit. */
+  public List<Request> stagedActions() {
+    var actions = new ArrayList<Request>();
+    for (var branch : interpreter.tree().branches()) {
+      for (var call : branch.commitActions.getCallsList()) {
+        var text =
+            "the call %s %s"
+                .formatted(Descriptions.subject(call), Descriptions.clip(call.getRequest()));
+        actions.add(
+            new Request(List.of("call", Requests.signature(call), call.getRequest()), text));
+      }
+      for (var start : branch.commitActions.getWorkflowsList()) {
+        var text =
+            "the start of %s %s".formatted(start.getType(), Descriptions.clip(start.getInput()));
+        actions.add(new Request(List.of("start", start.getType(), start.getInput()), text));
+      }
+    }
+    return actions;
+  }
+
+  /** Returns what the branches wait for where the history ends. Empty if the program has ended. */
+  public List<Request> waits() {
+    var waits = new ArrayList<Request>();
+    for (var branch : interpreter.tree().branches()) {
+      var wait = branch.waitingFor;
+      if (wait != null && ending == null) {
+        var need = Descriptions.need(branch, wait);
+        var request = need.request() == null ? "" : " " + need.request();
+        var text = "%s %s%s (%s)".formatted(need.verb(), need.subject(), request, need.at());
+        var call = wait.awaitedCall();
+        var key = call == null ? ByteString.EMPTY : call.getCall();
+        waits.add(new Request(List.of(branch.number(), wait.event().build(), key), text));
+      }
+    }
+    return waits;
   }
 
   /** Returns why the branch that waits for this call could not read this answer, or empty. */
@@ -198,9 +249,20 @@ public final class TracedReplay {
     }
     for (; noticed < interpreter.tree().forked(); noticed++) {
       var newBranch = interpreter.tree().find(noticed);
-      if (newBranch != null && living.size() < MAX_BRANCHES) {
-        living.add(new Lifetime(newBranch, position()));
+      if (newBranch != null) {
+        (living.size() < MAX_BRANCHES && unshown.isEmpty() ? living : unshown)
+            .add(new Lifetime(newBranch, position()));
       }
+    }
+    while (living.size() < MAX_BRANCHES && !unshown.isEmpty()) {
+      var next = unshown.remove();
+      if (next.branch.outcome == null) {
+        next.until = position();
+        living.add(next);
+      }
+    }
+    if (unshown.size() > MAX_UNSHOWN) {
+      unshown.removeIf(lifetime -> lifetime.branch.outcome != null);
     }
     while (living.size() + ended.size() > MAX_BRANCHES) {
       ended.remove();

@@ -23,6 +23,9 @@ public record WorkflowSummary(
     List<Effect> staged,
     List<String> claims) {
 
+  /** The most branches that are shown. Those that wait go before those that have ended. */
+  public static final int MAX_BRANCHES = 300;
+
   /** How many characters of its key identify a call. */
   public static final int CALL_NAME_CHARS = 10;
 

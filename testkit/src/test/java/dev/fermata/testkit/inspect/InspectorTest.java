@@ -235,6 +235,18 @@ class InspectorTest {
   }
 
   @Test
+  void aLateBranchThatWaitsIsShownOnceTheOthersHaveEnded() {
+    start("w", "straggle", 400);
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+
+    var summary = inspect("w").summarize();
+
+    assertThat(summary.branches()).hasSize(300);
+    assertThat(summary.branches().getLast().number()).isEqualTo(401);
+    assertThat(summary.branches().getLast().waitingFor().call()).isNotNull();
+  }
+
+  @Test
   void aPurgedWorkflowHasOnlyItsStatus() {
     transact("put", "tuple", "a", 7);
     assertThat(replay("t0").difference()).isEmpty();

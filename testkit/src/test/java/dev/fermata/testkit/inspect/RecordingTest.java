@@ -45,6 +45,34 @@ class RecordingTest {
   }
 
   @Test
+  void otherCallsAndStartsAfterTheCommitAreFound() {
+    var cluster = TestCluster.of(Orders.class);
+    cluster.stub(Wares.PRICE, Job.class).answer(_ -> new Ticket(950));
+    var order = cluster.start("order", new Job(1)).committed().recording();
+
+    order.replaysWith(Orders.class);
+    assertThatThrownBy(() -> order.replaysWith(OrdersChargeMore.class))
+        .hasMessageContaining("It stages the call till/price {\"size\":9}");
+    assertThatThrownBy(() -> order.replaysWith(OrdersChargeTwice.class))
+        .hasMessageContaining("It stages the call till/price {\"size\":2}");
+    assertThatThrownBy(() -> order.replaysWith(OrdersShipNothing.class))
+        .hasMessageContaining("It no longer stages the start of ship");
+  }
+
+  @Test
+  void anotherRequestIsFoundThoughTheCallIsStillOpen() {
+    var cluster = TestCluster.of(Orders.class);
+    var till = cluster.stub(Wares.PRICE, Job.class);
+    var run = cluster.start("order", new Job(1));
+    var _ = till.next();
+    var order = run.recording();
+
+    order.replaysWith(Orders.class);
+    assertThatThrownBy(() -> order.replaysWith(OrdersAskForMore.class))
+        .hasMessageContainingAll("call till/price {\"size\":9}", "OrdersAskForMore.java:");
+  }
+
+  @Test
   void anotherEndingIsFound() {
     assertThatThrownBy(() -> sale.replaysWith(ReturnsOther.class))
         .hasMessageContainingAll("950", "951");

@@ -28,6 +28,15 @@ public final class Shop {
     return flow.take(Wares.TICKETS.at("late"));
   }
 
+  /** Only its last branch waits for long. */
+  @Workflow
+  public static Ticket straggle(Flow flow, Job job) {
+    for (int i = 0; i < job.size(); i++) {
+      flow.spawn(branch -> branch.sleep(Duration.ofMillis(1)));
+    }
+    return flow.fork(branch -> branch.call(Wares.PRICE, job)).join();
+  }
+
   @Workflow
   public static Ticket crowd(Flow flow, Job job) {
     for (int i = 0; i < job.size(); i++) {

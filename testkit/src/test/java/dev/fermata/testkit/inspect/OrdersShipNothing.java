@@ -1,0 +1,17 @@
+package dev.fermata.testkit.inspect;
+
+import dev.fermata.api.Flow;
+import dev.fermata.api.Workflow;
+import dev.fermata.testkit.inspect.Wares.Job;
+
+/** A later version of {@link Orders}, without its successor. */
+final class OrdersShipNothing {
+  @Workflow
+  static void order(Flow flow, Job job) {
+    flow.call(Wares.PRICE, new Job(1));
+    flow.callAfterCommit(Wares.PRICE, new Job(2));
+  }
+
+  @Workflow
+  static void ship(Flow flow, Job job) {}
+}
