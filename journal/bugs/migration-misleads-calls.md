@@ -1,6 +1,6 @@
-# Four ways in which a migration repeated or misdirected a call
+# Ways in which a migration repeated or misdirected a call
 
-A tester of the operator's tools found all four, on three nodes with no fault. The author found the second half of the first.
+A tester of the operator's tools found them, on three nodes with no fault. The author found the second half of the first.
 
 ## Draws lost their notes
 
@@ -27,11 +27,26 @@ ones, and marks them all, so that they hinder no later migration. Before format 
 The pause stores the consent for whichever run comes next, and a migration ends every pause. So did `resume --all`, which follows
 `pause --all`. A migration of such a workflow now needs `--allow-repeats`. `resume --all` leaves it paused, unless that is the `--reason`.
 
+## An open call kept the old code's timeout
+
+A key does not cover a call's timeout, retry policy, notice or kind, so a fix of those was accepted and had no effect. It is now refused.
+With `--allow-repeats` the home gives the call the new terms.
+
+## A rewound journal vouched for an open call
+
+The new code changed an open call, but made the old one along a journal that a rewind had cut. The replay on the old program now
+also lists the calls that the workflow's own journal leads to, and the new program must make those there. For a workflow that is paused as
+`runaway`, the old program is not run beyond the last event, so a call that it makes only there is not listed.
+
+## A recorded answer was not tried
+
+The check stopped at the first read of the space, so a fix that failed on another branch's answer was accepted. It now goes on without the space.
+
 ## Tests
 
 `MigratedCallsTest`, and `RepairIT.aPossibleRepeatIsNotResumedInPassing`.
 
 ## Cost
 
-Three fields under format 8. A long workflow stores its notes once more for each migration. One with cut-off calls that follow draws is
+New fields under format 8. A long workflow stores its notes once more for each migration. One with cut-off calls that follow draws is
 replayed once more, and `--allow-repeats` now replays rewound journals too. A fix that changes a cancelled call is refused even if that was never sent.

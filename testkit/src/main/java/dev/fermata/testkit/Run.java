@@ -125,6 +125,10 @@ public final class Run {
     cluster.<Status>done(then -> cluster.lane().clientService().resume(id, then));
   }
 
+  void pause() {
+    cluster.<Status>done(then -> cluster.lane().clientService().pause(id, then));
+  }
+
   private Status endedOrPaused() {
     BooleanSupplier stopped =
         () -> {

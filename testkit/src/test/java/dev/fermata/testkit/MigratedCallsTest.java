@@ -42,7 +42,7 @@ class MigratedCallsTest {
   @Test
   void soDoTheDrawsOfACallThatWasCutOffBeforeTheMigration() {
     bank.answer(charge -> charge);
-    var run = start("draws", 0, 1);
+    var run = start("draws", 1_500, 1);
     replan(1, 2);
     cluster.put(GO.at("k"), new Plan(0));
     cluster.skip(Duration.ofMinutes(1));
@@ -110,6 +110,52 @@ class MigratedCallsTest {
     run.migrate(ALLOW_REPEATS);
     cluster.skip(Duration.ofMinutes(1));
     assertThat(bank.requests()).extracting(Charge::text).startsWith("3", "4", "1", "3");
+  }
+
+  @Test
+  void anOpenCallGetsAnotherTimeoutOnlyIfRepeatsAreAllowed() {
+    var boss = cluster.stub(APPROVE, Charge.class);
+    var run = start("waits", 0, 0);
+    var approval = boss.next();
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("with another timeout");
+    run.migrate(ALLOW_REPEATS);
+    cluster.failOver();
+    cluster.skip(Duration.ofMinutes(30));
+    assertThat(run.status().hasEnding()).isFalse();
+    cluster.skip(Duration.ofMinutes(31));
+
+    assertThat(approval.isCancelled()).isTrue();
+    assertThat(boss.requests()).hasSize(1);
+  }
+
+  @Test
+  void aRewoundJournalDoesNotMakeUpForAChangedOpenCall() {
+    var boss = cluster.stub(APPROVE, Charge.class);
+    var run = start("discounts", 0, 0);
+    var approval = boss.next();
+    replan(0, 1);
+    cluster.skip(Duration.ofMinutes(1));
+    assertThat(run.status().getRewinds()).isPositive();
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("does not make the open call");
+    run.migrate(ALLOW_REPEATS);
+    cluster.skip(Duration.ofMinutes(1));
+    assertThat(approval.isCancelled()).isTrue();
+  }
+
+  @Test
+  void aRecordedAnswerIsTriedThoughAnotherBranchWaitsForATuple() {
+    var boss = cluster.stub(APPROVE, Charge.class);
+    var run = start("reads", 0, 0);
+    var approval = boss.next();
+    run.pause();
+    approval.answer(approval.request());
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("a new bug");
   }
 
   private Run start(String way, int lines, int plan) {

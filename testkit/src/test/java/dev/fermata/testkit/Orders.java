@@ -24,10 +24,24 @@ final class Orders {
   private Orders() {}
 
   static void run(Flow flow, Order order, String text) {
+    boolean isOld = text.equals("old");
     switch (order.way()) {
       case "draws" -> draws(flow, order.lines());
       case "cancels" -> cancels(flow, text);
       case "asks" -> asks(flow, text);
+      case "waits" ->
+          flow.call(APPROVE.within(Duration.ofMinutes(isOld ? 1 : 60)), new Charge("", 0));
+      case "discounts" -> {
+        var price = flow.read(PLANS.at("k")).number() == 0 ? "old" : text;
+        flow.fork(branch -> branch.call(APPROVE, new Charge(price, 0)));
+      }
+      case "reads" -> {
+        flow.fork(branch -> branch.take(GO.at("never")));
+        flow.call(APPROVE, new Charge("", 0));
+        if (!isOld) {
+          throw new IllegalStateException("a new bug");
+        }
+      }
       default -> loops(flow);
     }
     flow.take(GO.at("k"));
@@ -41,12 +55,13 @@ final class Orders {
     } else if (plan == 2) {
       flow.sleep(Duration.ofHours(1));
     }
-    flow.call(CHARGE, new Charge(flow.now().toString(), flow.random(1_000_000_000)));
+    var charge = new Charge(flow.now().toString(), flow.random(1_000_000_000));
     var own = flow.privateChannel(Plan.class);
     for (int line = 0; line < lines; line++) {
       flow.put(own, new Plan(line));
       flow.take(own);
     }
+    flow.call(CHARGE, charge);
   }
 
   private static void cancels(Flow flow, String text) {

@@ -148,9 +148,14 @@ final class Migration {
             .setAllowRepeats(options.allowRepeats())
             .setPausedAs(found.getStatus().getPaused().getReason())
             .setWallMillis(migrator.loop.wallMillis());
+    Runnable interrupted =
+        () -> release(found, () -> end(Kind.UNKNOWN, "Its replay was interrupted."));
     Runnable decide =
-        () -> replay(found, program, question.build(), it -> onVerdict(found, program.hash(), it));
-    if (options.allowRepeats() || question.getFacts().getCallsCount() == 0) {
+        () ->
+            replay(
+                program, question.build(), it -> onVerdict(found, program.hash(), it), interrupted);
+    var facts = question.getFacts();
+    if (facts.getCallsCount() == 0 || (options.allowRepeats() && facts.getRewoundCount() == 0)) {
       decide.run(); // A rewind after the migration can repeat no call, or is allowed to.
       return;
     }
@@ -159,23 +164,24 @@ final class Migration {
         found.getHistory().getStart().getProgram(),
         old ->
             replay(
-                found,
                 old,
                 claimsOnly,
                 verdict -> {
-                  question.addAllOldClaims(verdict.getClaimsList());
+                  if (!options.allowRepeats()) {
+                    question.addAllOldClaims(verdict.getClaimsList());
+                  }
+                  question.addAllCurrentCalls(verdict.getCurrentCallsList());
                   decide.run();
-                }));
+                },
+                options.allowRepeats() ? decide : interrupted));
   }
 
   /** The replay comes after all the lane's work for running workflows. */
   private void replay(
-      Extracted found,
       Program program,
       MigrationQuestion question,
-      Consumer<MigrationVerdict> then) {
-    Runnable interrupted =
-        () -> release(found, () -> end(Kind.UNKNOWN, "Its replay was interrupted."));
+      Consumer<MigrationVerdict> then,
+      Runnable interrupted) {
     migrator.scheduler.slice(
         program.hash().hashCode(),
         () -> {

@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.matching.Fit;
@@ -48,6 +49,22 @@ final class BranchScheduler {
   /** Makes one inner or replayed move, if there is one. */
   boolean nextWithoutNews(long wallMillis) throws PageWanted {
     return wakeOne(wallMillis) || runNextReady(wallMillis) || replay();
+  }
+
+  /** Makes one move as if the space never answered. It delivers no cancellation. */
+  boolean nextWithoutSpace(long wallMillis) throws PageWanted {
+    if (nextWithoutNews(wallMillis)) {
+      return true;
+    }
+    var answered = calls.nextAnswered();
+    var wait = answered == null ? null : answered.waitingFor;
+    var call = wait == null ? null : wait.awaitedCall();
+    var answer = call == null ? null : calls.answerTo(call.getCall());
+    if (answered == null || answer == null || answer.getKind() == Answer.Kind.CANCELLED) {
+      return false;
+    }
+    deliverAnswer(answered);
+    return true;
   }
 
   private boolean wakeOne(long wallMillis) throws PageWanted {

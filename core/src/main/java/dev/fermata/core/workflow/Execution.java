@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,7 @@ public final class Execution {
   private boolean started;
   private @Nullable Pause end;
   private boolean failed;
+  private boolean ignoresSpace;
 
   /** That of its checkpoints. It is the latest as soon as every node can read that. */
   private final Edition edition;
@@ -346,6 +348,19 @@ public final class Execution {
     interpreter.keyListener = listener;
   }
 
+  /** From now on, {@link #run} delivers the recorded answers and leaves all readers waiting. */
+  void ignoreSpace() {
+    ignoresSpace = true;
+  }
+
+  /** Returns the calls and timers that branches wait for. */
+  List<Intent> awaitedCalls() {
+    return interpreter.tree().branches().stream()
+        .flatMap(
+            it -> Stream.ofNullable(it.waitingFor == null ? null : it.waitingFor.awaitedCall()))
+        .toList();
+  }
+
   /** Returns the noted draws since the checkpoint. */
   List<Names.Draw> draws() {
     return interpreter.names().draws;
@@ -541,7 +556,7 @@ public final class Execution {
         return end;
       }
       var find = pageCache().wanted();
-      if (find != null) {
+      if (find != null && !ignoresSpace) {
         return new Pause.Reading(find);
       }
       if (!isReplaying() && !hasYieldedForLastChance && isCloseToPause()) {
@@ -559,7 +574,11 @@ public final class Execution {
         return new Pause.Preempted();
       }
       try {
-        if (!branchScheduler.next(wallMillis)) {
+        if (ignoresSpace) {
+          if (!branchScheduler.nextWithoutSpace(wallMillis)) {
+            return new Pause.Yielded();
+          }
+        } else if (!branchScheduler.next(wallMillis)) {
           return waiting();
         }
       } catch (PageCache.PageWanted _) {

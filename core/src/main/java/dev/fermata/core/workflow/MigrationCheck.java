@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,13 @@ public final class MigrationCheck {
     return question.getClaimsOnly() ? check.claims() : check.check(question.getHistory());
   }
 
+  /** Returns the call's key, and what it asks of the cluster that the key does not cover. */
+  public static Intent termsOf(Intent call) {
+    var terms = Intent.newBuilder().setCall(call.getCall()).setKind(call.getKind());
+    terms.setTimeoutMillis(call.getTimeoutMillis()).setOnCancel(call.getOnCancel());
+    return (call.hasRetry() ? terms.setRetry(call.getRetry()) : terms).build();
+  }
+
   private MigrationVerdict claims() {
     var verdict = MigrationVerdict.newBuilder();
     for (int number = 0; number <= question.getFacts().getRewoundCount(); number++) {
@@ -69,6 +77,15 @@ public final class MigrationCheck {
       var _ = replay(execution);
       if (execution.journal().expected() == null) {
         verdict.addClaimsBuilder().setJournal(number).addAllClaims(execution.claims());
+      }
+      if (number == 0 && question.getFacts().getRewoundCount() > 0) {
+        if (!question.getPausedAs().equals("runaway")) {
+          var _ = execution.run(question.getWallMillis());
+        }
+        question.getFacts().getCallsList().stream()
+            .map(MadeCall::getCall)
+            .filter(derivedKeys::contains)
+            .forEach(verdict::addCurrentCalls);
       }
     }
     return verdict.build();
@@ -130,6 +147,14 @@ public final class MigrationCheck {
       pause = execution.run(question.getWallMillis());
     }
     boolean quiet = isEmpty(progress) && isEmpty(execution.drain());
+    var withNewTerms = withNewTerms(execution);
+    if (pause instanceof Pause.Reading) {
+      // Other branches may have answers. What follows from them in this order counts only if it
+      // fails.
+      execution.reportKeysTo(_ -> {});
+      execution.ignoreSpace();
+      pause = execution.run(question.getWallMillis());
+    }
     if (pause instanceof Pause.Aborted(var ending)) {
       var why = ending.getDetail().split("\\s*Nothing was committed", 2)[0];
       boolean diverged = ending.getReason().equals(Stop.DIVERGED);
@@ -159,6 +184,13 @@ public final class MigrationCheck {
     if (!needed.isEmpty() && !question.getAllowRepeats()) {
       return differs(describe(needed, execution));
     }
+    if (!withNewTerms.isEmpty() && !question.getAllowRepeats()) {
+      var call = withNewTerms.getFirst();
+      return differs(
+          ("The new code makes the open call %s/%s with another timeout, retry policy, onCancel or"
+                  + " keyed(). Allow repeats to give it those. A new timeout then starts afresh.")
+              .formatted(call.getService(), call.getOperation()));
+    }
     if (newClaim != null) {
       return differs(
           "The new code puts or takes other tuples before a match, which would then find something"
@@ -168,12 +200,15 @@ public final class MigrationCheck {
     }
     if (isFull()) {
       missing.forEach(call -> verdict.addDroppedCalls(call.getCall()));
+      withNewTerms.forEach(call -> verdict.addNewTerms(termsOf(call)));
       if (cutOffNotes != null) {
         verdict.addNotes(0, cutOffNotes);
       }
-    } else if (cutOffNotes != null || missing.stream().anyMatch(MadeCall::getOpen)) {
+    } else if (cutOffNotes != null
+        || !withNewTerms.isEmpty()
+        || missing.stream().anyMatch(MadeCall::getOpen)) {
       return differs(
-          "It has calls that a rewind has cut off, or that the new code leaves open. It can be"
+          "It has calls that a rewind has cut off, or that the new code changes. It can be"
               + " migrated once the cluster's upgrade is finished.");
     }
     boolean waits = pause instanceof Pause.Waiting(var blockedOn) && blockedOn.isEmpty();
@@ -195,7 +230,25 @@ public final class MigrationCheck {
     return notes.drain();
   }
 
+  private List<Intent> withNewTerms(Execution execution) {
+    var known = new HashMap<ByteString, Intent>();
+    question.getFacts().getCallsList().stream()
+        .filter(MadeCall::hasTerms)
+        .forEach(call -> known.put(call.getCall(), call.getTerms()));
+    return execution.awaitedCalls().stream()
+        .filter(
+            it -> known.containsKey(it.getCall()) && !termsOf(it).equals(known.get(it.getCall())))
+        .toList();
+  }
+
+  /** A call that the workflow's own journal leads to is not made up for by a rewound one. */
   private List<MadeCall> missingCalls() {
+    var current = Set.copyOf(question.getCurrentCallsList());
+    var changed = notDerived().stream().filter(it -> current.contains(it.getCall())).toList();
+    return Stream.concat(changed.stream(), missingInAllJournals().stream()).distinct().toList();
+  }
+
+  private List<MadeCall> missingInAllJournals() {
     var missing = notDerived();
     for (int number = question.getFacts().getRewoundCount(); number > 0; number--) {
       if (!missing.isEmpty()) {

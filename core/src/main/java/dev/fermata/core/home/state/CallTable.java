@@ -259,6 +259,9 @@ public final class CallTable {
         if (entry.delivery != null && entry.delivery.hasIntent()) {
           var report = entry.delivery.report();
           call.setName(report.getService() + "/" + report.getOperation());
+          if (entry.answer == null) {
+            call.setTerms(entry.delivery.terms());
+          }
         }
         made.add(call.setTimer(timer).build());
       }
@@ -279,6 +282,17 @@ public final class CallTable {
       }
     }
     verdict.getDroppedCallsList().forEach(call -> cancel(call, time));
+    for (var terms : verdict.getNewTermsList()) {
+      var entry = entries.get(terms.getCall());
+      if (entry != null && entry.delivery != null && isOpen(entry.call)) {
+        if (terms.getTimeoutMillis() != entry.delivery.terms().getTimeoutMillis()) {
+          entry.deadline = deadline(terms, time);
+        }
+        entry.kind = terms.getKind();
+        entry.delivery.setTerms(terms);
+        changed(entry);
+      }
+    }
   }
 
   /** The deadlines of its open calls, given what must be added to shard time to get wall time. */

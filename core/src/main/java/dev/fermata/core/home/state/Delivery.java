@@ -15,6 +15,7 @@ import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.workflow.MigrationCheck;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +141,15 @@ final class Delivery {
   void releaseRequest(Supplier<ByteString> stored) {
     storedRequest = stored;
     intent = intent.toBuilder().clearRequest().build();
+  }
+
+  Intent terms() {
+    return MigrationCheck.termsOf(intent);
+  }
+
+  void setTerms(Intent terms) {
+    var changed = intent.toBuilder().clearKind().clearTimeoutMillis().clearRetry().clearOnCancel();
+    intent = changed.mergeFrom(terms).build();
   }
 
   boolean hasIntent() {

@@ -89,6 +89,11 @@ final class HomeRules {
     for (var memo : verdict.getNotesList()) {
       require(memo.getKind() == Intent.Kind.MEMO, "a note is no memo");
     }
+    for (var terms : verdict.getNewTermsList()) {
+      var kind = terms.getKind();
+      require(kind == Intent.Kind.ONCE || kind == Intent.Kind.KEYED, "terms are of no call");
+    }
+    checkIntents(verdict.getNewTermsList());
   }
 
   private static void check(Progress progress) {
