@@ -18,9 +18,12 @@ Workflows from before the third encoding keep the old search (`Edition.FIRST`), 
 In two places the JDK writes an identity that nothing can reach first. From the fourth encoding on, neither touches data. An exception's message loses only the true identity of a program's loader,
 which no program can learn (`Messages`). A `DateTimeFormatter`'s text is left alone inside its quoted literals.
 
+The JDK also writes the numbers of lambdas and proxies into the message of a failed cast, and the fields of a failed parse in an order that differs in each JVM. `Messages` removes the numbers and sorts the fields,
+but only where the text holds the whole message of a cause that the JDK made. The loader marks those that a program makes, and a restore those that it brings back.
+
 ## Test
 
-`ResumingTest.textThatLooksLikeAnIdentityHashIsKept`, `ExactnessTest.textIsTheSameInEveryJvmAndKeepsItsData` and `anOldWorkflowMakesTheTextThatItMadeBefore`.
+`ResumingTest.textThatLooksLikeAnIdentityHashIsKept`, `ExactnessTest.textIsTheSameInEveryJvmAndKeepsItsData` and `anOldWorkflowMakesTheTextThatItMadeBefore`. `aRestoredValueBehavesAsInJava` has the messages that quote such words.
 
 ## Cost
 
@@ -28,8 +31,6 @@ One small object for each container that is printed. Not measured.
 
 ## What is left
 
-- The message of a failed cast, or of an exception that it caused, loses the numbers in names such as `$$Lambda/0x1f`. In the message of a failed parse, the fields are sorted.
-  The JDK writes both differently in each JVM. Data is changed only if it quotes those very words in such a message.
 - Old workflows still lose such text. If a program's static initializers make any, it is loaded a second time under the old rule, and old workflows run on that copy (`OldConstantsTest`).
 - An old workflow that uses the JVM's message for a `toString` on null can replay differently, since that message now names `Printed`. `KnownTextBugsTest` shows it, and is expected to fail.
   The JVM makes the message from the bytecode, so a fix needs a branch before each `toString` of every program. That was not tried.

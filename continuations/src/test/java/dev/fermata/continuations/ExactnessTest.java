@@ -128,6 +128,18 @@ class ExactnessTest {
           """
           var v = java.time.LocalDate.MAX; host.take(); return v == java.time.LocalDate.MAX;  | true
           var v = MathContext.DECIMAL64; host.take(); return v == MathContext.DECIMAL64;      | true
+          var v = java.time.DayOfWeek.MONDAY.name(); host.take(); return v == java.time.DayOfWeek.MONDAY.name(); | true
+          var v = new String("MONDAY"); host.take(); return v == java.time.DayOfWeek.MONDAY.name(); | false
+          var u = java.net.URI.create("http://a/b"); var v = u.getHost(); host.take(); return v == u.getHost(); | true
+          Object d = new BigDecimal("1.25"); var v = String.valueOf(d); host.take(); return v == d.toString(); | true
+          var v = new Integer(5); var w = v; host.take(); return (v == w) + " " + (v == Integer.valueOf(5)); | true false
+          var v = new Boolean(true); host.take(); return v == Boolean.TRUE;                   | false
+          class L extends AbstractList<E> { public E get(int i) { return E.A; } public int size() { return 1; } public int hashCode() { return 31 + E.A.hashCode(); } } class M extends L { public int hashCode() { return super.hashCode(); } } var v = new HashSet<Object>(List.of(List.of(E.A))); host.take(); return v.contains(new L()) + " " + v.contains(new M()) + " " + (new M().hashCode() == List.of(E.A).hashCode()); | true true true
+          class S extends AbstractSet<E> { public Iterator<E> iterator() { return List.of(E.B).iterator(); } public int size() { return 1; } public int hashCode() { return E.B.hashCode(); } } var v = new HashMap<Object, Integer>(Map.of(new S(), 7)); host.take(); return v.get(EnumSet.of(E.B)); | 7
+          class L extends AbstractList<E> { int n; public E get(int i) { return E.A; } public int size() { return n; } public int hashCode() { return 5; } } var l = new L(); var v = new HashSet<>(List.of(l)); l.n++; host.take(); return v.contains(l); | true
+          var v = new ClassCastException("A$$Lambda/0x1f"); host.take(); return new Error(v).getMessage(); | java.lang.ClassCastException: A$$Lambda/0x1f
+          try { return (String) (Object) java.util.function.Function.identity(); } catch (ClassCastException e) { var v = new Error("A$$Lambda/0x1f", e); var w = new Error(e); host.take(); return v.getMessage() + w.getMessage().contains("/0x"); } | A$$Lambda/0x1ffalse
+          var v = new java.time.DateTimeException("Unable to obtain X from TemporalAccessor: {b, a},ISO of type java.time.format.Parsed", null); host.take(); return v.getMessage().contains("{b, a}"); | true
           var v = BigDecimal.TWO; host.take(); return v == BigDecimal.TWO;                    | true
           var v = Collections.nCopies(2, 1); host.take(); return v.remove("absent");          | false
           var v = Collections.singleton(1); host.take(); return v.remove(2);                  | false

@@ -143,6 +143,10 @@ public final class Codec {
     if (third && constants.isInner(value)) {
       return constants.innerShape;
     }
+    var scalar = third && Leaves.isScalar(value) ? IdentityShapes.ofScalar(value) : null;
+    if (scalar != null) {
+      return scalar;
+    }
     List<?> parts = shapes.isHosts(value.getClass()) ? host.takeApart(value) : null;
     if (parts != null) {
       return hosted(parts, host);

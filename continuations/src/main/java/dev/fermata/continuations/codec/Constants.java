@@ -93,7 +93,8 @@ final class Constants {
     for (Visit visit; (visit = pending.poll()) != null; ) {
       Object value = visit.value;
       var earlier = seen.get(value);
-      if (Leaves.isCached(value) || (earlier != null && !isStricter(visit, earlier))) {
+      boolean cached = Leaves.isCached(value) && !(inspecting && IdentityShapes.isNewBox(value));
+      if (cached || (earlier != null && !isStricter(visit, earlier))) {
         continue;
       }
       seen.put(value, visit);

@@ -34,7 +34,9 @@ final class ExceptionShapes {
     Function<Parts, Object> create =
         p -> {
           if (p.<Boolean>get(3)) {
-            return plain.create().apply(p);
+            var thrown = (Throwable) plain.create().apply(p);
+            Messages.keep(thrown);
+            return thrown;
           }
           var thrown =
               (Throwable) reflect(() -> quiet.newInstance(p.get(0), p.get(4), false, true));

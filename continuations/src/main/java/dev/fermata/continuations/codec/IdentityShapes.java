@@ -2,6 +2,7 @@ package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.JdkCaches;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -48,7 +49,21 @@ final class IdentityShapes {
               p -> CACHED.get(p.<Integer>get(0)))
           .named("JdkCached");
 
+  private static final Shape OF_INTERNED =
+      Shape.built(
+              String.class,
+              Kind.VALUE,
+              text -> Parts.of(new String(text.toCharArray())),
+              p -> p.<String>get(0).intern())
+          .named("Interned");
+
+  private static final Shape OF_NEW_BOX =
+      Shape.built(Object.class, Kind.VALUE, box -> Parts.of(cachedBox(box)), p -> newBox(p.get(0)))
+          .named("NewBox");
+
   static {
+    BY_NAME.put(OF_INTERNED.name(), OF_INTERNED);
+    BY_NAME.put(OF_NEW_BOX.name(), OF_NEW_BOX);
     for (int i = -16; i <= 16; i++) {
       CACHED.add(BigInteger.valueOf(i));
       CACHED.add(BigDecimal.valueOf(i));
@@ -112,6 +127,44 @@ final class IdentityShapes {
 
   static @Nullable Shape of(Object value) {
     return NUMBERS.containsKey(value) ? OF_CACHED : BY_TYPE.get(value.getClass());
+  }
+
+  /** Returns the shape of a string or a box whose value alone would restore another object. */
+  @SuppressWarnings("ReferenceEquality")
+  static @Nullable Shape ofScalar(Object value) {
+    if (value instanceof String text) {
+      return JdkCaches.interned(text) == text ? OF_INTERNED : null;
+    }
+    return isNewBox(value) ? OF_NEW_BOX : null;
+  }
+
+  /** Whether it was made with {@code new}, where boxing gives a cached object. */
+  static boolean isNewBox(Object value) {
+    return Leaves.isCached(value) && cachedBox(value) != value;
+  }
+
+  @SuppressWarnings("UnnecessaryBoxing")
+  private static Object cachedBox(Object box) {
+    return switch (box) {
+      case Boolean truth -> Boolean.valueOf(truth.booleanValue());
+      case Byte number -> Byte.valueOf(number.byteValue());
+      case Short number -> Short.valueOf(number.shortValue());
+      case Integer number -> Integer.valueOf(number.intValue());
+      case Long number -> Long.valueOf(number.longValue());
+      default -> Character.valueOf(((Character) box).charValue());
+    };
+  }
+
+  @SuppressWarnings({"removal", "deprecation", "BoxedPrimitiveConstructor"})
+  private static Object newBox(Object box) {
+    return switch (box) {
+      case Boolean truth -> new Boolean(truth);
+      case Byte number -> new Byte(number);
+      case Short number -> new Short(number);
+      case Integer number -> new Integer(number);
+      case Long number -> new Long(number);
+      default -> new Character((Character) box);
+    };
   }
 
   static @Nullable Shape named(String name) {

@@ -17,7 +17,7 @@ final class Walk {
 
   private final Constants constants;
   private final Function<Object, Shape> shapeOf;
-  private final boolean innerConstants;
+  private final boolean exactly;
   private final Steps steps;
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Deque<Visit> path = new ArrayDeque<>();
@@ -37,10 +37,11 @@ final class Walk {
   }
 
   /**
-   * With {@code innerConstants}, those are not treated as leaves, and {@code shapeOf} gets them.
+   * With {@code exactly}, inner constants, interned strings and boxes made with {@code new} are not
+   * treated as leaves, and {@code shapeOf} gets them.
    */
-  Walk(Constants constants, boolean innerConstants, Function<Object, Shape> shapeOf, Steps steps) {
-    this.innerConstants = innerConstants;
+  Walk(Constants constants, boolean exactly, Function<Object, Shape> shapeOf, Steps steps) {
+    this.exactly = exactly;
     this.constants = constants;
     this.shapeOf = shapeOf;
     this.steps = steps;
@@ -62,7 +63,7 @@ final class Walk {
   }
 
   private void reach(@Nullable Object value) {
-    if (value == null || Leaves.isCached(value)) {
+    if (value == null || (Leaves.isCached(value) && !(exactly && IdentityShapes.isNewBox(value)))) {
       steps.cached(value);
       return;
     }
@@ -72,7 +73,8 @@ final class Walk {
       steps.constant(constant);
     } else if (number != null) {
       steps.again(number);
-    } else if (Leaves.isLeaf(value) && !(innerConstants && constants.isInner(value))) {
+    } else if (Leaves.isLeaf(value)
+        && !(exactly && (constants.isInner(value) || IdentityShapes.ofScalar(value) != null))) {
       numbers.put(value, numbers.size());
       steps.leaf(value);
     } else if (path.size() == MAX_DEPTH) {

@@ -32,6 +32,14 @@ public final class Messages {
   private static final Set<ClassLoader> LOADERS =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
+  /** The classes of the exceptions in whose messages the JDK writes such fields and numbers. */
+  public static final Set<Class<?>> VARYING =
+      Set.of(ClassCastException.class, ArrayStoreException.class, DateTimeException.class);
+
+  /** Those exceptions of these classes whose messages only look so. */
+  private static final Set<Throwable> KEPT =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   private Messages() {}
 
   /** Notes a program's class loader, whose identity the JVM writes when a cast fails. */
@@ -41,7 +49,8 @@ public final class Messages {
 
   /**
    * Returns the message as it is in every JVM. It leaves out the true identity of a loader, which
-   * no program can learn, and the numbers of the classes that a failed cast names.
+   * no program can learn, and the numbers of the classes that a failed cast names. It sorts the
+   * fields of a failed parse. Text that the program has written stays as it is.
    */
   public static String portable(Throwable thrown, String message) {
     if (message == null) {
@@ -50,22 +59,48 @@ public final class Messages {
     if (Edition.current().isBefore(Edition.THIRD)) {
       return LOADER.matcher(message).replaceAll("$1");
     }
-    String portable = LOADER.matcher(message).replaceAll(it -> isOurs(it.group(2)) ? "$1" : "$0");
-    if (PARSED_FIELDS.matcher(portable).find() && isCausedBy(thrown, DateTimeException.class)) {
-      portable = PARSED_FIELDS.matcher(portable).replaceAll(Messages::sorted);
-    }
-    if (NUMBER_OF_A_CLASS.matcher(portable).find()
-        && (isCausedBy(thrown, ClassCastException.class)
-            || isCausedBy(thrown, ArrayStoreException.class))) {
-      portable = NUMBER_OF_A_CLASS.matcher(portable).replaceAll("");
+    String portable = withoutOurLoaders(message);
+    if (hasVaryingText(portable)) {
+      var chain = Stream.iterate(thrown, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSES);
+      for (var cause : chain.filter(Messages::isFromTheJdk).toList()) {
+        portable = withPortableQuotes(portable, cause);
+      }
     }
     return portable.equals(message) ? message : portable;
   }
 
-  private static boolean isCausedBy(Throwable thrown, Class<?> kind) {
-    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
-        .limit(MAX_CAUSES)
-        .anyMatch(kind::isInstance);
+  /** Notes a new exception whose message a program has made, or a checkpoint has held. */
+  public static void keep(Throwable thrown) {
+    if (VARYING.contains(thrown.getClass())
+        && thrown.getMessage() != null
+        && hasVaryingText(thrown.getMessage())) {
+      KEPT.add(thrown);
+    }
+  }
+
+  private static boolean hasVaryingText(String message) {
+    return PARSED_FIELDS.matcher(message).find() || NUMBER_OF_A_CLASS.matcher(message).find();
+  }
+
+  private static boolean isFromTheJdk(Throwable thrown) {
+    return VARYING.contains(thrown.getClass())
+        && thrown.getMessage() != null
+        && !KEPT.contains(thrown);
+  }
+
+  /** Changes the text only where it holds the whole message of that exception. */
+  private static String withPortableQuotes(String text, Throwable origin) {
+    String quote = withoutOurLoaders(String.valueOf(origin.getMessage()));
+    if (!(origin instanceof DateTimeException)) {
+      return text.replace(quote, NUMBER_OF_A_CLASS.matcher(quote).replaceAll(""));
+    }
+    return quote.startsWith("Unable to obtain ") && quote.endsWith(".Parsed")
+        ? text.replace(quote, PARSED_FIELDS.matcher(quote).replaceAll(Messages::sorted))
+        : text;
+  }
+
+  private static String withoutOurLoaders(String message) {
+    return LOADER.matcher(message).replaceAll(it -> isOurs(it.group(2)) ? "$1" : "$0");
   }
 
   private static boolean isOurs(String identity) {

@@ -55,7 +55,7 @@ public final class Text {
 
   @StandsIn(Objects.class)
   public static String toString(@Nullable Object value) {
-    return String.valueOf(Printed.of(value));
+    return JdkCaches.handedOut(value, String.valueOf(Printed.of(value)));
   }
 
   @StandsIn(Objects.class)

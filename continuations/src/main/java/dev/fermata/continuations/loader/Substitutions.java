@@ -12,6 +12,8 @@ import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2_X1;
+import static org.objectweb.asm.Opcodes.DUP_X1;
 import static org.objectweb.asm.Opcodes.DUP_X2;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
@@ -23,6 +25,7 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.SWAP;
 
 import dev.fermata.continuations.library.Allocations;
@@ -30,6 +33,7 @@ import dev.fermata.continuations.library.ClassNames;
 import dev.fermata.continuations.library.FrozenMap;
 import dev.fermata.continuations.library.FrozenSet;
 import dev.fermata.continuations.library.Hashes;
+import dev.fermata.continuations.library.JdkCaches;
 import dev.fermata.continuations.library.Joiners;
 import dev.fermata.continuations.library.Linker;
 import dev.fermata.continuations.library.Messages;
@@ -45,6 +49,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.math.BigInteger;
 import java.text.Format;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -122,6 +127,7 @@ final class Substitutions {
 
   private static final String SHORT_IDS = "java/time/Zone(Id|Offset)SHORT_IDS";
   private static final String TO_STRING = "toString()Ljava/lang/String;";
+  private static final String TO_DIGITS = "()Ljava/math/BigInteger;";
   private static final String FORMATTER = "java/time/format/DateTimeFormatter";
   private static final String JOINER = "java/util/StringJoiner";
 
@@ -187,11 +193,18 @@ final class Substitutions {
           field.owner = Type.getInternalName(Portable.class);
       case FieldInsnNode field when field.owner.equals(FORMATTER) ->
           code.insert(field, call(Portable.class, "inRootLocale", DateTimeFormatter.class));
+      case MethodInsnNode call when makesVaryingException(call) -> keepMessage(code, call);
       case MethodInsnNode call when call.name.equals("<init>") ->
           call.owner = LINKED.getOrDefault(call.owner, call.owner);
       case MethodInsnNode call when call.owner.equals("java/lang/Math") ->
           call.owner = INEXACT.contains(call.name) ? "java/lang/StrictMath" : call.owner;
       case MethodInsnNode call -> {
+        if (mayHandOutACachedString(call)) {
+          code.insertBefore(call, new InsnNode(DUP));
+          code.insert(call, call(JdkCaches.class, "handedOut", Object.class, String.class));
+        } else if (call.owner.equals("java/math/BigDecimal") && call.desc.equals(TO_DIGITS)) {
+          code.insert(call, call(JdkCaches.class, "digits", BigInteger.class));
+        }
         if (mayPrintIdentity(call)) {
           code.insert(call, call(Text.class, "scrub", String.class));
         }
@@ -209,6 +222,33 @@ final class Substitutions {
       }
       default -> {}
     }
+  }
+
+  private boolean mayHandOutACachedString(MethodInsnNode call) {
+    return call.desc.equals("()Ljava/lang/String;")
+        && call.getOpcode() != INVOKESTATIC
+        && call.getOpcode() != INVOKESPECIAL
+        && known.jdk(call.owner).stream()
+            .anyMatch(
+                type ->
+                    JdkCaches.OWNERS.stream()
+                        .anyMatch(it -> it.isAssignableFrom(type) || type.isAssignableFrom(it)));
+  }
+
+  private static boolean makesVaryingException(MethodInsnNode call) {
+    return call.name.equals("<init>")
+        && call.desc.startsWith("(Ljava/lang/String;")
+        && Messages.VARYING.stream().anyMatch(it -> Type.getInternalName(it).equals(call.owner));
+  }
+
+  /** Copies the new exception beneath its one or two arguments, and then passes it on. */
+  private static void keepMessage(InsnList code, MethodInsnNode call) {
+    int[] copy =
+        Type.getArgumentCount(call.desc) == 1
+            ? new int[] {SWAP, DUP_X1, SWAP}
+            : new int[] {DUP2_X1, POP2, DUP_X2, DUP_X2, POP};
+    Arrays.stream(copy).forEach(opcode -> code.insertBefore(call, new InsnNode(opcode)));
+    code.insert(call, call(Messages.class, "keep", Throwable.class));
   }
 
   /** Covers the ways into text that no stand-in can, since they may reach the program's code. */

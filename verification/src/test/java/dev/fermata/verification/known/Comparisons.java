@@ -8,7 +8,7 @@ import java.util.AbstractList;
 import java.util.HashSet;
 import java.util.List;
 
-/** Workflows whose comparisons do not come out as in plain Java. */
+/** Workflows whose comparisons once did not come out as in plain Java. */
 final class Comparisons {
   record None() {}
 

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 /** The README's known issues that show on one node, in virtual time. */
 class KnownBugsTest {
   @Test
-  @KnownBug(number = 20, failsWith = "== on a string")
   void aStringThatTheJdkHandsOutTwiceIsOneObjectAfterARestore() {
     var cluster = TestCluster.resumingAtEveryWait(Comparisons.class);
     var run = cluster.start("sameName", new Comparisons.None());
@@ -63,7 +62,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug(number = 22, failsWith = "a quoted name is kept")
   void aFailedCastsMessageKeepsTheNameOfALambdaThatItQuotes() {
     var run = TestCluster.of(Comparisons.class).start("keepsQuotedName", new Comparisons.None());
 
@@ -71,7 +69,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug(number = 20, failsWith = "an equal list is found")
   void aListOfEnumsFindsAnEqualListThatHashesForItself() {
     var run = TestCluster.of(Comparisons.class).start("findsEqualList", new Comparisons.None());
 
