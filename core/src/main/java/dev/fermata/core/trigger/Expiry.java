@@ -52,8 +52,8 @@ record Expiry(TupleSource source, String field, Duration after, @Nullable String
   public void plan(Round round) {
     var cutoff = Instant.ofEpochMilli(round.nowMillis).minus(after);
     // One tuple that somebody else takes first, or that cannot be moved, fails the whole batch. So
-    // batches shrink then.
-    long batch = Math.max(1, MAX_ROWS_AT_ONCE >> Math.min(round.conflicts, Integer.SIZE - 1));
+    // batches shrink then, and so does the share of a row's copies, some of which may be taken.
+    long batch = shrunk(MAX_ROWS_AT_ONCE, round.conflicts);
     round.scan(
         List.of(
             upTo(new Json.Text(cutoff.toString()), Range.Order.INSTANT),
@@ -63,10 +63,15 @@ record Expiry(TupleSource source, String field, Duration after, @Nullable String
           if (round.failedMoves.contains(row)) {
             return true;
           }
-          round.move(source.channel(), row, row.getCount(), moveTo);
-          round.state.removed = Math.min(round.state.removed + row.getCount(), Long.MAX_VALUE / 2);
+          long copies = shrunk(row.getCount(), round.conflicts);
+          round.move(source.channel(), row, copies, moveTo);
+          round.state.removed = Math.min(round.state.removed + copies, Long.MAX_VALUE / 2);
           return round.moves() < batch && round.hasRoom();
         });
+  }
+
+  private static long shrunk(long whole, int conflicts) {
+    return Math.max(1, whole >> Math.min(conflicts, Long.SIZE - 1));
   }
 
   private Query upTo(Json high, Range.Order order) {

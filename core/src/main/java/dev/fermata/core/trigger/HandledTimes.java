@@ -29,7 +29,13 @@ final class HandledTimes {
   }
 
   boolean contains(long millis) {
-    return spans.stream().anyMatch(it -> covers(it, millis) && it.after(millis - 1) == millis);
+    return spans.stream().anyMatch(it -> has(it, millis));
+  }
+
+  /** The end of the first span that contains this time. */
+  long endOfSpanWith(long millis) {
+    var span = spans.stream().filter(it -> has(it, millis)).findFirst().orElseThrow();
+    return span.untilMillis();
   }
 
   /** Adds a time that the schedule with this spec and these times has handled. */
@@ -89,6 +95,10 @@ final class HandledTimes {
 
   private static boolean haveOneTimetable(Era one, Era other) {
     return one.cron().equals(other.cron()) && one.zone().equals(other.zone());
+  }
+
+  private static boolean has(Era span, long millis) {
+    return covers(span, millis) && span.after(millis - 1) == millis;
   }
 
   private static boolean covers(Era span, long millis) {

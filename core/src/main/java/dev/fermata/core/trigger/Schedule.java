@@ -85,7 +85,7 @@ record Schedule(
       return;
     }
     if (state.handledTimes.contains(due)) {
-      state.handledMillis = due; // A clock that was ahead has been here before.
+      state.handledMillis = due; // It was skipped early, or a clock that was ahead was here.
     } else if (state.runs.size() < (overlap == Overlap.ALLOW ? MAX_RUNS : 1)) {
       var id = round.name() + "@" + Instant.ofEpochMilli(due);
       state.runs.add(Run.ofSchedule(id, due, round.nowMillis));
@@ -94,8 +94,26 @@ record Schedule(
     } else if (overlap == Overlap.SKIP && isOverlapped(round, due)) {
       state.skipped++;
       markHandled(round, due);
+    } else if (overlap == Overlap.SKIP && round.keepsSpans) {
+      skipBehindThoseThatWait(round);
     }
     round.finish(round.pollMillis());
+  }
+
+  /**
+   * Skips a time that overlaps the current run while earlier ones still wait. At its own turn that
+   * run would be forgotten, so it would wait too, and the schedule would never catch up.
+   */
+  private void skipBehindThoseThatWait(Round round) {
+    var handled = round.state.handledTimes;
+    long due = times.after(round.state.runs.getFirst().notBeforeMillis());
+    while (handled.contains(due)) {
+      due = times.after(handled.endOfSpanWith(due));
+    }
+    if (due <= round.nowMillis && isOverlapped(round, due)) {
+      round.state.skipped++;
+      handled.add(due, round.definition.spec(), times);
+    }
   }
 
   private void markHandled(Round round, long due) {

@@ -66,6 +66,36 @@ class TriggersTest {
   }
 
   @Test
+  void anExpiryRemovesACountedTupleThatIsBeingTakenAndThoseBehindIt() {
+    put("coupons", "a", "{'until': 1}", 10_000_000);
+    put("coupons", "b", "{'until': 2}", 1);
+    define("{'kind': 'expiry', 'channel': 'coupons', 'field': 'until'}");
+    for (int millis = 0; millis < 2_000; millis++) {
+      cluster.scheduler().afterMicros(millis * 1_000L, () -> takeCoupons(8));
+    }
+    pass(Duration.ofSeconds(2));
+
+    assertThat(rows("coupons")).noneMatch(row -> row.getKey().equals("b"));
+    assertThat(Long.parseLong(shown("removed"))).isGreaterThan(9_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"latest", "none", "all"})
+  void aScheduleSkipsAgainAfterItWasHeldUp(String missed) {
+    var spec = "{%s, 'cron': '*/2 * * * * *', 'input': {'seconds': 5}, 'missed': '%s'}";
+    define(spec.formatted(SCHEDULE, missed));
+    cluster.scheduler().leap(12_000);
+    var calm = Instant.ofEpochMilli(now() + 2_000);
+    pass(Duration.ofSeconds(120));
+
+    var later = names().stream().map(Instant::parse).filter(calm::isBefore).sorted().toList();
+    assertThat(later).hasSizeGreaterThan(10);
+    for (int i = 1; i < later.size(); i++) {
+      assertThat(Duration.between(later.get(i - 1), later.get(i)).toSeconds()).isGreaterThan(2);
+    }
+  }
+
+  @Test
   void aConsumerKeepsItsLimitThroughFailoversAndConsumesEachCopyOnce() {
     define("{" + CONSUMER + ", 'limit': 3}");
     for (int i = 0; i < 10; i++) {
@@ -381,6 +411,13 @@ class TriggersTest {
 
   private List<String> names() {
     return tuples("done").stream().map(it -> ((Json.Text) it.at(List.of("name"))).value()).toList();
+  }
+
+  private void takeCoupons(int times) {
+    if (times > 0) {
+      var take = json("{'take': [{'channel': 'coupons', 'key': 'a'}]}").withScale();
+      cluster.lane().clientService().transact("tx" + transactions++, take, _ -> takeCoupons(times - 1));
+    }
   }
 
   private String shown(String field) {
