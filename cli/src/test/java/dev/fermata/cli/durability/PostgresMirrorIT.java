@@ -8,6 +8,11 @@ import dev.fermata.client.Client;
 import dev.fermata.client.Query;
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Traffic;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +89,31 @@ class PostgresMirrorIT {
       assertThat(mirrors).allMatch(Process::isAlive);
       // A second snapshot would have hidden any mistake before it.
       assertThat(Files.readAllLines(log())).filteredOn(it -> it.startsWith("Loaded")).hasSize(2);
+    }
+  }
+
+  /** The node is a stand-in, since a real snapshot takes 45 s to expire. */
+  @Test
+  void aSnapshotThatExpiresIsLoadedAgain() throws IOException, SQLException {
+    var reads = new AtomicInteger();
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          var path = exchange.getRequestURI().getPath();
+          boolean expired = path.equals("/v1/reads") && reads.incrementAndGet() <= CHANNELS.size();
+          var body = "{\"position\": \"b\", \"results\": [[]]}".getBytes(UTF_8);
+          exchange.sendResponseHeaders(expired ? 410 : path.equals("/v1/changes") ? 503 : 200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    node.start();
+    try (var postgres = new Postgres(database)) {
+      startMirrors(postgres, List.of("http://127.0.0.1:" + node.getAddress().getPort()));
+      CHANNELS.forEach(channel -> awaitPosition(postgres, channel, "a"));
+    } finally {
+      node.stop(0);
     }
   }
 

@@ -55,6 +55,11 @@ public final class Mirror {
         }
       } catch (UnknownOutcomeException e) {
         System.err.println("Fermata does not answer: " + e.getMessage());
+      } catch (RefusedException e) {
+        if (e.status() != GONE) {
+          throw e;
+        }
+        System.err.println("The snapshot has expired, and is loaded again: " + e.getMessage());
       } catch (SQLException e) {
         var state = Objects.toString(e.getSQLState(), "");
         if (TRANSIENT_STATES.stream().noneMatch(state::startsWith)) {
