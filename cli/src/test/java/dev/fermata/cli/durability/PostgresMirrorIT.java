@@ -1,25 +1,25 @@
 package dev.fermata.cli.durability;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
 import dev.fermata.client.Client;
 import dev.fermata.client.Query;
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Traffic;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -104,7 +104,8 @@ class PostgresMirrorIT {
           var path = exchange.getRequestURI().getPath();
           boolean expired = path.equals("/v1/reads") && reads.incrementAndGet() <= CHANNELS.size();
           var body = "{\"position\": \"b\", \"results\": [[]]}".getBytes(UTF_8);
-          exchange.sendResponseHeaders(expired ? 410 : path.equals("/v1/changes") ? 503 : 200, body.length);
+          exchange.sendResponseHeaders(
+              expired ? 410 : path.equals("/v1/changes") ? 503 : 200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
         });

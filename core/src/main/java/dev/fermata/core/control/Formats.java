@@ -118,6 +118,9 @@ public final class Formats {
   /** A schedule's state keeps the spans of the times that it has started or skipped. */
   public static final int HANDLED_SPANS = 8;
 
+  /** An outcome keeps a receipt for each answer that a service has posted. */
+  public static final int KEPT_RECEIPTS = 8;
+
   /** A workflow may be started with the fourth encoding. */
   public static final int FOURTH_ENCODING = 8;
 

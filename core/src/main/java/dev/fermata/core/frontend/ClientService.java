@@ -296,6 +296,7 @@ public final class ClientService {
             .setWorkflow(id)
             .setArrivedWallMillis(loop.arrivalWallMillis())
             .setPosted(Formats.isOn(Formats.STABLE_REWINDS, router.view()))
+            .setKeepsReceipt(Formats.isOn(Formats.KEPT_RECEIPTS, router.view()))
             .addAnswers(Caller.answer(parsed.get().call(), status, body));
     begin(
         id,

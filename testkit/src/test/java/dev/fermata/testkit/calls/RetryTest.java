@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Receipt;
 import java.util.List;
@@ -163,6 +164,24 @@ class RetryTest {
     reply(200);
     cluster.pass(ofMinutes(1));
     assertThat(cluster.arrivals).hasSize(1);
+  }
+
+  @Test
+  void aRepeatedReplyIsAcknowledgedAfterTheJournalHasGoneAndAnotherIsNot() {
+    cluster.service = _ -> status(202);
+    cluster.start("w", "ship", 5);
+    cluster.pass(ofSeconds(1));
+    reply(200);
+    cluster.pass(ofSeconds(16));
+    cluster.failOver();
+
+    reply(200);
+    var token = cluster.arrivals.getFirst().post().replyToken();
+    var other = ByteString.copyFromUtf8("{\"other\": 1}");
+    assertThat(
+            cluster.<Receipt>ask(
+                then -> cluster.lane().clientService().reply(token, 200, other, then)))
+        .isInstanceOf(Outcome.Refused.class);
   }
 
   private void reply(int status) {

@@ -416,7 +416,10 @@ class TriggersTest {
   private void takeCoupons(int times) {
     if (times > 0) {
       var take = json("{'take': [{'channel': 'coupons', 'key': 'a'}]}").withScale();
-      cluster.lane().clientService().transact("tx" + transactions++, take, _ -> takeCoupons(times - 1));
+      cluster
+          .lane()
+          .clientService()
+          .transact("tx" + transactions++, take, _ -> takeCoupons(times - 1));
     }
   }
 

@@ -65,7 +65,7 @@ final class AnswerIntake {
           if (namesKnownCall(input)) {
             record(input, reply);
           } else {
-            reply.accept(Home.refusalOfUnknownCall(workflows.find(input.getWorkflow())));
+            reply.accept(Home.responseToUnknownCall(workflows.find(input.getWorkflow()), input));
           }
         });
   }

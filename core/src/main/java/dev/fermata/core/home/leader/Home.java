@@ -190,11 +190,14 @@ public final class Home {
   }
 
   /** Returns the response that the log would give to an answer for an unknown call. */
-  static HomeResponse refusalOfUnknownCall(@Nullable WorkflowState workflow) {
+  static HomeResponse responseToUnknownCall(@Nullable WorkflowState workflow, Input input) {
     if (workflow == null) {
       return refusal(Refusal.NO_SUCH_WORKFLOW);
     }
-    var receipt = workflow.isPurged() ? Receipt.TOO_LATE : Receipt.NO_SUCH_CALL;
+    var receipt =
+        workflow.isPurged() && input.getAnswersCount() > 0
+            ? workflow.receiptAfterPurge(input.getAnswers(0))
+            : Receipt.NO_SUCH_CALL;
     return HomeResponse.newBuilder().setReceipt(receipt).build();
   }
 
@@ -303,6 +306,9 @@ public final class Home {
       }
       if (response.getReceipt() == Receipt.RECORDED && answer.getKind() != Answer.Kind.ACCEPTED) {
         workflow.answeredAt(input.getArrivedWallMillis());
+        if (input.getKeepsReceipt()) {
+          workflow.keepReceipt(answer);
+        }
       }
     }
     return response.build();

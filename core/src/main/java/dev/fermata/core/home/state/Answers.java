@@ -3,6 +3,7 @@ package dev.fermata.core.home.state;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Seen;
+import dev.fermata.core.tuple.Digests;
 import java.util.zip.CRC32C;
 
 /** Helpers for answers, such as their size and checksum, on which homes and workers must agree. */
@@ -29,6 +30,12 @@ public final class Answers {
 
   public static Seen seen(Answer answer) {
     return Seen.newBuilder().setCall(answer.getCall()).setChecksum(checksum(answer)).build();
+  }
+
+  /** Stands for this answer to this call. */
+  static long receipt(Answer answer) {
+    var call = Digests.sha256(answer.getCall()).asReadOnlyByteBuffer();
+    return call.getLong() ^ checksum(answer);
   }
 
   static int checksum(Answer answer) {

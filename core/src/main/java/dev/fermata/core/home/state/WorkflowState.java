@@ -459,8 +459,24 @@ public final class WorkflowState {
     }
   }
 
+  /** Lets a repeat of this answer be acknowledged for as long as the outcome is kept. */
+  public void keepReceipt(Answer answer) {
+    long receipt = Answers.receipt(answer);
+    if (!record.getReceiptsList().contains(receipt)) {
+      record.addReceipts(receipt);
+    }
+  }
+
+  public Receipt receiptAfterPurge(Answer answer) {
+    boolean repeated = record.getReceiptsList().contains(Answers.receipt(answer));
+    return repeated ? Receipt.REPEATED : Receipt.TOO_LATE;
+  }
+
   public Receipt record(Answer answer, long time) {
-    var receipt = isPurged() ? Receipt.TOO_LATE : calls.record(answer, time);
+    if (isPurged()) {
+      return receiptAfterPurge(answer);
+    }
+    var receipt = calls.record(answer, time);
     // After the workflow's end, only a repeat of the recorded answer is acknowledged. Any other
     // answer is too late.
     boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.isRecorded(answer);
@@ -558,7 +574,9 @@ public final class WorkflowState {
 
   /** The approximate bytes that remain once the journal is purged. */
   long outcomeBytes() {
-    return OUTCOME_OVERHEAD_BYTES + (long) status().getSerializedSize();
+    return OUTCOME_OVERHEAD_BYTES
+        + status().getSerializedSize()
+        + (long) Long.BYTES * record.getReceiptsCount();
   }
 
   /** The approximate bytes in the store besides the record that was last written. */

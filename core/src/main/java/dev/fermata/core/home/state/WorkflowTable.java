@@ -312,6 +312,7 @@ public final class WorkflowTable {
           WorkflowRecord.newBuilder()
               .setStatus(record.getStatus())
               .setDigest(workflow.inputDigest())
+              .addAllReceipts(record.getReceiptsList())
               .setHistory(histories.append(segment, history.toByteString()))
               .build();
     }
