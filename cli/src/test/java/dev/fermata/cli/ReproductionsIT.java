@@ -16,6 +16,12 @@ class ReproductionsIT {
 
   @Test
   @Execution(CONCURRENT)
+  void aThawedNodeUndoesNoLaterRequest() throws Exception {
+    Reproduction.run(scratch, "late_admin_requests.py");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   void aShardOutlivesDamageOnEachReplica() throws Exception {
     Reproduction.run(scratch, "damage_on_each_replica.py");
   }

@@ -44,7 +44,7 @@ public final class Admin {
     limits.forEach((name, calls) -> query.add("limit=" + encode(name + "=" + calls)));
     changeShared.forEach(name -> query.add("changeShared=" + encode(name)));
     var path = query.toString();
-    var answer = requests.send("POST", path, "application/java-archive", jar, TO_WORK);
+    var answer = requests.sendStamped("POST", path, "application/java-archive", jar, TO_WORK);
     return Requests.parse(answer, Deployed.class);
   }
 
@@ -52,12 +52,12 @@ public final class Admin {
    * Sends a workflow's failed after-commit calls again: the one with this key, or with null all.
    */
   public Status resendCalls(String id, @Nullable String key) {
-    return requests.ask("POST", callsPath(id, key), null, TO_ANSWER, Status.class);
+    return requests.change("POST", callsPath(id, key), null, TO_ANSWER, Status.class);
   }
 
   /** Gives up a workflow's undelivered calls for good: the one with this key, or with null all. */
   public Status discardCalls(String id, @Nullable String key) {
-    return requests.ask("DELETE", callsPath(id, key), null, TO_ANSWER, Status.class);
+    return requests.change("DELETE", callsPath(id, key), null, TO_ANSWER, Status.class);
   }
 
   /** A workflow's journal and program, for a replay. Whoever has it can answer its open calls. */
@@ -76,20 +76,21 @@ public final class Admin {
   public List<Migration> migrate(List<String> ids, boolean dryRun, boolean allowRepeats) {
     record Results(List<Migration> results) {}
     var order = Map.of("ids", ids, "dryRun", dryRun, "allowRepeats", allowRepeats);
-    return requests.ask("POST", "/v1/admin/migrations", order, TO_WORK, Results.class).results();
+    return requests.change("POST", "/v1/admin/migrations", order, TO_WORK, Results.class).results();
   }
 
   /** Keeps a workflow from running, unless it has ended or is committing. Its status says. */
   public Status pause(String id) {
-    return requests.ask("PUT", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
+    return requests.change("PUT", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
   }
 
   /** Lets a paused workflow run again. */
   public Status resume(String id) {
-    return requests.ask("DELETE", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
+    return requests.change(
+        "DELETE", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
   }
 
-  /** Answers a workflow's open call in place of its service. False if it had an answer already. */
+  /** Answers a workflow's open call in place of its service. False if it has another answer. */
   public boolean answer(String id, String idempotencyKey, int status, Object answer) {
     var path =
         "/v1/admin/answers/%s?key=%s&status=%s"
@@ -123,7 +124,7 @@ public final class Admin {
    * @param spec a map or a record with the fields of {@code TriggerSpec} in the OpenAPI file
    */
   public JsonNode defineTrigger(String name, Object spec) {
-    return requests.ask(
+    return requests.change(
         "PUT", "/v1/admin/triggers/" + encode(name), spec, TO_ANSWER, JsonNode.class);
   }
 
@@ -135,14 +136,14 @@ public final class Admin {
   /** Pauses a trigger, or resumes it. The workflows that it has started go on. */
   public void setTriggerPaused(String name, boolean paused) {
     var path = "/v1/admin/trigger-pauses/" + encode(name);
-    requests.ask(paused ? "PUT" : "DELETE", path, null, TO_ANSWER, JsonNode.class);
+    requests.change(paused ? "PUT" : "DELETE", path, null, TO_ANSWER, JsonNode.class);
   }
 
   /** Deletes a trigger, and says whether there was one. */
   public boolean deleteTrigger(String name) {
     var path = "/v1/admin/triggers/" + encode(name);
     return requests
-        .ask("DELETE", path, null, TO_ANSWER, JsonNode.class)
+        .change("DELETE", path, null, TO_ANSWER, JsonNode.class)
         .path("deleted")
         .asBoolean();
   }
@@ -150,7 +151,8 @@ public final class Admin {
   /** Begins or ends the moving of replicas off a node, and says how many it still has. */
   public int drain(String node, boolean draining) {
     var path = "/v1/admin/drains/" + encode(node);
-    var answer = requests.ask(draining ? "PUT" : "DELETE", path, null, TO_ANSWER, JsonNode.class);
+    var answer =
+        requests.change(draining ? "PUT" : "DELETE", path, null, TO_ANSWER, JsonNode.class);
     return answer.path("replicas").asInt();
   }
 
@@ -166,7 +168,7 @@ public final class Admin {
 
   /** Stops all writes and returns after the last commit, or lets the cluster take writes again. */
   public void setReadOnly(boolean readOnly) {
-    requests.ask(
+    requests.change(
         readOnly ? "PUT" : "DELETE", "/v1/admin/read-only", null, TO_ANSWER, JsonNode.class);
   }
 

@@ -62,13 +62,18 @@ final class Nodes implements AutoCloseable {
 
   /** The body of the first 2xx. Cancelling the future ends the attempts. */
   CompletableFuture<byte[]> ask(Request request) {
+    return ask(request, System.nanoTime());
+  }
+
+  /** The same, for a call whose patience has been running since this time. */
+  CompletableFuture<byte[]> ask(Request request, long beganNanos) {
     if (open.size() >= MAX_OPEN_CALLS) {
       return CompletableFuture.failedFuture(
           new RejectedExecutionException(
               "This client has %s calls open, and did not send another. Wait for some to end."
                   .formatted(MAX_OPEN_CALLS)));
     }
-    var call = new Call(request);
+    var call = new Call(request, beganNanos);
     open.add(call);
     Futures.whenDone(call.answer, call::end);
     if (closed) {
@@ -94,7 +99,7 @@ final class Nodes implements AutoCloseable {
     final CompletableFuture<byte[]> answer = new CompletableFuture<>();
 
     private final Request request;
-    private final long beganNanos = System.nanoTime();
+    private final long beganNanos;
     private volatile Future<?> attempt = answer;
 
     /** How many of the given nodes were tried. An attempt at the home comes on top of those. */
@@ -105,7 +110,8 @@ final class Nodes implements AutoCloseable {
     /** What a node has last said, which explains more than a last try that was cut short. */
     private String lastSaid = "";
 
-    Call(Request request) {
+    Call(Request request, long beganNanos) {
+      this.beganNanos = beganNanos;
       this.request = request;
     }
 
@@ -171,6 +177,9 @@ final class Nodes implements AutoCloseable {
       int status = response.statusCode();
       if (status / 100 == 2) {
         answer.complete(response.body());
+      } else if (status == 412) {
+        // A later request has overtaken this one, of which an earlier try may have taken effect.
+        answer.completeExceptionally(new UnknownOutcomeException(detail(response)));
       } else if (status / 100 == 4 && status != 429) {
         answer.completeExceptionally(new RefusedException(status, detail(response)));
       } else {

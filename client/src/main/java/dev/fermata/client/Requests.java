@@ -2,6 +2,7 @@ package dev.fermata.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.client.json.JsonValues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +39,35 @@ record Requests(Nodes nodes) {
     var bytes = body == null ? new byte[0] : JsonValues.print(JsonValues.toJson(body));
     var request = new Request(method, path, "application/json", bytes, timeout, workflow);
     return Futures.map(nodes.ask(request), response -> parse(response, answer));
+  }
+
+  /** Like {@link #ask}, for an operator's request that must not undo a later one. */
+  <T> T change(
+      String method, String path, @Nullable Object body, Duration timeout, Class<T> answer) {
+    var bytes = body == null ? new byte[0] : JsonValues.print(JsonValues.toJson(body));
+    return parse(sendStamped(method, path, "application/json", bytes, timeout), answer);
+  }
+
+  /** All tries carry one stamp, by which the cluster knows a try that comes late. */
+  byte[] sendStamped(String method, String path, String type, byte[] body, Duration timeout) {
+    long beganNanos = System.nanoTime();
+    var stamp = newStamp();
+    var separator = path.endsWith("?") ? "" : path.contains("?") ? "&" : "?";
+    var target = stamp == null ? path : path + separator + "stamp=" + encode(stamp);
+    var request = new Request(method, target, type, body, timeout, null);
+    return Futures.block(nodes.ask(request, beganNanos));
+  }
+
+  /** Null from a cluster that has not been upgraded to stamps. */
+  private @Nullable String newStamp() {
+    try {
+      return ask("POST", "/v1/stamps", null, TO_ANSWER, JsonNode.class).path("stamp").textValue();
+    } catch (RefusedException e) {
+      if (e.status() == 404) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   byte[] send(String method, String path, String type, byte[] body, Duration timeout) {

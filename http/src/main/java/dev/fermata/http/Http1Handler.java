@@ -382,6 +382,11 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public boolean isAbandoned() {
+      return stream != null ? stream.isAbandoned() : !context.channel().isActive();
+    }
+
+    @Override
     public void hangUp() {
       takeBody().cut();
       writeBuffer.closeAfterWrites();

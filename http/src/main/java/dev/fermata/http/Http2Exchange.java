@@ -179,6 +179,11 @@ final class Http2Exchange implements Request {
 
   /** Resets the stream, but only after any response is written, which a reset would cancel. */
   @Override
+  public boolean isAbandoned() {
+    return !isOpen();
+  }
+
+  @Override
   public void hangUp() {
     takeBody().cut();
     headers = EmptyHttp2Headers.INSTANCE;

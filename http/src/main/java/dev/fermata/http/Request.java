@@ -73,6 +73,11 @@ public interface Request {
     hangUp();
   }
 
+  /** Whether the client is known to have gone. */
+  default boolean isAbandoned() {
+    return false;
+  }
+
   /** Sends the response. Call it at most once. It does nothing if the client has gone. */
   void respond(Response response);
 

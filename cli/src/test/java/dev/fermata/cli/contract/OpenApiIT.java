@@ -61,6 +61,7 @@ class OpenApiIT {
     ask(410, "GET /v1/admin/drains/{node}", "n9");
     ask(409, "PUT /v1/admin/drains/{node}", "n9");
     ask(200, "DELETE /v1/admin/drains/{node}", "n1");
+    ask(200, "POST /v1/stamps", "");
     ask(200, "PUT /v1/admin/read-only", "");
     ask(200, "DELETE /v1/admin/read-only", "");
     ask(200, "PUT /v1/admin/shards", "", "{'shards': 4}");

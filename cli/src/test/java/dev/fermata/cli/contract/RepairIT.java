@@ -36,7 +36,13 @@ class RepairIT {
 
     assertThat(run("answer", "refund-paused", "{\"aproved\": true}").fails())
         .contains("answer.approved is missing");
+    var open = rig.http.get("/v1/inspections/refund-paused").is(200).path("portrait");
+    var byHand = "/v1/admin/answers/refund-paused?key=" + open.findValue("call").asText();
     run("answer", "refund-paused", APPROVED).succeeds();
+    var asSent = APPROVED.replace(" ", "");
+    assertThat(rig.http.post(byHand, asSent).is(200).path("repeat").asBoolean()).isFalse();
+    assertThat(rig.http.post(byHand + "&status=500", "{}").is(200).path("repeat").asBoolean())
+        .isTrue();
     Await.require(
         "the pause", () -> rig.http.get("/v1/workflows/refund-paused").is(200).has("paused"));
     assertThat(run("list", "--paused", "--type", "refund", "--since", "1h").succeeds())

@@ -3,13 +3,17 @@ package dev.fermata.core.cluster;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.RestoredPositions;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
@@ -19,9 +23,11 @@ import dev.fermata.core.schema.Drain;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Probe;
 import dev.fermata.core.schema.ReplicaReport;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +82,39 @@ public final class Admin {
     }
   }
 
+  /**
+   * Gives the stamp for a request that changes something: the one that it carries, or else a new
+   * one. See {@link Stamps}.
+   */
+  public void stamp(Position carried, Consumer<Outcome<Position>> then) {
+    if (!hasJoined()) {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+      return;
+    }
+    var job =
+        jobs.begin(
+            jobs.router.timings().request().adminTimeoutMillis,
+            () -> new Outcome.Unknown<>("the control group did not answer"),
+            then);
+    var answer = new Callback<Position>(now -> job.end(stampAt(now, carried)));
+    job.atEnd(answer::cancel);
+    positions.next(answer);
+  }
+
+  private Outcome<Position> stampAt(Position now, Position carried) {
+    var view = jobs.router.view();
+    if (carried.equals(Stamps.NONE)) {
+      return new Outcome.Done<>(Formats.isOn(Formats.STAMPS, view) ? now : Stamps.NONE);
+    }
+    // A stamp from the future would shut out every request until then.
+    if (SerialOrder.isBefore(now, carried) || RestoredPositions.isForeign(carried, now, view)) {
+      return invalid("this cluster did not give out that stamp");
+    }
+    return Formats.isOn(Formats.STAMPS, view)
+        ? new Outcome.Done<>(carried)
+        : new Outcome.Unknown<>("this node has not heard of the format that stamps need");
+  }
+
   /** Makes a JAR the program for its workflow types, and sets the addresses of its services. */
   public void deploy(
       ByteString jar, Map<String, String> services, Consumer<Outcome<Deployed>> then) {
@@ -83,6 +122,11 @@ public final class Admin {
   }
 
   public void deploy(ByteString jar, ServiceSettings services, Consumer<Outcome<Deployed>> then) {
+    deploy(jar, services, Stamps.NONE, then);
+  }
+
+  public void deploy(
+      ByteString jar, ServiceSettings services, Position stamp, Consumer<Outcome<Deployed>> then) {
     if (jar.size() > MAX_JAR_BYTES) {
       then.accept(invalid("a JAR may have up to " + MAX_JAR_BYTES + " bytes"));
     } else if (!hasJoined()) {
@@ -90,7 +134,7 @@ public final class Admin {
     } else if (jobs.router.view().getRestoring()) {
       then.accept(new Outcome.Unknown<>(Backups.RESTORING));
     } else {
-      new Deployment(jobs, programLoader, jar, services, then).start();
+      new Deployment(jobs, programLoader, jar, services, stamp, then).start();
     }
   }
 
@@ -142,12 +186,16 @@ public final class Admin {
    * Sets the read-only mode. Once read-only is confirmed, a backup holds every acknowledged commit.
    */
   public void setReadOnly(boolean readOnly, Consumer<Outcome<Boolean>> then) {
+    setReadOnly(readOnly, Stamps.NONE, then);
+  }
+
+  public void setReadOnly(boolean readOnly, Position stamp, Consumer<Outcome<Boolean>> then) {
     if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
     } else if (jobs.router.view().getRestoring()) {
       then.accept(new Outcome.Unknown<>(Backups.RESTORING));
     } else {
-      new WriteModeChange(jobs, readOnly, then).start();
+      new WriteModeChange(jobs, readOnly, stamp, then).start();
     }
   }
 
@@ -158,6 +206,11 @@ public final class Admin {
 
   /** Starts or cancels the draining of a node, and returns how many replicas the node still has. */
   public void drain(String node, boolean draining, Consumer<Outcome<Integer>> then) {
+    drain(node, draining, Stamps.NONE, then);
+  }
+
+  public void drain(
+      String node, boolean draining, Position stamp, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
     var job =
         jobs.begin(
@@ -165,7 +218,7 @@ public final class Admin {
             () -> new Outcome.Unknown<>(late),
             then);
     var drain = Drain.newBuilder().setNode(node).setDraining(draining);
-    var request = ControlRequest.newBuilder().setDrain(drain);
+    var request = Stamps.on(ControlRequest.newBuilder().setDrain(drain), stamp);
     job.atEnd(
         ControlRequests.control(
                 jobs.router, request, response -> job.end(drained(node, draining, response)))
@@ -219,6 +272,9 @@ public final class Admin {
   }
 
   private static Outcome<Integer> drained(String node, boolean draining, ControlResponse response) {
+    if (response.getOvertaken()) {
+      return Stamps.overtaken();
+    }
     if (response.hasRefusal()) {
       return new Outcome.Refused<>(Why.CONFLICT, response.getRefusal());
     }

@@ -3,6 +3,7 @@ package dev.fermata.core.cluster;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.Formats;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.program.Jars;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.program.ProgramLinter;
@@ -15,6 +16,7 @@ import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Deploy;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,6 +32,7 @@ final class Deployment {
   private final ProgramLoader programLoader;
   private final ByteString jar;
   private final ServiceSettings services;
+  private final Position stamp;
   private final AdminJobs.Job<Outcome<Admin.Deployed>> job;
 
   Deployment(
@@ -37,11 +40,13 @@ final class Deployment {
       ProgramLoader programLoader,
       ByteString jar,
       ServiceSettings services,
+      Position stamp,
       Consumer<Outcome<Admin.Deployed>> then) {
     this.jobs = jobs;
     this.programLoader = programLoader;
     this.jar = jar;
     this.services = services;
+    this.stamp = stamp;
     this.job =
         jobs.begin(jobs.router.timings().request().deployTimeoutMillis, Deployment::late, then);
   }
@@ -148,12 +153,16 @@ final class Deployment {
             .putAllServiceLimits(services.limits())
             .putAllServiceUsers(services.users(view, program.types(), linter.called()))
             .setAfter(view.getVersion());
-    var request = ControlRequest.newBuilder().setDeploy(deploy);
+    var request = Stamps.on(ControlRequest.newBuilder().setDeploy(deploy), stamp);
     job.atEnd(
         ControlRequests.control(jobs.router, request, answer -> end(answer, deployed))::cancel);
   }
 
   private void end(ControlResponse response, Admin.Deployed deployed) {
+    if (response.getOvertaken()) {
+      job.end(Stamps.overtaken());
+      return;
+    }
     // A refusal leaves the outcome unknown: a retry can be refused after the first request took
     // effect.
     job.end(

@@ -1,11 +1,13 @@
 package dev.fermata.core.cluster;
 
 import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.WriteMode;
 import java.util.Set;
@@ -21,12 +23,15 @@ final class WriteModeChange {
 
   private final AdminJobs jobs;
   private final boolean readOnly;
+  private final Position stamp;
   private final AdminJobs.Job<Outcome<Boolean>> job;
   private final Set<Integer> busyShards = new TreeSet<>();
 
-  WriteModeChange(AdminJobs jobs, boolean readOnly, Consumer<Outcome<Boolean>> then) {
+  WriteModeChange(
+      AdminJobs jobs, boolean readOnly, Position stamp, Consumer<Outcome<Boolean>> then) {
     this.jobs = jobs;
     this.readOnly = readOnly;
+    this.stamp = stamp;
     this.job = jobs.begin(jobs.router.timings().request().adminTimeoutMillis, this::late, then);
   }
 
@@ -45,12 +50,14 @@ final class WriteModeChange {
   private void ask() {
     var mode =
         WriteMode.newBuilder().setReadOnly(readOnly).setSince(jobs.router.view().getVersion());
-    var request = ControlRequest.newBuilder().setWriteMode(mode);
+    var request = Stamps.on(ControlRequest.newBuilder().setWriteMode(mode), stamp);
     job.atEnd(ControlRequests.control(jobs.router, request, this::onSet)::cancel);
   }
 
   private void onSet(ControlResponse response) {
-    if (response.hasRefusal()) {
+    if (response.getOvertaken()) {
+      job.end(Stamps.overtaken());
+    } else if (response.hasRefusal()) {
       job.end(new Outcome.Refused<>(Outcome.Why.CONFLICT, response.getRefusal()));
     } else if (readOnly) {
       var view = response.getView();

@@ -200,17 +200,21 @@ final class ControlLeader implements Server {
       draft.noteServingShards(request.getServingShards());
       return () -> asked.reply().accept(viewUnless(0));
     }
+    if (draft.isOvertaken(request)) {
+      return () -> asked.reply().accept(ControlResponse.newBuilder().setOvertaken(true).build());
+    }
     var refused =
         switch (request.getKindCase()) {
           case DEPLOY -> draft.deploy(request.getDeploy());
           case WRITE_MODE -> draft.setWriteMode(request.getWriteMode());
           case RESHARD -> Resharding.begin(draft, request.getReshard(), heartbeats.starts());
           case RESTORED -> draft.endRestore(request.getRestored());
-          default -> draft.drain(request.getDrain());
+          default -> draft.drainOnce(request);
         };
     if (refused != null) {
       return () -> asked.reply().accept(refusal(refused));
     }
+    draft.recordStamp(request);
     return () ->
         heartbeats.onceAllHave(view.getVersion(), () -> asked.reply().accept(viewUnless(0)));
   }

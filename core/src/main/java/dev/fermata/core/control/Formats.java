@@ -150,6 +150,9 @@ public final class Formats {
   /** The view says how long a shard's log was when it arrived on its only voter. */
   public static final int ARRIVAL_INDEX = 8;
 
+  /** Operators' requests carry stamps, which the view, workflows and triggers record. */
+  public static final int STAMPS = 8;
+
   public static final int NEWEST = 8;
 
   private Formats() {}

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Created;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Drain;
@@ -148,6 +149,20 @@ final class ViewBuilder {
       nodes.remove(id);
     }
     return drained;
+  }
+
+  boolean isOvertaken(ControlRequest request) {
+    return Stamps.isOvertaken(next, request);
+  }
+
+  /** Carries out a request for a drain, but not its repeat: the node may have joined anew since. */
+  @Nullable String drainOnce(ControlRequest request) {
+    var drain = request.getDrain();
+    return drain.getDraining() && Stamps.isRepeat(next, request) ? null : drain(drain);
+  }
+
+  void recordStamp(ControlRequest request) {
+    Stamps.record(next, request);
   }
 
   /** Starts or cancels a drain. Returns the reason for a refusal, or null. */

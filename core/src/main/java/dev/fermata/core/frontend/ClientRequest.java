@@ -113,7 +113,7 @@ final class ClientRequest<T> {
                 + " a majority. The request may have taken effect. Send it again, to any node."));
   }
 
-  private void end(Outcome<T> outcome) {
+  void end(Outcome<T> outcome) {
     if (!over) {
       over = true;
       deadline.cancel();

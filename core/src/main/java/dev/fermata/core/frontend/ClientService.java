@@ -9,6 +9,7 @@ import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.Formats;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RequestTimings;
@@ -23,9 +24,11 @@ import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
@@ -250,14 +253,29 @@ public final class ClientService {
    * the returned status shows.
    */
   public void pause(String id, Consumer<Outcome<Status>> then) {
+    pause(id, Stamps.NONE, then);
+  }
+
+  public void pause(String id, Position stamp, Consumer<Outcome<Status>> then) {
     var paused = Paused.newBuilder().setReason("operator").setDetail("It was paused by hand.");
     var pause = PauseWorkflow.newBuilder().setWorkflow(id).setPaused(paused);
-    change(id, HomeRequest.newBuilder().setPause(pause), then);
+    change(id, stamped(stamp).setPause(pause), then);
   }
 
   /** Lets a paused workflow run again, from its journal. */
   public void resume(String id, Consumer<Outcome<Status>> then) {
-    change(id, HomeRequest.newBuilder().setResume(id), then);
+    resume(id, Stamps.NONE, then);
+  }
+
+  public void resume(String id, Position stamp, Consumer<Outcome<Status>> then) {
+    change(id, stamped(stamp).setResume(id), then);
+  }
+
+  private static HomeRequest.Builder stamped(Position stamp) {
+    var request = HomeRequest.newBuilder();
+    return stamp.equals(Stamps.NONE)
+        ? request
+        : request.setStamp(Stamp.newBuilder().setPosition(stamp));
   }
 
   private void change(String id, HomeRequest.Builder request, Consumer<Outcome<Status>> then) {
@@ -272,19 +290,26 @@ public final class ClientService {
 
   /** Resends or discards undelivered calls, and answers with their workflow's status. */
   public void resolveCalls(ResolveCalls resolve, Consumer<Outcome<Status>> then) {
-    var id = resolve.getWorkflow();
-    begin(
-        id,
-        timings.timeoutMillis,
-        then,
-        clientRequest ->
-            clientRequest.ask(
-                HomeRequest.newBuilder().setResolveCalls(resolve),
-                response -> onStatus(clientRequest, id, response, clientRequest::done)));
+    resolveCalls(resolve, Stamps.NONE, then);
+  }
+
+  public void resolveCalls(ResolveCalls resolve, Position stamp, Consumer<Outcome<Status>> then) {
+    change(resolve.getWorkflow(), stamped(stamp).setResolveCalls(resolve), then);
   }
 
   /** Records a service's answer to a call. A status of 2xx makes it a value. */
   public void reply(String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
+    reply(token, status, body, false, then);
+  }
+
+  /** The same for an operator, for whom a repeat counts as recorded if it is the same answer. */
+  public void answerByHand(
+      String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
+    reply(token, status, body, Formats.isOn(Formats.STAMPS, router.view()), then);
+  }
+
+  private void reply(
+      String token, int status, ByteString body, boolean byHand, Consumer<Outcome<Receipt>> then) {
     var parsed = ReplyToken.parse(token);
     if (parsed.isEmpty()) {
       then.accept(new Outcome.Refused<>(Why.NOT_FOUND, "That is not a reply token."));
@@ -295,6 +320,7 @@ public final class ClientService {
         Input.newBuilder()
             .setWorkflow(id)
             .setArrivedWallMillis(loop.arrivalWallMillis())
+            .setByHand(byHand)
             .setPosted(Formats.isOn(Formats.STABLE_REWINDS, router.view()))
             .setKeepsReceipt(Formats.isOn(Formats.KEPT_RECEIPTS, router.view()))
             .addAnswers(Caller.answer(parsed.get().call(), status, body));
@@ -480,6 +506,7 @@ public final class ClientService {
           clientRequest.refuse(
               Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
       case OVERLOADED -> clientRequest.refuseForOverload();
+      case OVERTAKEN -> clientRequest.end(Stamps.overtaken());
       case READ_ONLY -> clientRequest.deferForReadOnly();
       case NO_UNDELIVERED_CALL ->
           clientRequest.refuse(
@@ -497,7 +524,7 @@ public final class ClientService {
       clientRequest.deferForReadOnly();
       return;
     }
-    var receipt = response.getReceipt();
+    var receipt = response.getSameAnswer() ? Receipt.RECORDED : response.getReceipt();
     switch (receipt) {
       case RECORDED, REPEATED -> clientRequest.done(receipt);
       case TOO_LATE ->

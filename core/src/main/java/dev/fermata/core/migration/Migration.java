@@ -2,6 +2,7 @@ package dev.fermata.core.migration;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Formats;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult.Kind;
 import dev.fermata.core.rpc.Outcome;
@@ -14,6 +15,7 @@ import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.workflow.Program;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +117,8 @@ final class Migration {
       reportEnded(current, latest);
     } else if (latest == null || current.isEmpty() || latest.equals(current)) {
       release(found, () -> end(Kind.CURRENT, ""));
+    } else if (Stamps.isDeployedAfter(migrator.router.view(), status.getType(), options.stamp())) {
+      release(found, () -> end(Kind.UNKNOWN, "Its type was deployed after this request began."));
     } else if (found.getCommitting() && !options.dryRun()) {
       migrator.loop.after(migrator.loop.timings().rpc().retryPauseMillis, this::attempt);
     } else {
@@ -231,9 +235,21 @@ final class Migration {
   }
 
   private void ask(HomeRequest.Builder request, Consumer<HomeResponse> then) {
-    if (!abandoned) {
-      stopWaiting = migrator.router.askHome(id, request, then)::cancel;
+    if (abandoned) {
+      return;
     }
+    if (!options.stamp().equals(Stamps.NONE)) {
+      request.setStamp(Stamp.newBuilder().setPosition(options.stamp()).setStep(true));
+    }
+    Consumer<HomeResponse> answered =
+        response -> {
+          if (response.getRefusal() == HomeResponse.Refusal.OVERTAKEN) {
+            end(Kind.UNKNOWN, "It was paused or resumed after this request began.");
+          } else {
+            then.accept(response);
+          }
+        };
+    stopWaiting = migrator.router.askHome(id, request, answered)::cancel;
   }
 
   private void end(Kind kind, String detail) {

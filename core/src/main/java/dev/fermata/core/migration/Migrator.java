@@ -1,6 +1,7 @@
 package dev.fermata.core.migration;
 
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
@@ -9,6 +10,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
+import dev.fermata.core.schema.Position;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,8 +33,13 @@ public final class Migrator {
   /**
    * @param dryRun only says what would happen
    * @param allowRepeats also moves a workflow whose calls the new code would make under other keys
+   * @param stamp see {@link Stamps}
    */
-  public record Options(boolean dryRun, boolean allowRepeats) {}
+  public record Options(boolean dryRun, boolean allowRepeats, Position stamp) {
+    public Options(boolean dryRun, boolean allowRepeats) {
+      this(dryRun, allowRepeats, Stamps.NONE);
+    }
+  }
 
   final Router router;
   final Loop loop;

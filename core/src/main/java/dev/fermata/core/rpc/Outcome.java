@@ -8,7 +8,9 @@ public sealed interface Outcome<T> {
     NOT_FOUND,
     CONFLICT,
     GONE,
-    OVERLOADED
+    OVERLOADED,
+    /** A later request came first. An earlier try of this one may have taken effect before that. */
+    OVERTAKEN
   }
 
   record Done<T>(T value) implements Outcome<T> {}

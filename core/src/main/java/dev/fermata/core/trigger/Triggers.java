@@ -3,11 +3,13 @@ package dev.fermata.core.trigger;
 import static java.util.Comparator.comparing;
 
 import dev.fermata.core.control.Formats;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.trigger.TriggerState.Run;
 import dev.fermata.core.tuple.Json;
@@ -76,6 +78,11 @@ public final class Triggers {
 
   /** Creates a trigger, or replaces its specification and keeps its runs and counts. */
   public void define(String name, Json spec, Consumer<Outcome<Json>> then) {
+    define(name, spec, Stamps.NONE, then);
+  }
+
+  public void define(String name, Json spec, Position stamp, Consumer<Outcome<Json>> then) {
+    var fence = new TriggerFence(name, stamp);
     TriggerSpec parsed;
     try {
       parsed = check(name, spec);
@@ -84,7 +91,7 @@ public final class Triggers {
       return;
     }
     Runnable write =
-        () -> edit(name, then, (s, old, count) -> define(s, name, spec, old, count, then));
+        () -> edit(fence, then, (s, old, count) -> define(s, fence, spec, old, count, then));
     Consumer<Outcome<Boolean>> checked =
         outcome -> {
           switch (outcome) {
@@ -114,14 +121,15 @@ public final class Triggers {
 
   private void define(
       Session session,
-      String name,
+      TriggerFence fence,
       Json spec,
       @Nullable Definition old,
       int count,
       Consumer<Outcome<Json>> then) {
+    var name = fence.name();
     boolean paused = old != null && old.paused();
     var next = new Definition(name, session.randomId(), spec, paused, loop.wallMillis(), List.of());
-    var body = new TransactionBody();
+    var body = fence.transaction();
     if (!Formats.isOn(Formats.TRIGGERS, router.view())) {
       then.accept(new Outcome.Refused<>(Why.CONFLICT, "Upgrade every node before using triggers."));
     } else if (old == null && count >= MAX_TRIGGERS) {
@@ -137,7 +145,7 @@ public final class Triggers {
       var other = "'" + name + "' is another kind of trigger. Delete it first.";
       then.accept(new Outcome.Refused<>(Why.CONFLICT, other));
     } else {
-      replace(session, old, spec, paused, then);
+      replace(session, fence, old, spec, paused, then);
     }
   }
 
@@ -145,8 +153,13 @@ public final class Triggers {
    * A paused trigger records no new run. The times that a schedule was paused for are not missed.
    */
   public void setPaused(String name, boolean paused, Consumer<Outcome<Json>> then) {
+    setPaused(name, paused, Stamps.NONE, then);
+  }
+
+  public void setPaused(String name, boolean paused, Position stamp, Consumer<Outcome<Json>> then) {
+    var fence = new TriggerFence(name, stamp);
     edit(
-        name,
+        fence,
         then,
         (session, old, _) -> {
           if (old == null) {
@@ -155,7 +168,7 @@ public final class Triggers {
           } else if (old.paused() == paused) {
             then.accept(new Outcome.Done<>(describe(old).json()));
           } else {
-            replace(session, old, old.spec(), paused, then);
+            replace(session, fence, old, old.spec(), paused, then);
           }
         });
   }
@@ -166,33 +179,42 @@ public final class Triggers {
    * such a trigger.
    */
   public void delete(String name, Consumer<Outcome<Json>> then) {
+    delete(name, Stamps.NONE, then);
+  }
+
+  public void delete(String name, Position stamp, Consumer<Outcome<Json>> then) {
+    var fence = new TriggerFence(name, stamp);
     long deadline = loop.millis() + loop.timings().request().timeoutMillis;
     edit(
-        name,
+        fence,
         then,
         (session, old, _) -> {
           if (old == null) {
-            then.accept(deleted(false));
+            fence.whetherDeleted(session, it -> then.accept(deleted(it)));
           } else if (old.paused()) {
-            deleteOnceStarted(session, old, deadline, then);
+            deleteOnceStarted(session, fence, old, deadline, then);
           } else {
             var paused =
                 new Definition(
                     name, session.randomId(), old.spec(), true, loop.wallMillis(), old.eras());
-            var body = new TransactionBody().take(Definition.ALL, old.match());
+            var body = fence.transaction().take(Definition.ALL, old.match());
             commit(
                 session,
                 body.put(Definition.ALL, paused.tuple(), 1),
-                () -> deleteOnceStarted(session, paused, deadline, then),
+                () -> deleteOnceStarted(session, fence, paused, deadline, then),
                 then);
           }
         });
   }
 
   private void deleteOnceStarted(
-      Session session, Definition paused, long deadline, Consumer<Outcome<Json>> then) {
+      Session session,
+      TriggerFence fence,
+      Definition paused,
+      long deadline,
+      Consumer<Outcome<Json>> then) {
     var channel = TriggerState.channelOf(paused.name());
-    var body = new TransactionBody().take(Definition.ALL, paused.match());
+    var body = fence.deletion().take(Definition.ALL, paused.match());
     body.take(channel, new JsonObject());
     Runnable delete = () -> commit(session, body, () -> then.accept(deleted(true)), then);
     Runnable later =
@@ -200,7 +222,7 @@ public final class Triggers {
           if (loop.millis() < deadline) {
             loop.after(
                 loop.timings().rpc().retryPauseMillis,
-                () -> deleteOnceStarted(session, paused, deadline, then));
+                () -> deleteOnceStarted(session, fence, paused, deadline, then));
           } else {
             session
                 .failed()
@@ -292,8 +314,18 @@ public final class Triggers {
         .with("paused", definition.paused());
   }
 
-  private void edit(String name, Consumer<Outcome<Json>> then, Edit edit) {
+  private void edit(TriggerFence fence, Consumer<Outcome<Json>> then, Edit edit) {
     var session = session(then);
+    Runnable read = () -> edit(session, fence.name(), edit);
+    if (isName(fence.name())) {
+      long deadline = loop.millis() + loop.timings().request().timeoutMillis;
+      fence.claim(session, deadline, read, () -> then.accept(Stamps.overtaken()));
+    } else {
+      read.run();
+    }
+  }
+
+  private static void edit(Session session, String name, Edit edit) {
     var all = new ArrayList<Definition>();
     session.scan(
         List.of(Definition.queryAll()),
@@ -310,7 +342,12 @@ public final class Triggers {
 
   /** Writes the next revision. A schedule keeps the times that it owes. */
   private void replace(
-      Session session, Definition old, Json spec, boolean paused, Consumer<Outcome<Json>> then) {
+      Session session,
+      TriggerFence fence,
+      Definition old,
+      Json spec,
+      boolean paused,
+      Consumer<Outcome<Json>> then) {
     var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(old.name())));
     var eras = new ArrayList<Era>();
     long now = loop.wallMillis();
@@ -327,7 +364,7 @@ public final class Triggers {
             return;
           }
           var next = new Definition(old.name(), session.randomId(), spec, paused, now, eras);
-          var body = new TransactionBody().take(Definition.ALL, old.match());
+          var body = fence.transaction().take(Definition.ALL, old.match());
           commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
         };
     if (keepsEras) {

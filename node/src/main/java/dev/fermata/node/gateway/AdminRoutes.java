@@ -16,6 +16,7 @@ import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.Position;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.transport.Address;
 import java.util.LinkedHashMap;
@@ -36,20 +37,36 @@ final class AdminRoutes {
     this.admin = admin;
   }
 
-  List<Route> routes() {
+  List<Route> routes(Stamping stamping) {
     return List.of(
         new Route(READ, GET, "/v1/cluster", this::cluster),
         new Route(ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
         new Route(ANYONE, GET, "/health/ready", this::ready),
         new Route(ADMIN, POST, "/v1/admin/founding", this::bootstrap),
-        new Route(ADMIN, POST, "/v1/admin/programs", MAX_JAR_BYTES, this::deploy),
+        new Route(ADMIN, POST, "/v1/admin/programs", MAX_JAR_BYTES, stamping.of(this::deploy)),
         new Route(ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
         new Route(ADMIN, PUT, "/v1/admin/shards", this::reshard),
         new Route(ADMIN, GET, "/v1/admin/drains/{node}", this::drainProgress),
-        new Route(ADMIN, PUT, "/v1/admin/drains/{node}", exchange -> drain(exchange, true)),
-        new Route(ADMIN, DELETE, "/v1/admin/drains/{node}", exchange -> drain(exchange, false)),
-        new Route(ADMIN, PUT, "/v1/admin/read-only", exchange -> setReadOnly(exchange, true)),
-        new Route(ADMIN, DELETE, "/v1/admin/read-only", exchange -> setReadOnly(exchange, false)),
+        new Route(
+            ADMIN,
+            PUT,
+            "/v1/admin/drains/{node}",
+            stamping.of((it, stamp) -> drain(it, true, stamp))),
+        new Route(
+            ADMIN,
+            DELETE,
+            "/v1/admin/drains/{node}",
+            stamping.of((it, stamp) -> drain(it, false, stamp))),
+        new Route(
+            ADMIN,
+            PUT,
+            "/v1/admin/read-only",
+            stamping.of((it, stamp) -> setReadOnly(it, true, stamp))),
+        new Route(
+            ADMIN,
+            DELETE,
+            "/v1/admin/read-only",
+            stamping.of((it, stamp) -> setReadOnly(it, false, stamp))),
         new Route(ADMIN, POST, "/v1/admin/vouch", this::trustDisk));
   }
 
@@ -92,7 +109,7 @@ final class AdminRoutes {
    * Deploys the JAR in the body. The parameters give services their addresses and limits, and
    * "changeShared" names those that may be changed although other programs use them.
    */
-  private void deploy(Exchange exchange) {
+  private void deploy(Exchange exchange, Position stamp) {
     var services = new LinkedHashMap<String, String>();
     for (var service : exchange.parameters("service")) {
       int equals = service.indexOf('=');
@@ -113,7 +130,7 @@ final class AdminRoutes {
     }
     var settings =
         new ServiceSettings(services, limits, Set.copyOf(exchange.parameters("changeShared")));
-    admin.deploy(exchange.body(), settings, answering(exchange, AdminRoutes::deployed));
+    admin.deploy(exchange.body(), settings, stamp, answering(exchange, AdminRoutes::deployed));
   }
 
   private static Documents.Fields deployed(Admin.Deployed program) {
@@ -135,8 +152,9 @@ final class AdminRoutes {
     }
   }
 
-  private void drain(Exchange exchange, boolean draining) {
-    admin.drain(exchange.subject(), draining, answering(exchange, AdminRoutes::replicasLeft));
+  private void drain(Exchange exchange, boolean draining, Position stamp) {
+    admin.drain(
+        exchange.subject(), draining, stamp, answering(exchange, AdminRoutes::replicasLeft));
   }
 
   private void drainProgress(Exchange exchange) {
@@ -147,9 +165,11 @@ final class AdminRoutes {
     return json -> json.writeNumberField("replicas", replicas);
   }
 
-  private void setReadOnly(Exchange exchange, boolean readOnly) {
+  private void setReadOnly(Exchange exchange, boolean readOnly, Position stamp) {
     admin.setReadOnly(
-        readOnly, answering(exchange, now -> json -> json.writeBooleanField("readOnly", now)));
+        readOnly,
+        stamp,
+        answering(exchange, now -> json -> json.writeBooleanField("readOnly", now)));
   }
 
   private void reshard(Exchange exchange) {

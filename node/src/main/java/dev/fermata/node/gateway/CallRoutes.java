@@ -14,6 +14,7 @@ import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.ListCalls;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.ResolveCalls;
 import java.io.IOException;
 import java.time.Instant;
@@ -32,11 +33,19 @@ final class CallRoutes {
     this.inspector = inspector;
   }
 
-  List<Route> routes() {
+  List<Route> routes(Stamping stamping) {
     return List.of(
         new Route(READ, GET, "/v1/calls", this::list),
-        new Route(ADMIN, POST, "/v1/admin/calls/{id}", exchange -> resolve(exchange, false)),
-        new Route(ADMIN, DELETE, "/v1/admin/calls/{id}", exchange -> resolve(exchange, true)));
+        new Route(
+            ADMIN,
+            POST,
+            "/v1/admin/calls/{id}",
+            stamping.of((it, stamp) -> resolve(it, false, stamp))),
+        new Route(
+            ADMIN,
+            DELETE,
+            "/v1/admin/calls/{id}",
+            stamping.of((it, stamp) -> resolve(it, true, stamp))));
   }
 
   static void write(JsonGenerator json, String name, List<CallReport> calls) throws IOException {
@@ -74,7 +83,7 @@ final class CallRoutes {
     inspector.calls(list.build(), exchange.whenDone(page -> exchange.answer(200, json(page))));
   }
 
-  private void resolve(Exchange exchange, boolean discard) {
+  private void resolve(Exchange exchange, boolean discard, Position stamp) {
     var resolve =
         ResolveCalls.newBuilder()
             .setWorkflow(exchange.subject())
@@ -82,6 +91,7 @@ final class CallRoutes {
             .setDiscard(discard);
     clientService.resolveCalls(
         resolve.build(),
+        stamp,
         exchange.whenDone(status -> exchange.answer(200, Documents.status(status))));
   }
 

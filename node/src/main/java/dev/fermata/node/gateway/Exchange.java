@@ -52,6 +52,10 @@ final class Exchange {
     observer = observer.andThen(newObserver);
   }
 
+  boolean isAbandoned() {
+    return request.isAbandoned();
+  }
+
   ByteString body() {
     return body;
   }

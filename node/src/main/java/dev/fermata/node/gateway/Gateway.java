@@ -55,13 +55,16 @@ public final class Gateway implements Request.Handler {
     bodiesOfStrangers =
         new BodyAggregator(memory.bodyBytesOfStrangers(), memory.openRequestsOfStrangers);
     routes.addAll(new ClientRoutes(clientService, new BodyParser(loop, clientService)).routes());
-    routes.addAll(new AdminRoutes(admin).routes());
+    var stamping = new Stamping(admin);
+    routes.add(stamping.route());
+    routes.addAll(new AdminRoutes(admin).routes(stamping));
     var inspectionExecutor = new InspectionExecutor(loop);
     routes.addAll(new InspectRoutes(inspector, inspectionExecutor, guards).routes());
-    routes.addAll(new CallRoutes(clientService, inspector).routes());
+    routes.addAll(new CallRoutes(clientService, inspector).routes(stamping));
     routes.addAll(
-        new RepairRoutes(clientService, inspector, migrator, inspectionExecutor, guards).routes());
-    routes.addAll(new TriggerRoutes(triggers).routes());
+        new RepairRoutes(clientService, inspector, migrator, inspectionExecutor, guards)
+            .routes(stamping));
+    routes.addAll(new TriggerRoutes(triggers).routes(stamping));
     routes.addAll(new ConsoleRoutes(inspectionExecutor).routes());
     routes.add(meters.route(loop));
   }

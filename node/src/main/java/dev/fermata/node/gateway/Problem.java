@@ -13,6 +13,7 @@ record Problem(int status, String detail) {
           case NOT_FOUND -> 404;
           case CONFLICT -> 409;
           case GONE -> 410;
+          case OVERTAKEN -> 412;
           case OVERLOADED -> 429;
         };
     return new Problem(status, detail);

@@ -14,6 +14,7 @@ import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.sandbox.Usage;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.worker.calls.ReplyToken;
 import java.util.List;
@@ -29,27 +30,27 @@ record RepairRoutes(
     InspectionExecutor inspectionExecutor,
     Supplier<Guard> guards) {
 
-  List<Route> routes() {
+  List<Route> routes(Stamping stamping) {
     return List.of(
-        new Route(ADMIN, PUT, "/v1/admin/pauses/{id}", this::pause),
-        new Route(ADMIN, DELETE, "/v1/admin/pauses/{id}", this::resume),
-        new Route(ADMIN, POST, "/v1/admin/migrations", this::migrate),
+        new Route(ADMIN, PUT, "/v1/admin/pauses/{id}", stamping.of(this::pause)),
+        new Route(ADMIN, DELETE, "/v1/admin/pauses/{id}", stamping.of(this::resume)),
+        new Route(ADMIN, POST, "/v1/admin/migrations", stamping.of(this::migrate)),
         new Route(ADMIN, POST, "/v1/admin/answers/{id}", this::answer));
   }
 
-  private void pause(Exchange exchange) {
-    clientService.pause(exchange.subject(), ClientRoutes.withStatus(exchange, 200));
+  private void pause(Exchange exchange, Position stamp) {
+    clientService.pause(exchange.subject(), stamp, ClientRoutes.withStatus(exchange, 200));
   }
 
-  private void resume(Exchange exchange) {
-    clientService.resume(exchange.subject(), ClientRoutes.withStatus(exchange, 200));
+  private void resume(Exchange exchange, Position stamp) {
+    clientService.resume(exchange.subject(), stamp, ClientRoutes.withStatus(exchange, 200));
   }
 
-  private void migrate(Exchange exchange) {
+  private void migrate(Exchange exchange, Position stamp) {
     var form = JsonBody.ofBody(exchange.body(), List.of("ids", "dryRun", "allowRepeats"));
     migrator.migrate(
         form.items("ids").stream().map(id -> JsonBody.text("ids", id)).toList(),
-        new Migrator.Options(form.flag("dryRun"), form.flag("allowRepeats")),
+        new Migrator.Options(form.flag("dryRun"), form.flag("allowRepeats"), stamp),
         exchange.whenDone(results -> exchange.answer(200, document(results))));
   }
 
@@ -105,7 +106,8 @@ record RepairRoutes(
       return () -> exchange.refuse(new Problem(400, why));
     }
     var token = new ReplyToken(workflowExport.status().getWorkflow(), call).text();
-    return () -> clientService.reply(token, status, body, ClientRoutes.withReceipt(exchange));
+    return () ->
+        clientService.answerByHand(token, status, body, ClientRoutes.withReceipt(exchange));
   }
 
   private Optional<String> problemWith(

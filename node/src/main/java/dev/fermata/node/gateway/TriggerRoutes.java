@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.trigger.Triggers;
 import dev.fermata.core.tuple.Json;
 import java.util.List;
@@ -21,25 +22,33 @@ final class TriggerRoutes {
     this.triggers = triggers;
   }
 
-  List<Route> routes() {
+  List<Route> routes(Stamping stamping) {
     return List.of(
         new Route(READ, GET, "/v1/triggers", it -> triggers.list(answer(it))),
-        new Route(ADMIN, PUT, "/v1/admin/triggers/{name}", this::define),
-        new Route(ADMIN, DELETE, "/v1/admin/triggers/{name}", this::delete),
-        new Route(ADMIN, PUT, "/v1/admin/trigger-pauses/{name}", it -> setPaused(it, true)),
-        new Route(ADMIN, DELETE, "/v1/admin/trigger-pauses/{name}", it -> setPaused(it, false)));
+        new Route(ADMIN, PUT, "/v1/admin/triggers/{name}", stamping.of(this::define)),
+        new Route(ADMIN, DELETE, "/v1/admin/triggers/{name}", stamping.of(this::delete)),
+        new Route(
+            ADMIN,
+            PUT,
+            "/v1/admin/trigger-pauses/{name}",
+            stamping.of((it, stamp) -> setPaused(it, true, stamp))),
+        new Route(
+            ADMIN,
+            DELETE,
+            "/v1/admin/trigger-pauses/{name}",
+            stamping.of((it, stamp) -> setPaused(it, false, stamp))));
   }
 
-  private void define(Exchange exchange) {
-    triggers.define(exchange.subject(), Json.parse(exchange.body()), answer(exchange));
+  private void define(Exchange exchange, Position stamp) {
+    triggers.define(exchange.subject(), Json.parse(exchange.body()), stamp, answer(exchange));
   }
 
-  private void delete(Exchange exchange) {
-    triggers.delete(exchange.subject(), answer(exchange));
+  private void delete(Exchange exchange, Position stamp) {
+    triggers.delete(exchange.subject(), stamp, answer(exchange));
   }
 
-  private void setPaused(Exchange exchange, boolean paused) {
-    triggers.setPaused(exchange.subject(), paused, answer(exchange));
+  private void setPaused(Exchange exchange, boolean paused, Position stamp) {
+    triggers.setPaused(exchange.subject(), paused, stamp, answer(exchange));
   }
 
   private static Consumer<Outcome<Json>> answer(Exchange exchange) {

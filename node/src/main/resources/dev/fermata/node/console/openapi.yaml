@@ -331,6 +331,7 @@ paths:
     post:
       operationId: resendCalls
       summary: Send a workflow's failed after-commit calls again, under the same keys
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       description: Pending ones are left to their schedule. It is 404 if none is pending or failed.
       responses:
         '200': { $ref: '#/components/responses/Status' }
@@ -338,6 +339,7 @@ paths:
     delete:
       operationId: discardCalls
       summary: Give up a workflow's pending or failed after-commit calls for good
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       description: An attempt that is under way may still arrive. It is 404 if none is pending or failed.
       responses:
         '200': { $ref: '#/components/responses/Status' }
@@ -365,6 +367,7 @@ paths:
     put:
       operationId: defineTrigger
       summary: Create or change a schedule, a standing consumer or an expiry
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       requestBody:
         required: true
         content:
@@ -376,6 +379,7 @@ paths:
     delete:
       operationId: deleteTrigger
       summary: Delete a trigger. The workflows that it has started go on
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       responses:
         '200':
           description: It is gone.
@@ -394,12 +398,14 @@ paths:
     put:
       operationId: pauseTrigger
       summary: Pause a trigger
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       responses:
         '200': { $ref: '#/components/responses/Trigger' }
         default: { $ref: '#/components/responses/Problem' }
     delete:
       operationId: resumeTrigger
       summary: Resume a trigger. A schedule goes on from now
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       responses:
         '200': { $ref: '#/components/responses/Trigger' }
         default: { $ref: '#/components/responses/Problem' }
@@ -426,6 +432,22 @@ paths:
           content:
             application/json:
               schema: { $ref: '#/components/schemas/Cluster' }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/stamps:
+    post:
+      operationId: newStamp
+      summary: Get a stamp for one operator's request, before its first try
+      responses:
+        '200':
+          description: The stamp is null until the cluster writes format 8.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stamp]
+                properties:
+                  stamp: { type: [string, 'null'] }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/founding:
@@ -464,6 +486,7 @@ paths:
       operationId: deploy
       summary: Deploy a JAR of up to 32 MiB
       parameters:
+        - $ref: '#/components/parameters/Stamp'
         - name: service
           in: query
           description: NAME=BASE_URL
@@ -514,6 +537,7 @@ paths:
     put:
       operationId: pauseWorkflow
       summary: Pause a workflow
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       description: One that has ended or is committing is not paused, as its status shows.
       responses:
         '200': { $ref: '#/components/responses/Status' }
@@ -521,6 +545,7 @@ paths:
     delete:
       operationId: resumeWorkflow
       summary: Resume a paused workflow
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       responses:
         '200': { $ref: '#/components/responses/Status' }
         default: { $ref: '#/components/responses/Problem' }
@@ -529,6 +554,7 @@ paths:
     post:
       operationId: migrateWorkflows
       summary: Move running or paused workflows to the latest deploy of their type
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       description: One whose journal the new code does not follow is left as it was. A repeat is harmless.
       requestBody:
         required: true
@@ -589,7 +615,7 @@ paths:
                 type: object
                 required: [repeat]
                 properties:
-                  repeat: { type: boolean }
+                  repeat: { type: boolean, description: 'It has another answer. Before format 8, or for a detached call: any earlier one.' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/backups:
@@ -650,12 +676,14 @@ paths:
     put:
       operationId: drain
       summary: Begin to move all replicas off a node
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       responses:
         '200': { $ref: '#/components/responses/Drain' }
         default: { $ref: '#/components/responses/Problem' }
     delete:
       operationId: undrain
       summary: Let a node have replicas again
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       responses:
         '200': { $ref: '#/components/responses/Drain' }
         default: { $ref: '#/components/responses/Problem' }
@@ -664,6 +692,7 @@ paths:
     put:
       operationId: makeReadOnly
       summary: Stop all writes, and wait for the last commit
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       description: |
         After the 200, a backup holds all that the cluster ever confirmed. Starts, transactions,
         cancels and replies get 503, and running workflows stand still. Reads go on.
@@ -673,6 +702,7 @@ paths:
     delete:
       operationId: makeWritable
       summary: Take writes again
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       responses:
         '200': { $ref: '#/components/responses/WriteMode' }
         default: { $ref: '#/components/responses/Problem' }
@@ -734,6 +764,14 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: Made by `fermata token`. }
   parameters:
+    Stamp:
+      name: stamp
+      in: query
+      description: |
+        From /v1/stamps, and the same for all tries of one request. A try is refused with 412 once a
+        request with a later stamp has changed the same thing; an earlier try may have taken effect.
+        Without it, the node takes a stamp when it reads the request.
+      schema: { type: string }
     Id:
       name: id
       in: path

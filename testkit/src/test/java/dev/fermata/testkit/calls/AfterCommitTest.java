@@ -6,12 +6,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AfterCommit;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Status;
@@ -81,6 +83,25 @@ class AfterCommitTest {
     assertThat(cluster.arrivals).hasSize(3);
     assertPurgedSoon("resent");
     assertPurgedSoon("discarded");
+  }
+
+  @Test
+  void theRepeatOfAResendOrOfADiscardIsConfirmedAndDoesNothing() {
+    cluster.deploy(SHIPPER).service = _ -> status(400);
+    cluster.start("o", "order", 0);
+    cluster.pass(ofMinutes(2));
+
+    for (boolean discard : new boolean[] {false, true}) {
+      Position stamp = cluster.done(then -> cluster.lane().admin().stamp(Stamps.NONE, then));
+      var resolve = ResolveCalls.newBuilder().setWorkflow("o").setDiscard(discard).build();
+      for (int tries = 0; tries < 2; tries++) {
+        cluster.<Status>done(
+            then -> cluster.lane().clientService().resolveCalls(resolve, stamp, then));
+        cluster.pass(ofSeconds(5));
+        cluster.failOver();
+      }
+    }
+    assertThat(cluster.arrivals).hasSize(2);
   }
 
   @Test

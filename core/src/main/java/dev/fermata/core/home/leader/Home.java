@@ -28,6 +28,8 @@ import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -98,15 +100,19 @@ public final class Home {
       case RECLAIM ->
           change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
       case CANCEL -> change(command.getCancel(), this::cancel);
-      case PAUSE -> edit(command.getPause().getWorkflow(), w -> w.pause(command.getPause()));
-      case RESUME -> edit(command.getResume(), WorkflowState::resume);
+      case PAUSE ->
+          edit(command.getPause().getWorkflow(), command, w -> w.pause(command.getPause()));
+      case RESUME -> edit(command.getResume(), command, WorkflowState::resume);
       case MIGRATE ->
-          change(command.getMigrate().getWorkflow(), w -> migrate(w, command.getMigrate()));
+          fenced(
+              command.getMigrate().getWorkflow(), command, w -> migrate(w, command.getMigrate()));
       case EXPIRE -> change(command.getExpire(), this::expire);
       case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
       case RESOLVE_CALLS ->
-          change(
-              command.getResolveCalls().getWorkflow(), w -> resolve(w, command.getResolveCalls()));
+          fenced(
+              command.getResolveCalls().getWorkflow(),
+              command,
+              w -> resolve(w, command.getResolveCalls()));
       case DECIDE -> decide(command.getDecide());
       case FORGET -> {
         command.getForget().getAttemptsList().forEach(attempts::forget);
@@ -226,12 +232,42 @@ public final class Home {
   }
 
   /** Applies a change, and responds with the workflow's new status. */
-  private HomeResponse edit(String id, Consumer<WorkflowState> edit) {
-    return change(
+  private HomeResponse edit(String id, HomeCommand command, Consumer<WorkflowState> edit) {
+    return fenced(
         id,
+        command,
         workflow -> {
           edit.accept(workflow);
           return statusOf(workflow);
+        });
+  }
+
+  /**
+   * Applies an operator's command, unless one with a later stamp came first. A repeat does nothing,
+   * since the workflow may have paused itself again, or other calls may have failed.
+   */
+  private HomeResponse fenced(
+      String id, HomeCommand command, Function<WorkflowState, HomeResponse> change) {
+    if (!command.hasStamp()) {
+      return change(id, change);
+    }
+    var stamp = command.getStamp().getPosition();
+    var digest = Digests.sha256(command.toByteString()).substring(0, Long.BYTES);
+    return change(
+        id,
+        workflow -> {
+          if (SerialOrder.isBefore(stamp, workflow.stamp())) {
+            return refusal(Refusal.OVERTAKEN);
+          }
+          if (workflow.isStampedBy(digest)) {
+            return statusOf(workflow);
+          }
+          boolean records = !command.getStamp().getStep() && !workflow.isFinished();
+          var response = change.apply(workflow);
+          if (records && !response.hasRefusal()) {
+            workflow.setStamp(stamp, digest);
+          }
+          return response;
         });
   }
 
@@ -301,6 +337,7 @@ public final class Home {
     var response = HomeResponse.newBuilder();
     for (var answer : input.getAnswersList()) {
       response.setReceipt(workflow.record(answer, time));
+      response.setSameAnswer(input.getByHand() && workflow.hasAnswer(answer));
       if (input.getPosted() && response.getReceipt() == Receipt.TOO_LATE) {
         workflow.withdraw(answer.getCall());
       }

@@ -170,6 +170,9 @@ public final class HomeLeader implements Home.Listener {
 
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
     var command = HomeCommand.newBuilder();
+    if (request.hasStamp()) {
+      command.setStamp(request.getStamp());
+    }
     switch (request.getKindCase()) {
       case START -> start(request.getStart(), reply);
       case CHILD -> homeLog.propose(commandOf(request.getChild()).build(), reply);

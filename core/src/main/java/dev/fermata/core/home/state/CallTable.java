@@ -455,6 +455,12 @@ public final class CallTable {
         && (entry.isDetached() || (entry.answer != null && answer.equals(answerOf(entry))));
   }
 
+  /** Whether the call has this very answer. That of a detached call is not kept. */
+  boolean hasAnswer(Answer answer) {
+    var entry = entries.get(answer.getCall());
+    return entry != null && !entry.isDetached() && isRecorded(answer);
+  }
+
   boolean isRecorded(Seen seen) {
     var entry = entries.get(seen.getCall());
     return entry != null

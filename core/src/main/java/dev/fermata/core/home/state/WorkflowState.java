@@ -483,6 +483,10 @@ public final class WorkflowState {
     return late ? Receipt.TOO_LATE : receipt;
   }
 
+  public boolean hasAnswer(Answer answer) {
+    return !isPurged() && calls.hasAnswer(answer);
+  }
+
   /** Notes that a service's answer to this call was refused, if the call was cancelled. */
   public void withdraw(ByteString call) {
     if (!hasEnded()) {
@@ -532,6 +536,19 @@ public final class WorkflowState {
   /** Resends or discards undelivered calls, and returns whether there were any. */
   public boolean resolve(ResolveCalls resolve, long time) {
     return calls.resolve(resolve, time);
+  }
+
+  /** The stamp of the last operator's request about it. */
+  public Position stamp() {
+    return record.getStamp();
+  }
+
+  public boolean isStampedBy(ByteString commandDigest) {
+    return record.getStampedCommand().equals(commandDigest);
+  }
+
+  public void setStamp(Position stamp, ByteString commandDigest) {
+    record.setStamp(stamp).setStampedCommand(commandDigest);
   }
 
   public void childrenStarted() {

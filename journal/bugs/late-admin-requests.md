@@ -1,0 +1,46 @@
+# A thawed node carried out old requests, and undid later ones
+
+## How it showed
+
+A tester of the clients froze a node. A deploy, a change of a trigger and the deletion of another timed out there, and succeeded at a second node. Later requests replaced all three.
+When the node thawed, it rolled back the deploy, reverted the one trigger and deleted the other.
+
+The same tester dropped the first response to `discard`, `answer` and `triggers --delete`. The client's repeat was told that there was no such call or trigger, or that the call had an answer already.
+
+## Cause
+
+An operator's request said nothing of when it began. Each compared and set only against what it read when the node got to it.
+
+## Fix
+
+A request carries a fencing token, its *stamp*: a position that the client takes before its first try (`Stamps`). What it changes records the stamp in the same commit, and refuses lower ones.
+So it does not matter whether a try waited in a socket, in a node or between nodes. A request that changes nothing records its stamp too, and so shuts out one that its client gave up.
+
+| What changes | Where its stamp is |
+| --- | --- |
+| A workflow type, a service, a node's drain, the write mode | In the view, for the latest 256. The latest that was dropped stands for all others. |
+| A trigger | In a tuple that outlives it, with the same bound (`TriggerFence`). It also notes a deletion, for the repeat. |
+| A workflow's pause, and its undelivered calls | In its record. The repeat of a command is confirmed and does nothing, since the workflow may have paused itself again. |
+| A workflow's program | Nowhere. A migration stops if the type was deployed, or the workflow paused or resumed, after its stamp. |
+
+A request without a stamp gets one from the node, which then drops it if its connection is closed. An answer by hand counts as recorded if the call has that very answer.
+
+Remembered request ids lost: they know only requests that took effect, and not one that its client gave up. Deadlines lost, since they need clocks that agree.
+
+## What is left
+
+- Until format 8 is on there are no stamps. Only the check of the connection helps then.
+- A plain HTTP request without a stamp still counts as new if the node reads it before it hears that the client has gone. Nothing in it shows its age.
+- Founding, adding shards, the steps of a restore and `unsafe-trust-disk` carry none. No later request takes any of them back, so a late one has nothing to undo.
+- A `discard` or `resend` that found no call records nothing, so a late try of it can still meet calls that came since.
+
+## Test
+
+`LateRequestsTest` and `AfterCommitTest.theRepeatOfAResendOrOfADiscardIsConfirmedAndDoesNothing`, which fail if stamps are not given out. `RepairIT` repeats an answer.
+`ReproductionsIT` runs [late_admin_requests.py](../../verification/reproductions/late_admin_requests.py) on real nodes, where it failed before the fix.
+
+## Cost
+
+Each such request takes one more round trip to a node, and two positions. So `pause`, `resume`, `resend` and `discard` now need the control group, which they did not.
+A change of a trigger takes one more transaction, even if it changes nothing, and a deploy that changes nothing makes a new view.
+Of two requests for one thing at the same moment, the earlier may get 412. New fields in the view, in requests and in workflows' records, all in format 8.
