@@ -42,6 +42,12 @@ also lists the calls that the workflow's own journal leads to, and the new progr
 
 The check stopped at the first read of the space, so a fix that failed on another branch's answer was accepted. It now goes on without the space.
 
+## A recorded match was one that the new code could not have made
+
+A `tryTake` that had found nothing was replayed for a `take`, which then returned nothing. And tuples that the old record had rejected stayed
+passed over, though the new one accepts them. Both are now a difference from the journal, so the migration is refused.
+The journal does not tell malformed tuples from others where one alternative has several patterns on one channel, so those are not tried again.
+
 ## Tests
 
 `MigratedCallsTest`, and `RepairIT.aPossibleRepeatIsNotResumedInPassing`.

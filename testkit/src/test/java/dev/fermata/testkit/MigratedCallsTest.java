@@ -14,6 +14,7 @@ import dev.fermata.testkit.Orders.Plan;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A migration leads to no call that the operator has not asked for, now or after a rewind. */
@@ -27,6 +28,7 @@ class MigratedCallsTest {
   @ValueSource(ints = {10, 1_500})
   void drawsBeforeTheNewCheckpointKeepTheirValuesInARewind(int lines) {
     bank.answer(charge -> charge);
+    cluster.stub(APPROVE, Charge.class).answer(charge -> charge);
     var run = start("draws", lines, 0);
 
     cluster.redeploy(SameShop.class);
@@ -42,6 +44,7 @@ class MigratedCallsTest {
   @Test
   void soDoTheDrawsOfACallThatWasCutOffBeforeTheMigration() {
     bank.answer(charge -> charge);
+    cluster.stub(APPROVE, Charge.class).answer(charge -> charge);
     var run = start("draws", 1_500, 1);
     replan(1, 2);
     cluster.put(GO.at("k"), new Plan(0));
@@ -156,6 +159,17 @@ class MigratedCallsTest {
 
     cluster.redeploy(ChangedShop.class);
     assertThatThrownBy(run::migrate).hasMessageContaining("a new bug");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tries, waits until", "sums, malformed fits"})
+  void aRecordedMatchMustBeOneThatTheNewCodeCouldHaveMade(String way, String difference) {
+    var run = start(way, 0, 10);
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining(difference);
+    cluster.redeploy(SameShop.class);
+    run.migrate();
   }
 
   private Run start(String way, int lines, int plan) {

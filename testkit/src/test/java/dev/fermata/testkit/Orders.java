@@ -13,6 +13,14 @@ final class Orders {
 
   record Plan(int number) {}
 
+  record SmallPlan(int number) {
+    SmallPlan {
+      if (number > 9) {
+        throw new IllegalArgumentException("too large");
+      }
+    }
+  }
+
   record Charge(String text, long reference) {}
 
   static final Channels<Plan> PLANS = Channels.named("plans", Plan.class);
@@ -42,18 +50,28 @@ final class Orders {
           throw new IllegalStateException("a new bug");
         }
       }
+      case "tries" -> {
+        var _ = isOld ? flow.tryTake(GO.at("never")) : flow.take(GO.at("never"));
+      }
+      case "sums" -> {
+        var _ =
+            isOld
+                ? flow.takeAll(Channels.named("plans", SmallPlan.class).at("k"))
+                : flow.takeAll(PLANS.at("k"));
+      }
       default -> loops(flow);
     }
     flow.take(GO.at("k"));
   }
 
-  /** Plan 1 draws a gift code before the charge. Plan 2 does not, and waits there. */
+  /** Each plan has its own draws before the charge, and needs an answer to get past them. */
   private static void draws(Flow flow, int lines) {
     int plan = flow.read(PLANS.at("k")).number();
     if (plan == 1) {
-      var _ = flow.random(1_000_000_000) + "@" + flow.now();
+      approve(flow, new Charge("gift", flow.random(1_000_000_000)));
     } else if (plan == 2) {
       flow.sleep(Duration.ofHours(1));
+      approve(flow, new Charge("late " + flow.random(1_000_000_000), flow.random(1_000_000_000)));
     }
     var charge = new Charge(flow.now().toString(), flow.random(1_000_000_000));
     var own = flow.privateChannel(Plan.class);
@@ -62,6 +80,12 @@ final class Orders {
       flow.take(own);
     }
     flow.call(CHARGE, charge);
+  }
+
+  private static void approve(Flow flow, Charge charge) {
+    if (!flow.call(APPROVE, charge).equals(charge)) {
+      throw flow.abort("wrong-approval");
+    }
   }
 
   private static void cancels(Flow flow, String text) {

@@ -215,6 +215,14 @@ final class BranchScheduler {
         var mode = channels.isReadOnly() ? "read-only" : "no longer read-only";
         throw journal.diverged(recorded, "the workflow is " + mode, branch.location());
       }
+      if (blocks(matching, recorded.getFinding())) {
+        throw journal.diverged(
+            recorded, "the match waits until it finds something", branch.location());
+      }
+      if (interpreter.isOnTrial && fitsWhatWasPassedOver(matching, recorded.getFinding())) {
+        throw journal.diverged(
+            recorded, "a tuple that it passed over as malformed fits", branch.location());
+      }
       readSpace(branch, matching, recorded.getFinding());
     } else if (call != null && recorded.getVerb() == Event.Verb.RENAME) {
       rekey(branch, recorded.getName());
@@ -226,6 +234,28 @@ final class BranchScheduler {
       throw journal.diverged(recorded, "the program waits for another " + asked, branch.location());
     }
     return true;
+  }
+
+  /** A floor that names a tuple is that of a malformed one, unless its want has a rival. */
+  private boolean fitsWhatWasPassedOver(Wait.Matching matching, Finding finding) {
+    return finding.getFloorsList().stream()
+        .filter(floor -> !floor.getTuple().isEmpty() && floor.getWant() < matching.asked().size())
+        .filter(floor -> !hasRival(matching, floor.getWant()))
+        .anyMatch(
+            floor ->
+                interpreter
+                    .malformed()
+                    .fits(
+                        matching.asked().get(floor.getWant()).pattern().channel(),
+                        floor.getTuple()));
+  }
+
+  /** Whether the same alternative has another pattern on this want's channel. */
+  private static boolean hasRival(Wait.Matching matching, int index) {
+    var want = matching.wants().get(index);
+    return matching.wants().stream()
+        .filter(it -> it.alternative() == want.alternative() && it.channel().equals(want.channel()))
+        .anyMatch(it -> !it.pattern().equals(want.pattern()));
   }
 
   private void rekey(Branch branch, ByteString key) {

@@ -346,6 +346,7 @@ public final class Execution {
     repeatCheck = null;
     keyListener = listener;
     interpreter.keyListener = listener;
+    interpreter.isOnTrial = true;
   }
 
   /** From now on, {@link #run} delivers the recorded answers and leaves all readers waiting. */

@@ -62,6 +62,9 @@ final class Interpreter {
   /** How many bytes of the journal are findings from the space. */
   long observedBytes;
 
+  /** Whether a migration is trying this program on a journal that another may have written. */
+  boolean isOnTrial;
+
   Consumer<ByteString> keyListener = _ -> {};
 
   /** Hears of each call that the program makes. */
