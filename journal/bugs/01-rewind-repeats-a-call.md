@@ -30,6 +30,8 @@ Format 8 adds three things:
   further rehearsals find the draws that this needs, and those move. It does not matter what the program computes from them. A draw never moves without such evidence.
 - **If they cannot move**, since another item's request has left with them, the workflow is paused as `possible-repeat`. A resume lets the call go.
 - **`OtherLines` offers the draws of other lines**, for a recursion, a first item that is handled apart, and a migration. A new call takes the last draws of a missing one, readings for readings and numbers for numbers. The evidence must be the same.
+- **An item that has changed in most of its values** looks new, and got other draws and another id from `startAfterCommit`. A tester of the workflows found that. The search now tries the paths of the cut-off forks that share a value with it, and keeps one that brings back a request (`ChangedOrdersTest`).
+  To accept any value that singles a fork out would give a new order the reference of an old one with the same status.
 - **A checkpoint is put off** while cut-off calls with draws are open, since a rehearsal cannot go back behind one. It is never put off beyond the usual 1,000 events.
 - **A call that no whole search has examined pauses the workflow**, if it follows a draw that a missing call of its operation did not follow. That is so if the budget has run out, or if a checkpoint that could not be put off hides the draw.
   One resume lets all such calls of the run go. To load an earlier checkpoint in place of that pause was weighed and not built: it would replay more than 1,000 events, for each call near a checkpoint.
@@ -44,6 +46,7 @@ These concern requests that hold `now()` or `random()`, in a loop or in a fork t
   A pause in their place would hit any program that shuffles a long list and then makes a changed call.
 - The search tries shifts, and the last 12 draws before each missing call. It misses values that were drawn farther ahead and are now needed in another order, and two values of one kind that have changed places.
   To try all orders takes exponential time, and nothing else says what a program computes from a draw.
+- An item that keeps no value of its own among its first 12 is a new item.
 - A search ends after 100,000 moves, and later ones of the same run sooner. The workflow is then paused, but not for the first draw at a line in a `forkEach` whose item is no bare number.
   So an index that is wrapped in a record is searched for only as far as the budget goes.
 
@@ -62,7 +65,7 @@ a removed item's random numbers to a new item. The simulation has such programs 
 
 Format 7: the memos, the event `RENAME`, and more fields in checkpoints. Until it is on, the old rules hold. A note takes about 35 bytes for a call and 60 for a
 fork, in the log and for as long as the journal is kept. Each call hashes its request once more, and each timer and noted draw walks its stack.
-A call that has moved to another branch waits while its old branch waits for a service. The effect on speed was not measured.
+A call that has moved to another branch waits while its old branch waits for a service, and from format 8 only if that [may ask again](answer-kept-for-its-old-branch.md). The effect on speed was not measured.
 
 Format 8: a call's note also has its operation and the draws that led up to it, which is 5 bytes and 8 for each draw. Each fork hashes all that it is given.
 A run that has cut-off calls and makes a draw is rehearsed once. If requests have changed or gone, it is rehearsed about once more for each of those, which can move it to a sandbox. That takes some seconds of CPU time at most, unless it makes many draws in a row: with 3,000, one rewind took 40 s.

@@ -12,6 +12,9 @@ An append that paused a workflow or tried to commit it left out the new readings
 
 Every append carries the readings. A replay also enters those that the table lacks, for workflows of earlier versions.
 
+A tester of the workflows later found the opposite: `now()` at a line that had never run gave the old reading of another line, so an expired voucher was used. A new reading took the key of its position, as a random number does not.
+From format 8 it skips the keys that are noted for other lines (`ChangedOrdersTest.aLineThatHasNeverRunReadsTheClockAnew`).
+
 ## Test
 
 `MigrationTest.theTimeThatWasReadBeforeAPauseSurvivesARewind`.

@@ -13,6 +13,13 @@ A timer's key was its length and its occurrence, so a new wait found an old time
 A timer's [note](01-rewind-repeats-a-call.md) has its match, its line, and its place in the order in which calls and timers were started. It is reused only for the same
 wait, and only if its branch has waited for nothing that was started later. Otherwise the wait moves to a new key. A cancelled timer gets a new deadline.
 
+A tester of the workflows found three more, which are fixed from format 8 (`ChangedOrdersTest`):
+
+- **A `fork` for a new item** inherited a finished sleep. What a fork captures now counts as its item, so any change of that starts its timers again.
+- **A new item in a loop** did too. If a rehearsal shows that the call which had followed a timer now comes after a later wait at that line, the timer starts again (`Foresight`).
+- **A timeout that had expired** ended its wait before a new call beneath it was even sent, and the workflow committed "nobody answered". Such a timer starts again, as does one that races a new call, or that limits a wait on a private channel.
+  A timer that is still running keeps its deadline, and so does one whose wait began before the match that turned false.
+
 ## Test
 
 `RewindsTest.aNewWaitTakesItsWholeTime` and `aTimeoutThatWasCancelledStartsAfresh`. `theSameSleepIsNotSleptTwice` guards the other side.
@@ -30,5 +37,8 @@ A further review found that a new item skipped its sleep if the items were URIs.
 A second reviewer then found that entries, joiners and exceptions still looked alike. They are in that test now. Items that are only handles of forks, or comparators of the JDK, are told apart by their order.
 
 ## What is left
+
+In a loop in one branch, an item that takes another's place keeps its sleep. That is the very history of a request that has changed after the same sleep, which must not be slept twice (`theSameSleepIsNotSleptTwice`).
+So it is if the old item's call had not been made yet. The documents say so. A call whose timeout alone has changed is the same call, and keeps its first timeout.
 
 A workflow that took notes under format 7 keeps that format's hashes of items. With new ones, the upgrade itself would rename its forks and start its timers again. `KnownRewindBugsTest` shows it, and is expected to fail.

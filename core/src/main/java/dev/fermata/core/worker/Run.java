@@ -716,7 +716,7 @@ final class Run {
     givenBytes = history.getSerializedSize() - loadingBytes;
     parkNow |= Flows.isLarge(history.getSerializedSize()) && load != null;
     phase = Phase.RUNNING;
-    var told = history.toBuilder();
+    var told = history.toBuilder().setRewound(load != null && load.hasUntil());
     if (load != null && load.hasUntil() && predatesNotes) {
       told.setRewindTo(Math.min(load.getUntil(), history.getUntil()));
     }

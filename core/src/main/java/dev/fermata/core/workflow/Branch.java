@@ -67,7 +67,10 @@ final class Branch implements OwnChannels.Observer {
   /** Whether it is a member of a {@code forkEach}. */
   boolean hasItem;
 
-  /** A hash of the item of the nearest such member: itself, or an ancestor. */
+  /**
+   * A hash of the item of the nearest such member: itself, or an ancestor. From format 8, it also
+   * has what the forks since then were given.
+   */
   int item;
 
   /** A hash of the stack that asked for its latest timer. */
@@ -78,6 +81,9 @@ final class Branch implements OwnChannels.Observer {
 
   /** Whether its path is known to be in the notes. Not saved. */
   boolean noted;
+
+  /** Whether a search may yet give it another path. Not saved. */
+  boolean isLookalike;
 
   /** Whether it is noted as the winner of a race. Not saved. */
   boolean hasWon;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +29,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>A call whose key is new takes over one with the same operation and request. It does so only
  *       when that answer is next in the order of answers. So races keep their winners, and the
  *       branch that first made the call has had its chance to make it again. While that branch
- *       waits for another call, the answer is kept for it.
+ *       waits for another call, the answer is kept for it, unless a rehearsal shows that it will
+ *       not ask.
  *   <li>A timer counts only for the same wait at the same line, and only if it was started after
  *       every call and timer that its branch has since waited for. Otherwise a new one is started.
- *       If the old one had won a race, the losers wait for the new one.
+ *       If the old one had won a race, the losers wait for the new one. A timer that has expired
+ *       also starts again if it would leave a new call no time, or if it was for another item of a
+ *       loop.
  *   <li>A call that had lost a race waits while one of the {@link Winners} is on its way.
  * </ul>
  */
@@ -76,6 +80,9 @@ final class CutOffCalls {
   /** The calls that this run may not have made yet. Null until that is first asked. */
   private @Nullable Deque<CallNote> unclaimed;
 
+  /** The timers whose waits began before the rewind's cut. They keep their deadlines. */
+  private final Set<ByteString> uncutTimers = new HashSet<>(0);
+
   private int extraReads;
 
   CutOffCalls(KnownCalls calls, Names names, ByteString secret) {
@@ -106,6 +113,12 @@ final class CutOffCalls {
             Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
       }
       branch.replacedTimers.forEach(old -> losers.putIfAbsent(old, new ArrayList<>()));
+      if (!held && notes.isFull()) {
+        names.waitsForTimer(branch, note);
+      }
+      if (names.isReplaying() && calls.wasAnsweredBeforeTheRewind(key)) {
+        uncutTimers.add(key);
+      }
     } else {
       held = !calls.isRecorded(key) && hold(new Held(branch, wait, note));
     }
@@ -161,6 +174,25 @@ final class CutOffCalls {
     return !unclaimed.isEmpty() && readsInARow < MAX_EXTRA_READS && extraReads++ < MAX_EXTRA_READS;
   }
 
+  /** Makes every later wait under this key take its whole time. */
+  void retire(ByteString timer) {
+    var _ = calls.memo(keyOfMemo("retired", timer), ByteString.EMPTY);
+  }
+
+  /** The calls whose answers are kept back for the branches that made them. */
+  List<ByteString> reserved() {
+    return reserved.stream().map(Offer::key).toList();
+  }
+
+  /** Lets any branch have the answer to this call. */
+  void unreserve(ByteString call) {
+    var _ = calls.memo(keyOfMemo("unreserved", call), ByteString.EMPTY);
+  }
+
+  private ByteString keyOfMemo(String purpose, ByteString key) {
+    return Keys.derive(secret, 0, purpose, key);
+  }
+
   /** Notes that the branch has had the answer to this call or timer. */
   void answered(Branch branch, ByteString key) {
     var note = notes.call(key);
@@ -194,6 +226,11 @@ final class CutOffCalls {
       var earlier = notes.match(Keys.number(key));
       if (offer != null && offer.answeredAs() <= calls.answeredAs(key)) {
         return accept(offer);
+      } else if (intent.getKind() == Intent.Kind.TIMER && leavesNoTime(branch, wait, key)) {
+        retire(key);
+        branch.replacedTimers =
+            Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
+        return toSuccessor(branch, key);
       } else if (earlier != null && lostToARunningTimer(earlier)) {
         calls.hold(key);
         var loser = new Held(branch, wait, note(branch, wait, intent));
@@ -212,6 +249,40 @@ final class CutOffCalls {
     }
     var move = offer == null ? settleHeldCalls() : accept(offer);
     return move == null && releaseLosers() ? nextMove() : move;
+  }
+
+  /**
+   * Whether a cut-off timer that has long expired would end a wait that a new call might end first:
+   * one beneath its branch, or in a race with it, or any if the wait is on a private channel.
+   */
+  private boolean leavesNoTime(Branch branch, Wait wait, ByteString timer) {
+    if (!notes.isFull()
+        || !calls.wasAnsweredBeforeTheRewind(timer)
+        || uncutTimers.contains(timer)) {
+      return false;
+    }
+    boolean hearsAll = isOnAPrivateChannel(wait);
+    var top = branch;
+    for (var above = branch.parent; above != null; above = above.parent) {
+      if (hearsAll
+          || isOnAPrivateChannel(above.waitingFor)
+          || (above.waitingFor instanceof Wait.Joining it && it.enough() < it.members().size())) {
+        top = above;
+      }
+    }
+    var pending = new ArrayDeque<>(top.children());
+    for (Branch other; (other = pending.poll()) != null; pending.addAll(other.children())) {
+      if (other.parkedAs > 0
+          && other.waitingFor instanceof Wait.Calling(var intent, _)
+          && calls.isNewAndOpen(intent.getCall())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isOnAPrivateChannel(@Nullable Wait wait) {
+    return wait instanceof Wait.Matching it && it.wants().stream().anyMatch(want -> !want.shared());
   }
 
   /**
@@ -299,7 +370,7 @@ final class CutOffCalls {
   /** Whether the branch that made the call may get there again, once a service has answered it. */
   private boolean isReserved(Offer offer) {
     var maker = names.living(Objects.requireNonNull(notes.call(offer.key())).getPath());
-    if (maker == null) {
+    if (maker == null || calls.answerTo(keyOfMemo("unreserved", offer.key())) != null) {
       return false;
     }
     var asker = Objects.requireNonNull(heldCalls.get(offer.request())).getFirst().branch();
@@ -348,7 +419,8 @@ final class CutOffCalls {
         && !isCancelled(key)
         && (!isSameWait(known, wanted)
             || (known.getProgram() == wanted.getProgram() && known.getItem() != wanted.getItem())
-            || known.getOrder() < branch.latestCall);
+            || known.getOrder() < branch.latestCall
+            || (notes.isFull() && calls.answerTo(keyOfMemo("retired", key)) != null));
   }
 
   private static boolean isSameWait(CallNote known, CallNote wanted) {

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>As things stand, does it leave out a call that was cut off, and make a new one instead?
  *   <li>If so, does it make the very same request again when its draws are {@linkplain Shifts
- *       shifted}, or are those of {@link OtherLines}?
+ *       shifted}, or are those of {@link OtherLines}, or when a {@link Names.Lookalike} has an old
+ *       path?
  *   <li>If so, which draws does that request need? Each test takes back about half of the shift.
  *   <li>With just those moved, does it still make all the other recorded calls? Then they stay
  *       moved.
@@ -84,6 +85,7 @@ final class DrawSearch {
   private Map<Identity, ByteString> best = new HashMap<>();
 
   private boolean hasMoves;
+  private boolean hasBegun;
   private boolean isCutShort;
   private Rehearsal standing;
   private @Nullable Rehearsal running;
@@ -179,6 +181,19 @@ final class DrawSearch {
     return standing.names().draws;
   }
 
+  /** The rehearsal of what the workflow is expected to do, or null if that got to no end. */
+  @Nullable Rehearsal expectedRun() {
+    return hasBegun ? standing : null;
+  }
+
+  /** The forks that are to take the paths of cut-off ones. */
+  List<Draw> movedForks() {
+    return standing.names().lookalikes.stream()
+        .filter(it -> it.paths().contains(it.fork().note().getName()))
+        .map(Names.Lookalike::fork)
+        .toList();
+  }
+
   /** Whether some draws are to take other keys, as {@link #draws} has them. */
   boolean hasMoves() {
     return hasMoves;
@@ -197,6 +212,7 @@ final class DrawSearch {
 
   /** Step 1. The first rehearsal has gone on from where the workflow stands. */
   private void begin(Rehearsal first) {
+    hasBegun = true;
     if (!mayRepeat()) {
       return;
     }
@@ -215,8 +231,12 @@ final class DrawSearch {
     proposals.propose(missing, this::isMissing);
     var otherLines = new OtherLines(calls, () -> standing, call -> isNew(call) || call.guessed());
     otherLines.propose(missing, this::isMissing);
+    var oldPaths = oldPaths(names.lookalikes, first.names().lookalikes);
     shifts =
         () -> {
+          if (!oldPaths.isEmpty()) {
+            return shiftOf(oldPaths.remove());
+          }
           var inOrder = shiftOf(otherLines.nextInOrder());
           if (inOrder != null) {
             return inOrder;
@@ -225,6 +245,23 @@ final class DrawSearch {
           return keys == null ? shiftOf(otherLines.next()) : new Shift(keys, List.of());
         };
     nextShift();
+  }
+
+  /** First all lookalikes take their likeliest paths. Then each tries each of its own. */
+  private static ArrayDeque<List<OtherLines.Item>> oldPaths(
+      List<Names.Lookalike> started, List<Names.Lookalike> coming) {
+    var all = Stream.concat(started.stream(), coming.stream()).toList();
+    var proposals = new LinkedHashSet<List<OtherLines.Item>>();
+    proposals.add(
+        all.stream()
+            .map(it -> new OtherLines.Item(Map.of(it.fork(), it.paths().getFirst())))
+            .toList());
+    for (var it : all) {
+      it.paths()
+          .forEach(path -> proposals.add(List.of(new OtherLines.Item(Map.of(it.fork(), path)))));
+    }
+    proposals.remove(List.<OtherLines.Item>of());
+    return new ArrayDeque<>(proposals);
   }
 
   private @Nullable Shift shiftOf(List<OtherLines.Item> items) {

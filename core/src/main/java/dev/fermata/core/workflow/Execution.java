@@ -149,6 +149,9 @@ public final class Execution {
     var calls = new KnownCalls(new Notes(history.getTakesNotes(), history.getTakesFullNotes()));
     history.getAnswersList().forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
+    if (history.getRewound()) {
+      calls.rewound();
+    }
     long from = history.getCheckpoint().getAt();
     boolean replays = history.getUntil() > from || (from == 0 && history.getAppended());
     var log = new ProgramLog(replays ? history.getUntil() : -1);
@@ -332,7 +335,7 @@ public final class Execution {
           interpreter.start(),
           checkpoint,
           journal.before(event),
-          calls.detachedCopy(),
+          calls.detachedCopy().rewound(),
           log.before(event),
           edition,
           maxCheckpointBytes);
@@ -469,7 +472,7 @@ public final class Execution {
           end = pauseAsRepeat(suspects.getFirst());
           return end;
         }
-        long event = check.finish(search, calls, interpreter.names());
+        long event = check.finish(search, calls, interpreter.names(), interpreter.cutOffCalls());
         search = null;
         preempted = true; // The slice goes on, so that it ends as it would have.
         if (event >= 0) {
@@ -481,7 +484,9 @@ public final class Execution {
       if (check == null || !(pause instanceof Pause.Waiting || pause instanceof Pause.Yielded)) {
         return pause;
       }
-      search = check.searchBeforeDrain(calls, interpreter.names(), this::rehearsal);
+      search =
+          check.searchBeforeDrain(
+              calls, interpreter.names(), interpreter.cutOffCalls(), this::rehearsal);
       if (search == null) {
         var call = check.unexamined(calls, interpreter.names());
         if (call == null) {
@@ -686,7 +691,7 @@ public final class Execution {
     }
     whyUnsaved = null;
     pauseAt = MAX_UNSAVED_EVENTS;
-    interpreter.names().draws.clear();
+    interpreter.names().checkpointed();
     if (program.resumesAtEveryWait()) {
       progress.setWarning(reloadCheckpoint());
     }

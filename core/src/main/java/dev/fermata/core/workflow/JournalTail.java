@@ -116,6 +116,11 @@ final class JournalTail {
     return effort;
   }
 
+  /** How many events the home has. */
+  long drained() {
+    return length - freshEvents;
+  }
+
   long sinceCheckpoint() {
     return length - checkpointAt;
   }

@@ -70,6 +70,13 @@ final class KnownCalls {
   private final List<Intent> memos = new ArrayList<>();
   private int answers;
   private int waiters;
+
+  /** How many answers there were at the rewind that began this run, or 0 after any other load. */
+  private int answersAtRewind;
+
+  /** The order of the last call or timer that had started by then. */
+  private int orderAtRewind;
+
   private long awaitedBytes;
 
   KnownCalls(Notes notes) {
@@ -91,7 +98,28 @@ final class KnownCalls {
     }
     copy.memos.addAll(memos);
     copy.answers = answers;
+    copy.answersAtRewind = answersAtRewind;
+    copy.orderAtRewind = orderAtRewind;
     return copy;
+  }
+
+  /** Notes that all calls and answers so far are those of earlier runs. */
+  KnownCalls rewound() {
+    answersAtRewind = answers;
+    orderAtRewind = notes.lastOrder();
+    return this;
+  }
+
+  boolean wasAnsweredBeforeTheRewind(ByteString key) {
+    return answeredAs(key) <= answersAtRewind;
+  }
+
+  /** Whether only this run has made the call, and it has no answer yet. */
+  boolean isNewAndOpen(ByteString key) {
+    var note = notes.call(key);
+    return answerTo(key) == null
+        && !isHeld(key)
+        && (!isRecorded(key) || (note != null && note.getOrder() > orderAtRewind));
   }
 
   void open(ByteString key) {

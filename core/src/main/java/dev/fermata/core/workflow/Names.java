@@ -2,13 +2,16 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.journal.CallNote;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.NameNote;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,18 @@ final class Names {
     }
   }
 
+  /**
+   * A fork that no cut-off one resembles enough, but that shares a value with some. It may be an
+   * item that has changed a lot, which only a {@link DrawSearch} can show.
+   *
+   * @param fork it, as a draw whose key is its path
+   * @param paths those of the cut-off forks, the most similar first
+   */
+  record Lookalike(Draw fork, List<ByteString> paths) {}
+
+  /** A wait for a timer, which came after so many events. */
+  record Timer(CallNote note, long path, long event) {}
+
   /** Further draws in a row are known by their position alone, since finding a line is slow. */
   private static final int MAX_NOTED_DRAWS = 200;
 
@@ -58,6 +73,11 @@ final class Names {
 
   /** The noted draws since the last checkpoint. */
   final List<Draw> draws = new ArrayList<>(0);
+
+  /** Likewise. */
+  final List<Lookalike> lookalikes = new ArrayList<>(0);
+
+  final List<Timer> timers = new ArrayList<>(0);
 
   /** In a {@link Rehearsal}, the keys that draws must take. */
   private Map<Notes.Identity, ByteString> imposed = Map.of();
@@ -96,6 +116,25 @@ final class Names {
   /** A short hash of the program. Lines and lambdas can be compared only within one program. */
   int program() {
     return program;
+  }
+
+  /** Forgets what came before a checkpoint, since no search can go back there. */
+  void checkpointed() {
+    draws.clear();
+    lookalikes.clear();
+    timers.clear();
+  }
+
+  long drainedEvents() {
+    return journal.drained();
+  }
+
+  boolean isReplaying() {
+    return journal.expected() != null;
+  }
+
+  void waitsForTimer(Branch branch, CallNote note) {
+    timers.add(new Timer(note, branch.path, journal.position()));
   }
 
   boolean isUsed(ByteString name) {
@@ -141,6 +180,8 @@ final class Names {
       child.item = child.hasItem ? Long.hashCode(child.content) : parent.item;
       if (child.hasItem && notes.isFullFromTheStart()) {
         child.item = given instanceof Number ? child.item & ~NO_INDEX : child.item | NO_INDEX;
+      } else if (notes.isFullFromTheStart()) {
+        child.item = Long.hashCode(Keys.mix(parent.item, whole));
       }
       child.parts = Arrays.copyOf(fingerprint.parts(), fingerprint.parts().length + 1);
       child.parts[fingerprint.parts().length] = repeats;
@@ -181,6 +222,11 @@ final class Names {
     return branch == null || branch.outcome != null ? null : branch;
   }
 
+  boolean hasFailed(long path) {
+    var branch = byPath.get(path);
+    return branch != null && branch.outcome instanceof Reply.Failure;
+  }
+
   /** Notes the paths of a branch and its ancestors, since a key now depends on them. */
   void derivesKey(Branch branch) {
     for (var next = branch; next.parent != null && !next.noted; next = next.parent) {
@@ -189,11 +235,12 @@ final class Names {
         var note = note(next.parent, next);
         var uses = notes.usesOf(note.getName());
         // It may have taken over a path only because it was given another item's draws.
-        if (next.recentDraws.keys().length > 0
-            && journal.expected() == null
-            && notes.isFullFromTheStart()
-            && !uses.isEmpty()
-            && uses.stream().allMatch(use -> use.getProgram() == program)) {
+        if (next.isLookalike
+            || (next.recentDraws.keys().length > 0
+                && journal.expected() == null
+                && notes.isFullFromTheStart()
+                && !uses.isEmpty()
+                && uses.stream().allMatch(use -> use.getProgram() == program))) {
           notes.addProvisionally(note);
         } else {
           notes.add(note);
@@ -276,7 +323,7 @@ final class Names {
         .flatMap(names -> names)
         .filter(name -> !unique || !isUsed(name))
         .findFirst()
-        .orElseGet(() -> unique ? unnoted(usual, this::successor) : usual);
+        .orElseGet(() -> unique || notes.isFull() ? unnoted(usual, this::successor) : usual);
   }
 
   Saved save() {
@@ -304,6 +351,10 @@ final class Names {
    * the old one, or it is another item.
    */
   private ByteString choosePath(NameNote wanted, ByteString usual, Branch branch) {
+    var moved = notes.movedTo(wanted);
+    if (moved != null && isFree(moved)) {
+      return moved;
+    }
     var own = notes.namesOf(wanted);
     // After a migration a lambda may have another name or other captures, and be the same fork.
     var uses = notes.usesOf(usual);
@@ -332,7 +383,31 @@ final class Names {
         return name;
       }
     }
-    return unnoted(usual, Names::nextPath);
+    return newPath(wanted, unnoted(usual, Names::nextPath), branch);
+  }
+
+  /** Notes a {@link Lookalike}. In a rehearsal, that may have to take a cut-off fork's path. */
+  private ByteString newPath(NameNote wanted, ByteString unused, Branch branch) {
+    if (!notes.isFullFromTheStart()) {
+      return unused;
+    }
+    var shared = new LinkedHashMap<ByteString, Integer>();
+    for (int part : wanted.getPartsList()) {
+      notes.namesWith(wanted, part).stream()
+          .filter(this::isSpare)
+          .forEach(name -> shared.merge(name, 1, Integer::sum));
+    }
+    if (shared.isEmpty()) {
+      return unused;
+    }
+    var paths = new ArrayList<>(shared.keySet());
+    paths.sort(Comparator.comparing((ByteString it) -> shared.getOrDefault(it, 0)).reversed());
+    var tried = imposed.getOrDefault(Notes.identity(wanted), unused);
+    var name = paths.contains(tried) ? tried : unused;
+    var note = wanted.toBuilder().setName(name).build();
+    lookalikes.add(new Lookalike(new Draw(note, true, journal.position(), true), paths));
+    branch.isLookalike = true;
+    return name;
   }
 
   /** Whether half of the values are the same, or strictly more. The last part is no value. */

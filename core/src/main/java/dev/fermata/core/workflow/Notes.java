@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +32,9 @@ public final class Notes {
    */
   private static final int MAX_NOTES = 60_000;
 
+  /** A value that more forks than this were given says nothing about any of them. */
+  private static final int FEW_NAMES = 8;
+
   /** How the key of a memo of notes begins. */
   private static final ByteString MARK = ByteString.copyFromUtf8("\0notes\0\0");
 
@@ -46,7 +48,7 @@ public final class Notes {
   private final Map<Long, List<ByteString>> callsByRequest = new HashMap<>();
   private final Map<Long, List<ByteString>> callsByPath = new HashMap<>();
   private final Map<Identity, List<ByteString>> namesByIdentity = new HashMap<>();
-  private final Map<Place, Optional<ByteString>> onlyNames = new HashMap<>();
+  private final Map<Place, List<ByteString>> namesByPart = new HashMap<>();
   private final Map<ByteString, List<NameNote>> usesByName = new HashMap<>();
   private final Map<Identity, ByteString> moves = new HashMap<>();
   private final Set<Long> movedKeys = new HashSet<>(0);
@@ -199,8 +201,15 @@ public final class Notes {
    * one that has this part, or null unless there is exactly one.
    */
   @Nullable ByteString onlyNameWith(NameNote wanted, int part) {
+    var names = namesWith(wanted, part);
+    return names.size() == 1 ? names.getFirst() : null;
+  }
+
+  /** Likewise returns the names of those that have this part, or none if they are many. */
+  List<ByteString> namesWith(NameNote wanted, int part) {
     var place = new Place(wanted.getScope(), wanted.getSite(), part);
-    return onlyNames.getOrDefault(place, Optional.empty()).orElse(null);
+    var names = namesByPart.getOrDefault(place, List.of());
+    return names.size() > FEW_NAMES ? List.of() : names;
   }
 
   /** Returns one note for each key that was ever drawn at this site. */
@@ -212,7 +221,7 @@ public final class Notes {
     return draws;
   }
 
-  /** Returns the key that a {@link DrawSearch} has given to this draw, if any. */
+  /** Returns the key that a {@link DrawSearch} has given to this draw or fork, if any. */
   @Nullable ByteString movedTo(NameNote draw) {
     return moves.get(identity(draw));
   }
@@ -294,10 +303,11 @@ public final class Notes {
   }
 
   private void index(NameNote name, int part) {
-    onlyNames.merge(
-        new Place(name.getScope(), name.getSite(), part),
-        Optional.of(name.getName()),
-        (one, other) -> one.equals(other) ? one : Optional.empty());
+    var place = new Place(name.getScope(), name.getSite(), part);
+    var names = namesByPart.computeIfAbsent(place, _ -> new ArrayList<>(1));
+    if (names.size() <= FEW_NAMES && !names.contains(name.getName())) {
+      names.add(name.getName());
+    }
   }
 
   static Identity identity(NameNote name) {

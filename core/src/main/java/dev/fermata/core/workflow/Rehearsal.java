@@ -24,6 +24,7 @@ final class Rehearsal {
    * @param guessed whether its branch's latest answer from some other operation was a guess
    * @param draws the {@link RecentDraws} that led up to it
    * @param drawsBefore how many of the rehearsal's draws came before it
+   * @param timersBefore likewise
    */
   record Call(
       long place,
@@ -32,7 +33,9 @@ final class Rehearsal {
       boolean guessed,
       String text,
       List<Long> draws,
-      int drawsBefore) {}
+      int drawsBefore,
+      int timersBefore,
+      long path) {}
 
   record Loan(Answer answer, boolean isGuess) {}
 
@@ -58,6 +61,7 @@ final class Rehearsal {
   private int rounds;
 
   private long moves;
+  private boolean isStopped;
 
   Rehearsal(Interpreter interpreter, KnownCalls table, JournalTail journal) {
     this.interpreter = interpreter;
@@ -75,6 +79,11 @@ final class Rehearsal {
 
   PageCache pageCache() {
     return interpreter.channels().pageCache();
+  }
+
+  /** Whether the program has failed or aborted, or would have gone on asking. */
+  boolean isStopped() {
+    return isStopped || rounds < 0;
   }
 
   /** The work that it has done, in moves. */
@@ -95,6 +104,7 @@ final class Rehearsal {
       if (Stop.between(thrown) == null) {
         throw thrown;
       }
+      isStopped = true;
       return false;
     } finally {
       table.notes().setFrozen(false);
@@ -116,7 +126,9 @@ final class Rehearsal {
             guessed,
             textOf(intent),
             branch.recentDraws.asList(),
-            names().draws.size());
+            names().draws.size(),
+            names().timers.size(),
+            branch.path);
     if (!call.guessed()) {
       sureRequests.add(request);
     }
@@ -154,7 +166,7 @@ final class Rehearsal {
         var call =
             latest.getOrDefault(
                 branch.number(),
-                new Call(0, 0, Requests.operation(intent), true, "", List.of(), 0));
+                new Call(0, 0, Requests.operation(intent), true, "", List.of(), 0, 0, 0));
         var loan = lender.apply(call);
         if (loan.isGuess()) {
           guessesOf(branch).add(call.operation());

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class RepeatCheck {
   private final long replayedUntil;
   private final Set<Long> foreseen = new HashSet<>(0);
   private final Set<Notes.Identity> searchedDraws = new HashSet<>(0);
+
+  /** The keys of the timers and of the reserved calls that a search has looked at. */
+  private final Set<ByteString> searchedCalls = new HashSet<>(0);
 
   /**
    * The requests that a whole search has examined, with their draws in reach. A call is also known
@@ -58,8 +62,10 @@ final class RepeatCheck {
    * as a new call, since a checkpoint may put it out of reach.
    */
   @Nullable DrawSearch searchBeforeDrain(
-      KnownCalls calls, Names names, LongFunction<Rehearsal> rehearsals) {
-    if (names.draws.isEmpty() || budget <= 1) {
+      KnownCalls calls, Names names, CutOffCalls cutOffCalls, LongFunction<Rehearsal> rehearsals) {
+    var reserved = cutOffCalls.reserved();
+    boolean hasDraws = !names.draws.isEmpty() || !names.lookalikes.isEmpty();
+    if ((!hasDraws && names.timers.isEmpty() && reserved.isEmpty()) || budget <= 1) {
       return null;
     }
     var cutOff = cutOff(calls, names);
@@ -67,9 +73,18 @@ final class RepeatCheck {
       return null;
     }
     var operations = cutOff.stream().map(CallNote::getOperation).collect(Collectors.toSet());
-    boolean needed = false;
+    boolean needed = searchedCalls.addAll(reserved);
+    for (var timer : names.timers) {
+      needed |=
+          timer.event() >= replayedUntil
+              && searchedCalls.add(timer.note().getCall())
+              && isInDoubt(timer, calls, names);
+    }
+    for (var lookalike : names.lookalikes) {
+      needed |= searchedDraws.add(lookalike.fork().identity());
+    }
     for (var call : calls.unsentCalls()) {
-      if (operations.contains(Requests.operation(call)) || operations.contains(0)) {
+      if (hasDraws && (operations.contains(Requests.operation(call)) || operations.contains(0))) {
         needed |= foreseen.add(Keys.request(secret, call));
       }
     }
@@ -84,7 +99,7 @@ final class RepeatCheck {
   }
 
   private List<CallNote> cutOff(KnownCalls calls, Names names) {
-    if (!calls.notes().isFull() || calls.notes().draws().isEmpty()) {
+    if (!calls.notes().isFull()) {
       return List.of();
     }
     if (cutOff == null) {
@@ -105,8 +120,15 @@ final class RepeatCheck {
 
   /** Whether a later search may need the draws that a checkpoint would put out of its reach. */
   boolean needsDraws(KnownCalls calls, Names names) {
-    return !names.draws.isEmpty()
-        && cutOff(calls, names).stream().anyMatch(call -> call.getDrawsCount() > 0);
+    return (!names.draws.isEmpty()
+            && cutOff(calls, names).stream().anyMatch(call -> call.getDrawsCount() > 0))
+        || (!names.lookalikes.isEmpty() && !cutOff(calls, names).isEmpty());
+  }
+
+  /** Whether it is a timer of an earlier run, ahead of a call that is cut off. */
+  private static boolean isInDoubt(Names.Timer timer, KnownCalls calls, Names names) {
+    var call = Foresight.callAfter(timer, calls.notes());
+    return call != null && !names.isUsed(call.getCall());
   }
 
   /** Notes a checkpoint that was taken though it {@link #needsDraws}. */
@@ -167,8 +189,8 @@ final class RepeatCheck {
                 it -> it.getOperation() == operation && !it.getDrawsList().containsAll(inQuestion));
   }
 
-  /** Notes what a search has found. Returns the first event that a moved draw precedes, or -1. */
-  long finish(DrawSearch search, KnownCalls calls, Names names) {
+  /** Notes what a search has found. Returns the first event that must be made anew, or -1. */
+  long finish(DrawSearch search, KnownCalls calls, Names names, CutOffCalls cutOffCalls) {
     if (search.budgetLeft() < budget / 2) {
       var _ = calls.memo(keyOfCostlySearch(), ByteString.EMPTY);
       costlySearches++;
@@ -199,19 +221,63 @@ final class RepeatCheck {
               });
     }
     search.draws().forEach(draw -> searchedDraws.add(draw.identity()));
-    if (!search.hasMoves()) {
+    var run = search.expectedRun();
+    if (run == null) {
       return -1;
+    }
+    var left = Foresight.leftByTheirMakers(cutOffCalls.reserved(), run, calls.notes());
+    left.forEach(cutOffCalls::unreserve);
+    long first = Math.min(retireTimers(run, calls, names, cutOffCalls), move(search, calls, names));
+    if (!left.isEmpty()) {
+      cutOffCalls.reserved().forEach(searchedCalls::remove);
+      // Later answers have passed these. What nobody has seen yet is done again in the old order.
+      first = Math.min(first, Math.max(replayedUntil, names.drainedEvents()));
+    }
+    return first == Long.MAX_VALUE ? -1 : first;
+  }
+
+  /** A timer that starts again makes all later ones of its branch do so too. */
+  private long retireTimers(Rehearsal run, KnownCalls calls, Names names, CutOffCalls cutOffCalls) {
+    long first = Long.MAX_VALUE;
+    var paths = new HashSet<Long>();
+    for (var timer : run.names().timers) {
+      var key = timer.note().getCall();
+      searchedCalls.add(key);
+      if (timer.event() >= replayedUntil
+          && !paths.contains(timer.path())
+          && Foresight.wasForAnotherItem(timer, run, calls.notes())) {
+        paths.add(timer.path());
+        cutOffCalls.retire(key);
+        for (var begun : names.timers) {
+          first = begun.note().getCall().equals(key) ? Math.min(first, begun.event()) : first;
+        }
+      }
+    }
+    return first;
+  }
+
+  private long move(DrawSearch search, KnownCalls calls, Names names) {
+    if (!search.hasMoves()) {
+      return Long.MAX_VALUE;
+    }
+    var forks = new HashSet<Notes.Identity>();
+    for (var fork : search.movedForks()) {
+      forks.add(fork.identity());
+      calls.notes().move(fork.note());
     }
     var planned = new HashSet<NameNote>();
     for (var draw : search.draws()) {
       planned.add(draw.note());
       calls.notes().move(draw.note());
     }
-    return names.draws.stream()
-        .filter(draw -> !planned.contains(draw.note()))
+    return Stream.concat(
+            names.draws.stream().filter(draw -> !planned.contains(draw.note())),
+            names.lookalikes.stream()
+                .map(Names.Lookalike::fork)
+                .filter(fork -> forks.contains(fork.identity())))
         .mapToLong(Names.Draw::event)
-        .findFirst()
-        .orElse(-1);
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /**

@@ -1,0 +1,152 @@
+package dev.fermata.testkit.rewinds;
+
+import static dev.fermata.testkit.rewinds.Orders.HOUR;
+import static dev.fermata.testkit.rewinds.Orders.OPEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.rewinds.Orders.Ask;
+import dev.fermata.testkit.rewinds.Orders.Order;
+import dev.fermata.testkit.rewinds.Orders.Way;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After a rewind, an old time, timer or answer goes to what it was for, and to nothing else. */
+@ParameterizedClass(name = "with checkpoints: {0}")
+@ValueSource(booleans = {false, true})
+class ChangedOrdersTest {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  private final TestCluster cluster;
+  private final Stub<Ask, Ask> bank;
+  private final Stub<Ask, Ask> shop;
+  private final Stub<Ask, Ask> gate;
+
+  ChangedOrdersTest(boolean checkpoints) {
+    cluster =
+        checkpoints ? TestCluster.resumingAtEveryWait(Orders.class) : TestCluster.of(Orders.class);
+    bank = cluster.stub(Orders.PAY, Ask.class).answer(ask -> ask);
+    shop = cluster.stub(Orders.ASK, Ask.class);
+    gate = cluster.stub(Orders.GATE, Ask.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"random", "now", "child"})
+  void itemsThatKeepOnlyTheirIdsKeepTheirReferences(String way) {
+    put("a", "b", "c");
+    Runnable change =
+        () -> {
+          take("b", "c");
+          cluster.put(OPEN, new Order("b", "checked", "Tuesday", 2));
+          cluster.put(OPEN, new Order("c", "held", "Friday", 3));
+        };
+    rewind(cluster.start("paysWithReferences", new Way(way)), change).committed();
+
+    assertThat(bank.requests()).hasSize(way.equals("child") ? 3 : 1);
+  }
+
+  @Test
+  void anItemInThePlaceOfAnotherGetsItsOwnReference() {
+    put("a");
+    Runnable change =
+        () -> {
+          take("a");
+          cluster.put(OPEN, new Order("b", "new", "Tuesday", 2));
+        };
+    rewind(cluster.start("paysWithReferences", new Way("random")), change).committed();
+
+    assertThat(bank.requests())
+        .extracting(it -> it.text().split(" ")[1])
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLineThatHasNeverRunReadsTheClockAnew() {
+    put("a");
+    var run = rewind(cluster.start("readsTheClock", new Way("")), () -> take("a"));
+
+    assertThat(run.result(Long.class)).isGreaterThanOrEqualTo(MINUTE.toMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"loop", "fork"})
+  void aNewItemTakesItsWholeSleep(String way) {
+    put("b", "d");
+    Runnable change =
+        () -> {
+          put("a");
+          take(way.equals("fork") ? new String[] {"b"} : new String[0]);
+        };
+    var run = rewind(cluster.start("sleepsAndPays", new Way(way)), change);
+    cluster.skip(HOUR.minus(MINUTE.multipliedBy(5)));
+    assertThat(bank.requests()).containsExactly(new Ask("b"), new Ask("d"));
+
+    run.committed();
+    assertThat(bank.requests()).containsExactly(new Ask("b"), new Ask("d"), new Ask("a"));
+  }
+
+  @Test
+  void soDoesOneInTheMiddleOfALoop() {
+    put("b", "d");
+    var run = rewind(cluster.start("sleepsAndPays", new Way("loop")), () -> put("c"));
+    cluster.skip(HOUR.minus(MINUTE.multipliedBy(5)));
+    assertThat(bank.requests()).hasSize(2);
+
+    cluster.skip(MINUTE.multipliedBy(10));
+    assertThat(bank.requests()).hasSize(3);
+    run.committed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "race"})
+  void aNewCallGetsTheTimeThatAnExpiredTimerAllowed(String way) {
+    var run = rewind(cluster.start("asksInTime", new Way(way)), () -> put("a"));
+    assertThat(shop.requests()).containsExactly(new Ask("a"));
+    shop.next().answer(new Ask("found"));
+
+    assertThat(run.result(String.class)).isEqualTo("found");
+  }
+
+  @Test
+  void anAnswerIsNotKeptForABranchThatWillNotAskAgain() {
+    put("b", "c");
+    var run = cluster.start("asksInAPool", new Way(""));
+    shop.next().answer(new Ask("b"));
+    shop.next().answer(new Ask("c"));
+    rewind(run, () -> put("a"));
+
+    assertThat(run.isRunning()).isFalse();
+    assertThat(run.result(String.class)).isEqualTo("bc");
+  }
+
+  /** Changes the space while the workflow waits at its gate, and lets it find that out. */
+  private Run rewind(Run run, Runnable change) {
+    var held = gate.next();
+    cluster.skip(MINUTE);
+    change.run();
+    cluster.failOver();
+    held.answer(new Ask(""));
+    cluster.skip(MINUTE);
+    cluster.failOver();
+    assertThat(run.status().getRewinds()).isPositive();
+    return run;
+  }
+
+  private void put(String... ids) {
+    for (var id : ids) {
+      cluster.put(OPEN, new Order(id, "new", "Monday", 1));
+    }
+  }
+
+  private void take(String... ids) {
+    for (var id : ids) {
+      cluster.take(OPEN, new Order(id, "new", "Monday", 1), 1);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.fermata.testkit.rewinds;
+
+import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Copies;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Fork;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Programs that go through a list of orders, and end at a gate. */
+final class Orders {
+  record Way(String name) {}
+
+  record Order(String id, String status, String updated, int version) {}
+
+  record Ask(String text) {}
+
+  static final Channel<Order> OPEN = Channels.named("orders", Order.class).at("");
+  static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
+  static final Operation<Ask, Ask> ASK = Operation.of("shop", "ask", Ask.class).keyed();
+  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
+  static final Duration HOUR = Duration.ofHours(1);
+
+  private Orders() {}
+
+  @Workflow
+  static void ship(Flow flow, Ask order) {}
+
+  @Workflow
+  static String paysWithReferences(Flow flow, Way way) {
+    if (way.name().equals("child")) {
+      flow.forkEach(
+              orders(flow),
+              (branch, it) ->
+                  branch.call(PAY, new Ask(branch.startAfterCommit("ship", new Ask(it.id())))))
+          .join();
+      return pass(flow, "");
+    }
+    var lines =
+        flow.forkEach(
+            orders(flow),
+            (branch, it) ->
+                it.id()
+                    + " "
+                    + (way.name().equals("now") ? branch.now() : branch.random(1L << 40)));
+    return pass(flow, flow.call(PAY, new Ask("" + lines.join())).text());
+  }
+
+  /** Reads the clock at one line if there are orders, and at another if not. */
+  @Workflow
+  static long readsTheClock(Flow flow, Way way) {
+    var started = flow.now();
+    if (orders(flow).isEmpty()) {
+      return Duration.between(started, flow.now()).toMillis();
+    }
+    var _ = pass(flow, "" + flow.now());
+    return 0;
+  }
+
+  @Workflow
+  static String sleepsAndPays(Flow flow, Way way) {
+    var forks = new ArrayList<Fork<Ask>>();
+    for (var order : orders(flow)) {
+      if (way.name().equals("fork")) {
+        forks.add(flow.fork(branch -> sleepAndPay(branch, order)));
+      } else {
+        sleepAndPay(flow, order);
+      }
+    }
+    for (var fork : forks) {
+      fork.join();
+    }
+    return pass(flow, "");
+  }
+
+  /** Asks about each order, and waits an hour for the first answer. */
+  @Workflow
+  static String asksInTime(Flow flow, Way way) {
+    var answers = flow.privateChannel(Ask.class);
+    var questions = new ArrayList<>(orders(flow).stream().map(it -> new Ask(it.id())).toList());
+    if (way.name().equals("race")) {
+      questions.add(new Ask("none"));
+      var racers = flow.forkEach(questions, Orders::askOrSleep);
+      return pass(flow, racers.first(1).getFirst());
+    }
+    var asking = flow.forkEach(questions, (branch, it) -> answer(branch, it, answers));
+    var first = flow.take(answers, HOUR).map(Ask::text).orElse("none");
+    asking.cancel();
+    return pass(flow, first);
+  }
+
+  /** Three workers share a queue of questions, and two answers are needed. */
+  @Workflow
+  static String asksInAPool(Flow flow, Way way) {
+    var queue = flow.privateChannel(Ask.class);
+    var answers = flow.privateChannel(Ask.class);
+    for (var order : orders(flow)) {
+      flow.put(queue, new Ask(order.id()));
+    }
+    var workers =
+        flow.forkEach(
+            List.of(1, 2, 3),
+            (branch, _) -> {
+              while (true) {
+                answer(branch, branch.take(queue), answers);
+              }
+            });
+    var two = flow.take(answers).text() + flow.take(answers).text();
+    workers.cancel();
+    return pass(flow, two);
+  }
+
+  private static String askOrSleep(Flow flow, Ask question) {
+    if (question.text().equals("none")) {
+      flow.sleep(HOUR);
+      return "none";
+    }
+    return flow.call(ASK, question).text();
+  }
+
+  private static int answer(Flow flow, Ask question, Channel<Ask> answers) {
+    flow.put(answers, flow.call(ASK, question));
+    return 0;
+  }
+
+  private static Ask sleepAndPay(Flow flow, Order order) {
+    flow.sleep(HOUR);
+    return flow.call(PAY, new Ask(order.id()));
+  }
+
+  private static List<Order> orders(Flow flow) {
+    return flow.readAll(OPEN).stream()
+        .map(Copies::tuple)
+        .sorted(Comparator.comparing(Order::id))
+        .toList();
+  }
+
+  private static String pass(Flow flow, String result) {
+    flow.call(GATE, new Ask(""));
+    return result;
+  }
+}
