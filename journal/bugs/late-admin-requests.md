@@ -32,11 +32,10 @@ Remembered request ids lost: they know only requests that took effect, and not o
 - Until format 8 is on there are no stamps. Only the check of the connection helps then.
 - A plain HTTP request without a stamp still counts as new if the node reads it before it hears that the client has gone. Nothing in it shows its age.
 - Founding, adding shards, the steps of a restore and `unsafe-trust-disk` carry none. No later request takes any of them back, so a late one has nothing to undo.
-- A `discard` or `resend` that found no call records nothing, so a late try of it can still meet calls that came since.
 
 ## Test
 
-`LateRequestsTest` and `AfterCommitTest.theRepeatOfAResendOrOfADiscardIsConfirmedAndDoesNothing`, which fail if stamps are not given out. `RepairIT` repeats an answer.
+`LateRequestsTest` and `AfterCommitTest.theRepeatOfAResendOrOfADiscardIsConfirmedAndDoesNothing`, which fail if stamps are not given out. `AfterCommitTest.aDiscardThatFoundNoCallDoesNotMeetLaterOnes` failed until a refusal was recorded too. `RepairIT` repeats an answer.
 `ReproductionsIT` runs [late_admin_requests.py](../../verification/reproductions/late_admin_requests.py) on real nodes, where it failed before the fix.
 
 ## Cost

@@ -105,6 +105,21 @@ class AfterCommitTest {
   }
 
   @Test
+  void aDiscardThatFoundNoCallDoesNotMeetLaterOnes() {
+    cluster.deploy(SHIPPER).service = _ -> status(400);
+    Position stamp = cluster.done(then -> cluster.lane().admin().stamp(Stamps.NONE, then));
+    var discard = ResolveCalls.newBuilder().setWorkflow("o").setDiscard(true).build();
+    var client = cluster.lane().clientService();
+    cluster.start("o", "orderLater", 0);
+    for (int tries = 0; tries < 2; tries++) {
+      assertThat(cluster.<Status>ask(then -> client.resolveCalls(discard, stamp, then)))
+          .isInstanceOf(Outcome.Refused.class);
+      cluster.pass(ofMinutes(2));
+    }
+    assertThat(cluster.status("o").getAfterCommit()).isEqualTo(afterCommit(0, 1));
+  }
+
+  @Test
   void aFailureThatIsPostedAfterA202IsKeptToo() {
     cluster.deploy(SHIPPER).service = _ -> status(202);
     cluster.start("o", "order", 0);

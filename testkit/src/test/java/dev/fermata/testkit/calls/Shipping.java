@@ -29,6 +29,13 @@ public final class Shipping {
   }
 
   @Workflow
+  public static String orderLater(Flow flow, Parcel parcel) {
+    flow.sleep(Duration.ofSeconds(10));
+    flow.callAfterCommit(SHIP, parcel);
+    return "ordered";
+  }
+
+  @Workflow
   public static String ship(Flow flow, Parcel parcel) {
     return outcome(flow, SHIP.retrying(Retry.upTo(parcel.attempts())), parcel);
   }

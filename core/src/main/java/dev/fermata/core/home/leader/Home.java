@@ -260,12 +260,14 @@ public final class Home {
             return refusal(Refusal.OVERTAKEN);
           }
           if (workflow.isStampedBy(digest)) {
-            return statusOf(workflow);
+            return workflow.isStampedInVain()
+                ? refusal(Refusal.NO_UNDELIVERED_CALL)
+                : statusOf(workflow);
           }
           boolean records = !command.getStamp().getStep() && !workflow.isFinished();
           var response = change.apply(workflow);
-          if (records && !response.hasRefusal()) {
-            workflow.setStamp(stamp, digest);
+          if (records) {
+            workflow.setStamp(stamp, digest, response.hasRefusal());
           }
           return response;
         });

@@ -547,8 +547,13 @@ public final class WorkflowState {
     return record.getStampedCommand().equals(commandDigest);
   }
 
-  public void setStamp(Position stamp, ByteString commandDigest) {
-    record.setStamp(stamp).setStampedCommand(commandDigest);
+  /** Whether that request was about undelivered calls, and found none. */
+  public boolean isStampedInVain() {
+    return record.getStampedInVain();
+  }
+
+  public void setStamp(Position stamp, ByteString commandDigest, boolean inVain) {
+    record.setStamp(stamp).setStampedCommand(commandDigest).setStampedInVain(inVain);
   }
 
   public void childrenStarted() {
