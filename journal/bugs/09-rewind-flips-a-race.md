@@ -23,6 +23,9 @@ A fourth: the previous version had already stored the wrong order. A replay now 
 
 A fifth: after 64 reads in a row, a loser got its turn though the winner was still reading its way to its call. While calls are cut off, a run may now read 20,000 times more before that.
 
+A tester of the workflows found that the third fix went too far. A watcher that its parent had cancelled ignored a withdrawal that came during the parent's new call, and the order was shipped.
+Such a match now looks once. If it finds nothing, it is an ordinary wait again, and gets a tuple that comes later (`ChangedOrdersTest`). One that had lost to a sibling or to a timer still waits for its winner.
+
 ## Test
 
 `AnswerOrderTest`, also under format 6, `OldAnswerOrderTest`, and in `RewindsTest` `aTakeThatLostARaceLosesItAgain`, `aWinnerThatReadsALotWinsAgain` and `aWinnerThatMustFirstMakeANewCallWinsAgain`.
@@ -31,7 +34,7 @@ A fifth: after 64 reads in a row, a loser got its turn though the winner was sti
 
 Format 7: a flag in each append, and a note for each match that waited while an answer came or that was cancelled.
 Until that format is on, no answer is shown to a worker ahead of the log, which delays an ack by one replicated write.
-Format 8: a note for each winner and loser, and for each answer that was stored out of order. A loser waits for as long as its winner's new call is unanswered, even if that is for ever. So does a watcher that its parent had cancelled.
+Format 8: a note for each winner and loser, and for each answer that was stored out of order. A loser waits for as long as its winner's new call is unanswered, even if that is for ever. So does a watcher that its parent had cancelled, if its tuple was there at the rewind.
 
 ## Review
 

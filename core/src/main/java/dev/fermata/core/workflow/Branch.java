@@ -104,6 +104,9 @@ final class Branch implements OwnChannels.Observer {
 
   @Nullable MatchNote earlierWait;
 
+  /** Whether it has looked for its tuple while it was held back. Not saved. */
+  boolean hasLooked;
+
   private @Nullable Map<Long, Integer> repeats;
 
   /** Null for the root, and once this branch has left the tree. */

@@ -186,7 +186,18 @@ final class BranchScheduler {
         readSpace(reader, matching, finding);
       }
     }
-    return reader != null || answered != null;
+    return reader != null || answered != null || look();
+  }
+
+  /** Lets one branch that is held back look for its tuple, without taking it. */
+  private boolean look() throws PageWanted {
+    var branch = queues.nextToLook();
+    if (branch == null || !(branch.waitingFor instanceof Wait.Matching matching)) {
+      return false;
+    }
+    var finding = channels.match(matching.wants(), fitFor(matching));
+    queues.looked(branch, matching, !blocks(matching, finding));
+    return true;
   }
 
   /**

@@ -275,9 +275,12 @@ final class Names {
     if (notes.isFull()) {
       branch.recentDraws = branch.recentDraws.with(site, Keys.number(name));
     }
-    if (unique && !notes.usesOf(name).isEmpty()) {
-      hasTwinDraws |= !imposed.isEmpty() && isUsed(name);
+    if (!notes.usesOf(name).isEmpty()) {
+      hasTwinDraws |= unique && !imposed.isEmpty() && isUsed(name);
       use(name);
+    }
+    if (!unique && notes.movedTo(note) != null) {
+      used.add(identity(note));
     }
     return name;
   }
@@ -316,12 +319,13 @@ final class Names {
   private ByteString ownKey(NameNote wanted, boolean unique) {
     var usual = wanted.getName();
     var own = notes.namesOf(wanted);
-    return Stream.of(
-            Stream.ofNullable(notes.movedTo(wanted)),
-            own.stream().filter(usual::equals),
-            own.stream())
-        .flatMap(names -> names)
-        .filter(name -> !unique || !isUsed(name))
+    var moved = notes.movedTo(wanted);
+    // A search may give two readings one key. But a line's count can begin again, so only once.
+    if (moved != null && (unique ? !isUsed(moved) : !used.contains(identity(wanted)))) {
+      return moved;
+    }
+    return Stream.concat(own.stream().filter(usual::equals), own.stream())
+        .filter(name -> !isUsed(name))
         .findFirst()
         .orElseGet(() -> unique || notes.isFull() ? unnoted(usual, this::successor) : usual);
   }

@@ -168,6 +168,23 @@ final class Queues {
     return first;
   }
 
+  /** Returns a branch that {@linkplain ReadOrder#mustLook must look} for its tuple, or null. */
+  @Nullable Branch nextToLook() {
+    for (var branch : onSpace) {
+      if (branch.blockedOn == null && readOrder.mustLook(branch)) {
+        return branch;
+      }
+    }
+    return null;
+  }
+
+  void looked(Branch branch, Wait.Matching matching, boolean found) {
+    branch.hasLooked = true;
+    if (!found) {
+      readOrder.foundNothing(branch, matching);
+    }
+  }
+
   void readAgain() {
     onSpace.forEach(branch -> branch.blockedOn = null);
   }

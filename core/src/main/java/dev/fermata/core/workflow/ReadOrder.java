@@ -31,6 +31,7 @@ final class ReadOrder {
 
   void parked(Branch branch, Wait.Matching matching) {
     branch.answerBeforeWait = names.lastAnswer;
+    branch.hasLooked = false;
     branch.earlierWait = isNoted(matching) ? notes.match(identity(branch, matching)) : null;
   }
 
@@ -66,6 +67,20 @@ final class ReadOrder {
       return Turn.AFTER_THE_NEXT_ANSWER;
     }
     return earlier.getCancelled() ? Turn.LAST : Turn.AFTER_OTHER_READS;
+  }
+
+  /** Whether the branch is held back for its parent, and has yet to look for its tuple. */
+  boolean mustLook(Branch branch) {
+    var earlier = branch.earlierWait;
+    return earlier != null
+        && !branch.hasLooked
+        && cutOffCalls.winners().waitsOnlyForItsParent(branch, earlier);
+  }
+
+  /** Its tuple is not there, so one that comes is news, and no longer part of the old race. */
+  void foundNothing(Branch branch, Wait.Matching matching) {
+    branch.earlierWait = MatchNote.newBuilder().setMatch(identity(branch, matching)).build();
+    notes.add(branch.earlierWait);
   }
 
   private boolean isNoted(Wait.Matching matching) {

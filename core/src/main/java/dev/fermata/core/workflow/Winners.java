@@ -69,6 +69,19 @@ final class Winners {
 
   /** Whether this wait was cancelled in an earlier run, and a winner is still on its way. */
   boolean outrun(Branch loser, MatchNote wait) {
+    return outrun(loser, wait, true);
+  }
+
+  /** Whether it waits only for the parent that had cancelled it, and not because of a timer. */
+  boolean waitsOnlyForItsParent(Branch loser, MatchNote wait) {
+    var decider = wait.getAfterARead() ? null : notes.call(wait.getAfter());
+    // Only a timer's note names a program.
+    return (decider == null || decider.getProgram() == 0)
+        && outrun(loser, wait, true)
+        && !outrun(loser, wait, false);
+  }
+
+  private boolean outrun(Branch loser, MatchNote wait, boolean byParents) {
     if (!wait.getCancelled() || !notes.isFull()) {
       return false;
     }
@@ -77,7 +90,7 @@ final class Winners {
       if (!hadLost(side)) {
         continue;
       }
-      if (isHeldUp(side.parent, decider)) {
+      if (byParents && isHeldUp(side.parent, decider)) {
         return true;
       }
       var pending = new ArrayDeque<Branch>();

@@ -125,6 +125,38 @@ class ChangedOrdersTest {
     assertThat(run.result(String.class)).isEqualTo("bc");
   }
 
+  @Test
+  void aWatcherThatItsParentHadCancelledSeesATupleThatComesAfterTheRewind() {
+    put("a");
+    var run = rewind(cluster.start("watches", new Way("")), () -> take("a"));
+    cluster.put(Orders.WITHDRAWN, new Ask("withdrawn"));
+    cluster.skip(Duration.ofSeconds(5));
+
+    assertThat(run.isRunning()).isFalse();
+    assertThat(run.abortReason()).isEqualTo("withdrawn");
+  }
+
+  @Test
+  void butNotOneThatCameAfterItsEndAndBeforeTheRewind() {
+    put("a");
+    Runnable change =
+        () -> {
+          take("a");
+          cluster.put(Orders.WITHDRAWN, new Ask("withdrawn"));
+        };
+    var run = rewind(cluster.start("watches", new Way("")), change);
+    shop.next().answer(new Ask(""));
+
+    assertThat(run.result(String.class)).isEqualTo("shipped");
+  }
+
+  @Test
+  void aLineThatRunsAgainReadsTheClockAgainHoweverManyOthersCameBetween() {
+    var run = cluster.start("readsTheClockInRounds", new Way(""));
+
+    assertThat(run.result(Long.class)).isGreaterThanOrEqualTo(HOUR.toMillis());
+  }
+
   /** Changes the space while the workflow waits at its gate, and lets it find that out. */
   private Run rewind(Run run, Runnable change) {
     var held = gate.next();

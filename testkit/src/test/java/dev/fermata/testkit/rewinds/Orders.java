@@ -8,6 +8,7 @@ import dev.fermata.api.Fork;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,7 @@ final class Orders {
   record Ask(String text) {}
 
   static final Channel<Order> OPEN = Channels.named("orders", Order.class).at("");
+  static final Channel<Ask> WITHDRAWN = Channels.named("withdrawn", Ask.class).at("");
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
   static final Operation<Ask, Ask> ASK = Operation.of("shop", "ask", Ask.class).keyed();
   static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
@@ -113,6 +115,46 @@ final class Orders {
     var two = flow.take(answers).text() + flow.take(answers).text();
     workers.cancel();
     return pass(flow, two);
+  }
+
+  /** Watches for a withdrawal while there are no orders, and it has to ask for some. */
+  @Workflow
+  static String watches(Flow flow, Way way) {
+    var watcher =
+        flow.spawn(
+            branch -> {
+              throw branch.abort(branch.take(WITHDRAWN).text());
+            });
+    flow.call(PAY, new Ask("deposit"));
+    if (orders(flow).isEmpty()) {
+      flow.call(ASK, new Ask("back order"));
+    }
+    flow.call(PAY, new Ask("fee"));
+    watcher.cancel();
+    return pass(flow, "shipped");
+  }
+
+  /** Returns the time between two rounds, each of which reads the clock in 511 other places. */
+  @Workflow
+  static long readsTheClockInRounds(Flow flow, Way way) {
+    var times = new ArrayList<Instant>();
+    for (int round = 0; round < 2; round++) {
+      times.add(flow.now());
+      walk(flow, 1);
+      flow.sleep(HOUR);
+    }
+    return Duration.between(times.getFirst(), times.getLast()).toMillis();
+  }
+
+  private static void walk(Flow flow, int node) {
+    if (node < 512) {
+      var _ = flow.now();
+      if (node % 16 == 0) {
+        flow.call(PAY, new Ask("" + node));
+      }
+      walk(flow, 2 * node);
+      walk(flow, 2 * node + 1);
+    }
   }
 
   private static String askOrSleep(Flow flow, Ask question) {
