@@ -21,6 +21,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -73,7 +74,13 @@ public final class Archive {
   private static void readPieces(InputStream in, int shards, Consumer<Piece> reader)
       throws IOException {
     int whole = 0;
+    var counts = new HashMap<Integer, Long>();
     for (Piece piece; (piece = Piece.parseDelimitedFrom(in)) != null; ) {
+      long expected = counts.merge(piece.getShard(), 1L, Long::sum) - 1;
+      if (piece.getNumber() != expected) {
+        throw new EOFException(
+            "it lacks piece %d of shard %d".formatted(expected, piece.getShard()));
+      }
       whole += piece.getLast() ? 1 : 0;
       reader.accept(piece);
     }

@@ -1,5 +1,9 @@
 package dev.fermata.cli.backup;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
 import dev.fermata.cli.cluster.ReshardCommand;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
@@ -9,6 +13,8 @@ import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Member;
 import dev.fermata.node.local.Plan;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,6 +43,9 @@ import picocli.CommandLine.Parameters;
     })
 public final class RestoreCommand implements Callable<Integer> {
   private static final int MIN_LOCAL_NODES = 3;
+
+  /** The file in which a local cluster keeps the origin of its backup. */
+  private static final String RESTORED_FROM = "restored-from";
 
   @Parameters(paramLabel = "FILE", showDefaultValue = Visibility.NEVER, description = "The backup.")
   private Path file = Path.of("");
@@ -100,13 +109,24 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private LocalCluster up(Path folder, Restore restore, int copies) {
+  private LocalCluster up(Path folder, Restore restore, int copies) throws IOException {
+    var origin = Backups.text(restore.manifest().getOrigin());
+    var mark = folder.resolve(RESTORED_FROM);
+    // Starting another cluster's nodes would let its workflows call their services.
+    if (LocalCluster.isFoundedIn(folder)
+        && !(Files.exists(mark) && Files.readString(mark).equals(origin))) {
+      throw new IllegalArgumentException(
+          folder + " holds another cluster. A restore needs an empty folder.");
+    }
     var plan = Plan.of(folder).port(port).nodes(Math.max(MIN_LOCAL_NODES, copies));
     return LocalCluster.up(
         plan.shards(restore.manifest().getShards()).replicas(copies),
         blank -> {
           try (var client = cluster.connectTo(blank.urls())) {
+            Files.writeString(mark, origin, CREATE, TRUNCATE_EXISTING, SYNC);
             return restore.bootstrap(client, peersOf(blank), copies);
+          } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write " + mark + ": " + e.getMessage(), e);
           }
         });
   }

@@ -11,6 +11,7 @@ import dev.fermata.verification.driver.Await;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +63,35 @@ class RestoreTest {
     } finally {
       node.stop(0);
     }
+  }
+
+  @Test
+  void aFolderWithAnotherClusterIsRefusedBeforeItsNodesAreStarted(@TempDir Path dir)
+      throws IOException {
+    var file = dir.resolve("monday.backup");
+    try (var archive = new Archive.Writer(file)) {
+      archive.add(Manifest.newBuilder().setReplicas(1).build());
+      archive.finish();
+    }
+    var nodes = "{\"id\": \"live\", \"nodes\": [{\"id\": \"n1\", \"log\": \"%s\"}]}";
+    Files.writeString(dir.resolve("cluster.json"), nodes.formatted(dir.resolve("n1.log")));
+    var command =
+        CommandLine.populateCommand(new RestoreCommand(), file.toString(), "--dir", dir.toString());
+
+    assertThatThrownBy(command::call).hasMessageContaining("holds another cluster");
+  }
+
+  @Test
+  void aBackupThatLacksAPieceIsNotWhole(@TempDir Path dir) throws IOException {
+    var file = dir.resolve("monday.backup");
+    try (var archive = new Archive.Writer(file)) {
+      archive.add(Manifest.newBuilder().setShards(1).build());
+      archive.add(Piece.newBuilder().setNumber(0).build());
+      archive.add(Piece.newBuilder().setNumber(2).setLast(true).build());
+      archive.finish();
+    }
+
+    assertThatThrownBy(() -> Archive.verify(file)).hasMessageContaining("lacks piece 1");
   }
 
   @Test

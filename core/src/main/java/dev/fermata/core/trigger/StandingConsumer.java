@@ -55,6 +55,8 @@ record StandingConsumer(
 
   @Override
   public void plan(Round round) {
+    // The definition may have changed since a tuple failed.
+    round.state.runs.removeIf(run -> !run.isOpen() && !source.covers(run.key()));
     var due =
         round.state.runs.stream()
             .filter(run -> !run.isOpen())

@@ -36,6 +36,10 @@ record TupleSource(Pattern pattern, boolean everyKey) {
     return Query.newBuilder().setPattern(pattern).setEveryKey(everyKey).build();
   }
 
+  boolean covers(String key) {
+    return everyKey || pattern.getChannel().getKey().equals(key);
+  }
+
   Query queryAt(String key) {
     var query = Query.newBuilder().setPattern(pattern);
     query.getPatternBuilder().getChannelBuilder().setKey(key);

@@ -24,6 +24,9 @@ final class AccessTokens {
   /** The backoff after a failed fetch, which keeps many calls from flooding a failing server. */
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 1_000;
 
+  /** Longer than the usual wait before a retry. */
+  private static final long COUNTS_AS_NEW_MILLIS = 30_000;
+
   private record Waiter(Consumer<String> granted, Consumer<String> failed) {}
 
   private final OAuthClient client;
@@ -33,6 +36,7 @@ final class AccessTokens {
   private @Nullable String token;
   private long expiresAt;
   private long nextFetchAt = Long.MIN_VALUE;
+  private long newUntil = Long.MIN_VALUE;
   private boolean fetching;
   private String lastError = "";
 
@@ -69,12 +73,27 @@ final class AccessTokens {
       return;
     }
     if (used.equals(token)) {
-      token = null;
-      nextFetchAt = Long.MIN_VALUE;
+      drop();
     }
     then.accept(
         new CallTransport.Responded(
             UNAUTHORIZED, response.body(), response.headers(), response.truncated(), true));
+  }
+
+  /**
+   * For a call whose token was rejected, perhaps on another lane. The retries of many calls share
+   * one new token, since some servers revoke a token when they issue the next.
+   */
+  void replaceUnlessJustDone() {
+    if (token != null && loop.millis() >= newUntil) {
+      drop();
+    }
+  }
+
+  private void drop() {
+    token = null;
+    nextFetchAt = Long.MIN_VALUE;
+    newUntil = loop.millis() + COUNTS_AS_NEW_MILLIS;
   }
 
   private void onFetched(long askedAt, CallTransport.Result result) {

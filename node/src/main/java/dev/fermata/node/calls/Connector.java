@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
@@ -28,13 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** Opens connections to services. TLS uses the JDK's default trust store. */
 final class Connector {
   static final int CONNECT_MILLIS = 10_000;
-
-  /**
-   * A connection is closed when sent data stays unacknowledged this long. TCP backs off
-   * exponentially, so after a long partition a connection could otherwise accept calls and deliver
-   * none for two more minutes.
-   */
-  private static final int UNACKNOWLEDGED_MILLIS = 10_000;
 
   /** Receives the result of one connection attempt, on the lane's thread. */
   interface Listener {
@@ -71,7 +65,7 @@ final class Connector {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(new CloseOnFailure());
     if (Netty.usesEpoll(loop.thread())) {
-      bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+      bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, SendTimeout.UNACKNOWLEDGED_MILLIS);
     }
   }
 
@@ -129,6 +123,9 @@ final class Connector {
   private static void handOver(Channel channel, boolean multiplexed, Listener listener) {
     if (channel.isActive()) {
       channel.pipeline().remove(CloseOnFailure.class);
+      if (channel instanceof EpollSocketChannel socket) {
+        channel.pipeline().addFirst(new SendTimeout(socket));
+      }
       listener.connected(channel, multiplexed);
     } else {
       listener.refused("the connection was closed");

@@ -80,6 +80,9 @@ public final class HttpCallTransport implements CallTransport {
     }
     var source =
         tokens.computeIfAbsent(client, _ -> new AccessTokens(client, loop, this::askForToken));
+    if (post.http().getNeedsNewToken()) {
+      source.replaceUnlessJustDone();
+    }
     source.authorize(
         token -> {
           // The pool may have been closed as idle while the token was being fetched.

@@ -48,6 +48,11 @@ public final class LocalCluster implements AutoCloseable {
     return Files.exists(ClusterFile.fileIn(dir));
   }
 
+  /** Whether the folder's cluster has been bootstrapped. */
+  public static boolean isFoundedIn(Path dir) {
+    return existsIn(dir) && ClusterFile.read(dir).id() != null;
+  }
+
   public static LocalCluster open(Path dir) {
     return new LocalCluster(dir, ClusterFile.read(dir));
   }

@@ -1,7 +1,10 @@
 package dev.fermata.node.calls;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +17,11 @@ import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -23,6 +31,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -32,6 +41,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -276,15 +286,35 @@ class OddServicesTest {
     return result;
   }
 
-  /** Loopback loses no packet, but the kernel counts a window that stays shut in the same way. */
-  @Test
-  void aConnectionThatTakesNoMoreBytesIsClosed() throws IOException {
+  /**
+   * The server's kernel drops every packet, as its time to live is too low. That begins at once, or
+   * when the request has filled the window.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_500})
+  void aConnectionThatTakesNoMoreBytesIsClosed(int deafAfterMillis) throws InterruptedException {
     assumeTrue(Netty.usesEpoll(loop.thread()));
-    try (var deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      var url = "http://127.0.0.1:" + deaf.getLocalPort();
-      var patient = call(url, "echo", ByteString.copyFrom(new byte[16 << 20]));
-      assertThat(patient.join()).isInstanceOf(Broken.class).asString().contains("timed out");
-    }
+    var leastTimeToLive = new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
+    var deafen =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel socket) {
+            Runnable deaf = () -> socket.config().setOption(leastTimeToLive, 255);
+            var _ = socket.eventLoop().schedule(deaf, deafAfterMillis, MILLISECONDS);
+          }
+        };
+    var server =
+        new ServerBootstrap()
+            .group(loop.thread())
+            .channelFactory(Netty.listeners(loop.thread()))
+            .childOption(ChannelOption.AUTO_READ, deafAfterMillis == 0)
+            .childHandler(deafen)
+            .bind("127.0.0.1", 0)
+            .sync();
+    var url = "http://127.0.0.1:" + ((InetSocketAddress) server.channel().localAddress()).getPort();
+
+    var patient = call(url, "echo", ByteString.copyFrom(new byte[16 << 20]));
+    assertThat(patient.join()).isInstanceOf(Broken.class).asString().contains("timed out");
   }
 
   /** Like the time after a partition, when the server's TCP is still backing off. */
@@ -380,6 +410,51 @@ class OddServicesTest {
     var result = new CompletableFuture<Result>();
     loop.execute(() -> new HttpCallTransport(loop, credentials, 8).repeat(post, result::complete));
     assertThat(result.join()).isEqualTo(Broken.STALE);
+  }
+
+  @Test
+  void aCallWhoseTokenWasRejectedElsewhereGetsANewOne(@TempDir Path dir) throws IOException {
+    var issued = new AtomicInteger();
+    var url =
+        serve(
+            new Http2Settings(),
+            request ->
+                request
+                    .response()
+                    .end(
+                        request.path().equals("/token")
+                            ? "{\"access_token\": \"t" + issued.incrementAndGet() + "\"}"
+                            : request.getHeader("authorization")));
+    var line = "%s oauth %s/token client_id=a client_secret=b".formatted(url, url);
+    var credentials = ServiceHeaders.read(Files.writeString(dir.resolve("credentials"), line));
+    var transport = new HttpCallTransport(loop, credentials, 8);
+
+    var sent = new ArrayList<String>();
+    for (boolean rejected : List.of(false, true, true)) {
+      var http = HttpOptions.newBuilder().setNeedsNewToken(rejected).build();
+      var post = new Post("odd", url, "any", "po-1", "key", "token", "", BODY, 0, http);
+      var result = new CompletableFuture<Result>();
+      loop.execute(() -> transport.send(post, result::complete));
+      sent.add(((Responded) result.join()).body().toStringUtf8());
+    }
+    assertThat(sent).containsExactly("Bearer t1", "Bearer t2", "Bearer t2");
+  }
+
+  @Test
+  void aBusyServiceMayLeaveALargeRequestUnreadForLong() throws IOException {
+    var body = ByteString.copyFrom(new byte[900_000]);
+    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var result = call("http://127.0.0.1:" + listener.getLocalPort(), "any", body);
+      assertThatThrownBy(() -> result.get(16, SECONDS)).isInstanceOf(TimeoutException.class);
+
+      try (var socket = listener.accept()) {
+        socket.getInputStream().skipNBytes(body.size());
+        socket
+            .getOutputStream()
+            .write("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}".getBytes(ISO_8859_1));
+        assertThat(result.join()).isEqualTo(ECHO);
+      }
+    }
   }
 
   @Test

@@ -184,6 +184,18 @@ class RetryTest {
         .isInstanceOf(Outcome.Refused.class);
   }
 
+  @Test
+  void theRetryAfterARejectedTokenAsksItsSenderForANewOne() {
+    cluster.service =
+        _ -> new CallTransport.Responded(401, ByteString.EMPTY, List.of(), false, true);
+    cluster.start("w", "ship", 5);
+
+    assertThat(cluster.result("w")).isEqualTo("REFUSED 401");
+    assertThat(cluster.arrivals)
+        .extracting(it -> it.post().http().getNeedsNewToken())
+        .containsExactly(false, true);
+  }
+
   private void reply(int status) {
     var token = cluster.arrivals.getFirst().post().replyToken();
     var body = ByteString.copyFromUtf8("{}");

@@ -96,6 +96,18 @@ class TriggersTest {
   }
 
   @Test
+  void aChangedConsumerRetriesNoTupleOfItsOldKey() {
+    define("{" + CONSUMER + ", 'key': 'eu'}");
+    put("jobs", "eu", "{'name': 'poison', 'seconds': 0}", 1);
+    pass(Duration.ofSeconds(6));
+    define("{'kind': 'consumer', 'type': 'forward', 'channel': 'jobs', 'key': 'us'}");
+    pass(Duration.ofSeconds(60));
+
+    assertThat(tuples("forwarded")).isEmpty();
+    assertThat(tuples("jobs")).hasSize(1);
+  }
+
+  @Test
   void aConsumerKeepsItsLimitThroughFailoversAndConsumesEachCopyOnce() {
     define("{" + CONSUMER + ", 'limit': 3}");
     for (int i = 0; i < 10; i++) {

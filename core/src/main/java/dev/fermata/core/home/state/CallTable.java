@@ -218,7 +218,7 @@ public final class CallTable {
     var intents = new ArrayList<Intent>();
     for (var entry : unanswered()) {
       if (entry.delivery != null && entry.delivery.wasGivenBy(nonce)) {
-        intents.add(entry.delivery.intent());
+        intents.add(entry.delivery.intentToSend());
       }
     }
     return intents;

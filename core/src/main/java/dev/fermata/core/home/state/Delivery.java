@@ -137,6 +137,16 @@ final class Delivery {
         : intent.toBuilder().setRequest(storedRequest.get()).build();
   }
 
+  /** The sender may be another than the one that saw the 401, and hold a rejected token too. */
+  Intent intentToSend() {
+    if (!tokenRejected) {
+      return intent();
+    }
+    var marked = intent().toBuilder();
+    marked.getHttpBuilder().setNeedsNewToken(true);
+    return marked.build();
+  }
+
   /** Drops the request from memory. From now on it is read from the store for each send. */
   void releaseRequest(Supplier<ByteString> stored) {
     storedRequest = stored;

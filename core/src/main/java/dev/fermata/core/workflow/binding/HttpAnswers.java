@@ -25,6 +25,11 @@ public final class HttpAnswers {
     if (answer.getTruncated() && (hasFields || shape.has(Place.BODY))) {
       throw new TypeMismatch("is larger than 1 MiB");
     }
+    if (encoding.isAtLeast(Encoding.V3)
+        && shape.parts().stream().anyMatch(it -> it.place() == Place.BODY && it.isText())
+        && !answer.getBody().isValidUtf8()) {
+      throw new TypeMismatch("is not text in UTF-8");
+    }
     // With encoding V0 an empty 200 was unreadable, and such workflows must replay the same way.
     boolean strict = encoding == Encoding.V0 && answer.getStatus() == 0;
     if (shape.parts().isEmpty() && (strict || (hasFields && !answer.getBody().isEmpty()))) {

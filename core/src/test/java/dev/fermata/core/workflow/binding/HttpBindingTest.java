@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow.binding;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,6 +87,15 @@ class HttpBindingTest {
     assertThat(read(201, "", Created.class))
         .isEqualTo(new Created(201, Optional.of("/o/7"), Optional.empty()));
     assertThatThrownBy(() -> read(204, "", Named.class)).hasMessage("value.id is missing or null");
+  }
+
+  @Test
+  void textThatIsNotUtf8IsUnreadableExceptToOlderWorkflows() {
+    var latin = Answer.newBuilder().setBody(ByteString.copyFrom("Müller", ISO_8859_1)).build();
+
+    assertThatThrownBy(() -> HttpAnswers.decode(latin, Text.class, Encoding.V3))
+        .hasMessageContaining("UTF-8");
+    assertThat(HttpAnswers.decode(latin, Text.class, Encoding.V2)).isInstanceOf(Text.class);
   }
 
   @Test

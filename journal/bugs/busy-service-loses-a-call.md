@@ -1,0 +1,21 @@
+# A large once call was lost because its service was busy
+
+## How it showed
+
+A tester of the connectors sent 400 kB each from four workflows to a service with one worker. The two that waited over 10 s in its queue were told `lost`, with no fault.
+
+## Cause
+
+Linux applies `TCP_USER_TIMEOUT` also to a peer that answers, but has a full window.
+
+## Fix
+
+`SendTimeout` lifts the timeout while nothing is unacknowledged and the probes of the window are answered.
+
+## Test
+
+`OddServicesTest.aBusyServiceMayLeaveALargeRequestUnreadForLong`, which failed before the fix.
+
+## Cost
+
+One system call every 2 s for a busy connection. If the link breaks while the window is full, that is noticed only after two probes, which may be minutes apart.

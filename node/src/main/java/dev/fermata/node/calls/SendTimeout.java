@@ -1,0 +1,61 @@
+package dev.fermata.node.calls;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
+
+/**
+ * Lifts TCP's timeout while a service's machine answers, but has no room for more of a request.
+ * Linux would close the connection then too, and lose a once call only because its service is busy.
+ */
+final class SendTimeout extends ChannelOutboundHandlerAdapter {
+  /**
+   * A connection is closed when sent data stays unacknowledged this long. TCP backs off
+   * exponentially, so after a long partition a connection could otherwise accept calls and deliver
+   * none for two more minutes.
+   */
+  static final int UNACKNOWLEDGED_MILLIS = 10_000;
+
+  private static final int CHECK_MILLIS = 2_000;
+
+  private final EpollSocketChannel socket;
+  private boolean watching;
+  private boolean lifted;
+
+  SendTimeout(EpollSocketChannel socket) {
+    this.socket = socket;
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    if (!watching) {
+      checkLater();
+    }
+    context.flush();
+  }
+
+  private void checkLater() {
+    watching = true;
+    var _ = socket.eventLoop().schedule(this::check, CHECK_MILLIS, MILLISECONDS);
+  }
+
+  private void check() {
+    watching = false;
+    if (!socket.isActive()) {
+      return;
+    }
+    var tcp = socket.tcpInfo();
+    // With a full window TCP sends only probes, and counts those that are unanswered.
+    boolean isBusy = tcp.unacked() == 0 && tcp.backoff() > 0 && tcp.probes() <= 1;
+    if (isBusy != lifted) {
+      lifted = isBusy;
+      socket.config().setTcpUserTimeout(lifted ? 0 : UNACKNOWLEDGED_MILLIS);
+    }
+    // A window that has only just filled, or opened, shows no sign. Its last bytes are recent.
+    if (tcp.unacked() > 0 || tcp.backoff() > 0 || tcp.lastDataSent() < CHECK_MILLIS) {
+      checkLater();
+    }
+  }
+}
