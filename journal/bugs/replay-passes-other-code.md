@@ -14,9 +14,11 @@ None of those is in the journal, and the old and the new run were compared only 
 They are also compared by the calls and starts that they stage, counting repeats, and by what each branch waits for at the end (`Replay.between`).
 As for a call in the journal, another timeout or retry policy is no difference.
 
+The same tester found the opposite mistake: unchanged code was said to differ after `too-costly` or `snapshot-too-old`. Those are now known as endings that the cluster imposes.
+
 ## Test
 
-`RecordingTest.otherCallsAndStartsAfterTheCommitAreFound` and `anotherRequestIsFoundThoughTheCallIsStillOpen`.
+`RecordingTest.otherCallsAndStartsAfterTheCommitAreFound` and `anotherRequestIsFoundThoughTheCallIsStillOpen`, and `InspectorTest.anEndingThatTheClusterImposedIsNoDifferenceInAReplay`.
 
 ## Cost
 

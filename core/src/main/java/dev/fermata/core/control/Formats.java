@@ -132,6 +132,9 @@ public final class Formats {
   /** A channel whose indexes are all taken may have extra ones, which replace each other. */
   public static final int EXTRA_INDEXES = 8;
 
+  /** A rewind renews a workflow's limits on calls and answers. */
+  public static final int RENEWED_LIMITS = 8;
+
   /** Candidates discard fenced votes, so a group of five admits replicas without hearing all. */
   public static final int ADMISSIONS_BY_MAJORITY = 8;
 

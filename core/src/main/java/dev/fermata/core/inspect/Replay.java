@@ -27,7 +27,15 @@ public record Replay(TracedReplay run, Optional<String> difference) {
    * The abort reasons that the system imposes, and that a replay of the program cannot reproduce.
    */
   private static final Set<String> IMPOSED =
-      Set.of("cancelled", "deadlock", "halted", "overflow", "too-large", "internal-error");
+      Set.of(
+          "cancelled",
+          "deadlock",
+          "halted",
+          "overflow",
+          "too-large",
+          "too-costly",
+          "snapshot-too-old",
+          "internal-error");
 
   /** Replays with the program that the workflow was started with. */
   public static Replay of(Export export, int maxEntries) {

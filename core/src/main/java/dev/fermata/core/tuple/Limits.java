@@ -21,6 +21,12 @@ public final class Limits {
    */
   public static final int MAX_ANSWER_BYTES = 8 << 20;
 
+  /**
+   * The calls and answers from before a workflow's last rewind are kept, since it may come back to
+   * them. Up to this many times its limits of those do not count.
+   */
+  public static final int REWOUND_LIMITS = 3;
+
   public static final int MAX_NAME_BYTES = 256;
   public static final int MAX_KEY_BYTES = 1_024;
   public static final int MAX_DEPTH = 100;

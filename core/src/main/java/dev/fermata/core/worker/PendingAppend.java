@@ -39,11 +39,7 @@ final class PendingAppend {
     mostReplayed = Math.max(mostReplayed, replayed);
   }
 
-  Append.Builder addTo(Append.Builder append) {
-    return append
-        .addAllSeen(seen)
-        .setRewinds(rewinds)
-        .setResumes(resumes)
-        .setMostReplayed(mostReplayed);
+  void addTo(Append.Builder append) {
+    append.addAllSeen(seen).setRewinds(rewinds).setResumes(resumes).setMostReplayed(mostReplayed);
   }
 }

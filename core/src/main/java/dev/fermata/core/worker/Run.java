@@ -567,7 +567,10 @@ final class Run {
     var builder = pieces.getFirst().toBuilder();
     builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
     builder.setStartNonce(startNonce).setSeenInOrder(hasStableRewinds());
-    var append = pendingAppend.addTo(builder).setNonce(worker.loop.random().nextLong() | 1).build();
+    pendingAppend.addTo(builder);
+    builder.setRenewsLimits(
+        builder.getRewinds() > 0 && Formats.isOn(Formats.RENEWED_LIMITS, worker.router.view()));
+    var append = builder.setNonce(worker.loop.random().nextLong() | 1).build();
     pendingAppend = new PendingAppend();
     worker.appending(this);
     appendingBytes = append.getSerializedSize();

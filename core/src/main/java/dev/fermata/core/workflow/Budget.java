@@ -34,6 +34,10 @@ enum Budget {
     this.advice = advice;
   }
 
+  long most() {
+    return most;
+  }
+
   /** Checks a limit while the program runs, and takes the location from the stack. */
   void check(long used) {
     check(used, Location::here);

@@ -149,6 +149,7 @@ public final class Execution {
     var calls = new KnownCalls(new Notes(history.getTakesNotes(), history.getTakesFullNotes()));
     history.getAnswersList().forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
+    calls.exempt(history.getCallsBeforeRewind());
     if (history.getRewound()) {
       calls.rewound();
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Overtaking;
+import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -77,6 +78,9 @@ final class KnownCalls {
   /** The order of the last call or timer that had started by then. */
   private int orderAtRewind;
 
+  /** How many entries there were at the last rewind, whichever run that began. */
+  private int beforeRewind;
+
   private long awaitedBytes;
 
   KnownCalls(Notes notes) {
@@ -98,6 +102,7 @@ final class KnownCalls {
     }
     copy.memos.addAll(memos);
     copy.answers = answers;
+    copy.beforeRewind = beforeRewind;
     copy.answersAtRewind = answersAtRewind;
     copy.orderAtRewind = orderAtRewind;
     return copy;
@@ -106,6 +111,7 @@ final class KnownCalls {
   /** Notes that all calls and answers so far are those of earlier runs. */
   KnownCalls rewound() {
     answersAtRewind = answers;
+    beforeRewind = entries.size();
     orderAtRewind = notes.lastOrder();
     return this;
   }
@@ -120,6 +126,11 @@ final class KnownCalls {
     return answerTo(key) == null
         && !isHeld(key)
         && (!isRecorded(key) || (note != null && note.getOrder() > orderAtRewind));
+  }
+
+  /** Exempts the entries that the table had at the last rewind from the limit on calls. */
+  void exempt(int entriesBeforeRewind) {
+    beforeRewind = entriesBeforeRewind;
   }
 
   void open(ByteString key) {
@@ -282,7 +293,8 @@ final class KnownCalls {
   }
 
   void checkBudget(Branch latest) {
-    Budget.CALLS.check(entries.size(), latest::location);
+    long exempt = Math.min(beforeRewind, Limits.REWOUND_LIMITS * Budget.CALLS.most());
+    Budget.CALLS.check(entries.size() - exempt, latest::location);
     Budget.UNSENT_BYTES.check(awaitedBytes, latest::location);
   }
 

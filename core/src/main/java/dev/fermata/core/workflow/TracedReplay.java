@@ -80,6 +80,7 @@ public final class TracedReplay {
         .filter(answer -> !Notes.isKeyOfNotes(answer.getCall()))
         .forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
+    calls.exempt(history.getCallsBeforeRewind());
     journal = JournalTail.of(history);
     interpreter = new Interpreter(program, history.getStart(), calls, journal);
   }

@@ -246,6 +246,17 @@ class InspectorTest {
     assertThat(summary.branches().getLast().waitingFor().call()).isNotNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"too-costly", "snapshot-too-old"})
+  void anEndingThatTheClusterImposedIsNoDifferenceInAReplay(String reason) {
+    start("w", "sell", 0);
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+    var export = cluster.<Export>done(then -> inspector.export("w", then)).toBuilder();
+    export.getStatusBuilder().getEndingBuilder().setReason(reason);
+
+    assertThat(Replay.of(export.build(), 0).difference()).isEmpty();
+  }
+
   @Test
   void aPurgedWorkflowHasOnlyItsStatus() {
     transact("put", "tuple", "a", 7);

@@ -132,6 +132,11 @@ public final class CallTable {
   /** The part of those bytes that is the interpreter's notes, and so counts towards no limit. */
   private long noteBytes;
 
+  /** The entries, and the bytes of their answers, at the last rewind. */
+  private int callsBeforeRewind;
+
+  private long answerBytesBeforeRewind;
+
   /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
   private final List<Entry> detached = new ArrayList<>();
 
@@ -139,6 +144,8 @@ public final class CallTable {
     this.pages = pages;
     this.queue = queue;
     this.workflow = record.getStatus().getWorkflow();
+    callsBeforeRewind = record.getCallsBeforeRewind();
+    answerBytesBeforeRewind = record.getAnswerBytesBeforeRewind();
     for (var call : pages.read(record)) {
       var entry = Entry.fromStored(numbered.size(), call);
       entry.delivery = Delivery.read(queue, workflow, call, record.getStatus().hasEnding());
@@ -162,7 +169,19 @@ public final class CallTable {
   /** Whether the workflow's limit on answers allows this one too. */
   public boolean hasRoomFor(Answer answer) {
     int bytes = Answers.bytes(answer);
-    return bytes == 0 || answerBytes - noteBytes + bytes <= Limits.MAX_ANSWER_BYTES;
+    long exempt =
+        Math.min(answerBytesBeforeRewind, (long) Limits.REWOUND_LIMITS * Limits.MAX_ANSWER_BYTES);
+    return bytes == 0 || answerBytes - noteBytes - exempt + bytes <= Limits.MAX_ANSWER_BYTES;
+  }
+
+  /** Exempts all that the table has now from the limits, since a rewind may have cut it off. */
+  void renewLimits() {
+    callsBeforeRewind = numbered.size();
+    answerBytesBeforeRewind = answerBytes - noteBytes;
+  }
+
+  int callsBeforeRewind() {
+    return callsBeforeRewind;
   }
 
   /** Whether the call is unanswered and not detached, so that a branch may be waiting for it. */
@@ -635,6 +654,9 @@ public final class CallTable {
   }
 
   void write(WorkflowRecord.Builder record) {
+    record
+        .setCallsBeforeRewind(callsBeforeRewind)
+        .setAnswerBytesBeforeRewind(answerBytesBeforeRewind);
     pages.write(numbered.size(), number -> toStoredReleasingBody(numbered.get(number)), record);
   }
 

@@ -79,6 +79,7 @@ public final class HistoryPages {
   private static @Nullable HistoryCursor begin(
       WorkflowState workflow, long from, long until, History.Builder page) {
     page.setStart(workflow.start()).setUntil(until).setAppended(!workflow.isNew());
+    page.setCallsBeforeRewind(workflow.calls().callsBeforeRewind());
     return fill(workflow, HistoryCursor.newBuilder().setEvent(from).setUntil(until).build(), page);
   }
 

@@ -330,6 +330,9 @@ public final class WorkflowState {
     }
     calls.markSeen(append.getSeenList());
     calls.intend(append, time);
+    if (append.getRenewsLimits()) {
+      calls.renewLimits();
+    }
     progress.getCancelsList().forEach(call -> calls.cancel(call, time));
     record.setRevision(revision() + 1).setLastNonce(append.getNonce()).clearStartNonce();
     record.setParked(append.getParked()).clearBlocked().clearConflict();
