@@ -12,7 +12,7 @@ Calls in flight are limited only by number, all responses are read at once, and 
 
 A node reads the first 16 KiB of each answer. It reads the rest only while its `MemoryBudget` has room, for answers being read and for those not yet logged (`AnswerGate`). Meanwhile an HTTP/1.1 socket is not read, and an HTTP/2 stream's window stays closed. A workflow that gets a large answer is woken only once that is logged and there is memory, and is parked at once, so that it can be evicted.
 
-Left: the first 16 to 80 KiB of each answer are limited only by the number of calls in flight.
+That left the first 16 to 80 KiB of each answer, which became [bug 98](98-beginnings-of-answers-fill-the-heap.md).
 
 ## Test
 

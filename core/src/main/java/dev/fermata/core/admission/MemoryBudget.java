@@ -31,6 +31,8 @@ public final class MemoryBudget {
 
     /** The histories of large workflows that have been woken. Each is held several times over. */
     WOKEN_WORKFLOWS(32),
+    /** The beginnings of answers, until they are whole or may be read on. */
+    BEGUN_ANSWERS(4),
     /** Large answers that services are sending. Each is charged as the largest possible. */
     ANSWERS_BEING_READ(64),
     /** Answers that are on their way to their homes' logs. */

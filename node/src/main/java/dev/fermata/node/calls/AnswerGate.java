@@ -16,11 +16,15 @@ import java.util.Set;
  *
  * <p>Each service may always have one answer being read, so that one which stalls in the middle of
  * its answers holds up no other. An answer that stalls while others of its service wait is given
- * up, as if its connection had broken.
+ * up, as if its connection had broken. So is one whose beginning finds no room, since a service
+ * cannot be kept from sending that.
  */
 final class AnswerGate {
   /** This much of each answer is read without asking. */
   static final int FREE_BYTES = 16 << 10;
+
+  /** This much of each answer is not even charged. */
+  static final int UNCHARGED_BYTES = 2 << 10;
 
   /** Other lanes and the homes give memory back without telling. */
   private static final long POLL_MILLIS = 5;
@@ -28,12 +32,23 @@ final class AnswerGate {
   /** Ten seconds. They are counted in polls, so that a pause of this process is no stall. */
   private static final long MAX_SILENT_POLLS = 10_000 / POLL_MILLIS;
 
-  private static final class Service {
+  private final class Service {
+    final MemoryBudget.Account memory = budget.open(MemoryBudget.Use.BEGUN_ANSWERS);
+
+    /** What each answer is charged until it is being read. */
+    final Map<PendingCall, Integer> begun = new HashMap<>();
+
     final Set<PendingCall> reading = new HashSet<>();
     final SequencedMap<PendingCall, Runnable> waiting = new LinkedHashMap<>();
+
+    void refund(PendingCall call) {
+      var bytes = begun.remove(call);
+      memory.add(bytes == null ? 0 : -bytes);
+    }
   }
 
   private final LaneLoop loop;
+  private final MemoryBudget budget;
   private final MemoryBudget.Account beingRead;
   private final MemoryBudget.Account unlogged;
   private final Map<String, Service> services = new HashMap<>();
@@ -41,8 +56,30 @@ final class AnswerGate {
 
   AnswerGate(LaneLoop loop, MemoryBudget budget) {
     this.loop = loop;
+    this.budget = budget;
     this.beingRead = budget.open(MemoryBudget.Use.ANSWERS_BEING_READ);
     this.unlogged = budget.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
+  }
+
+  /** Charges an answer that has grown to this size, or returns false if it has no room. */
+  boolean mayHold(PendingCall call, int bytes) {
+    var service = services.computeIfAbsent(call.post.service(), _ -> new Service());
+    if (service.reading.contains(call)) {
+      return true;
+    }
+    service.refund(call);
+    if (service.memory.room() < bytes) {
+      return false;
+    }
+    service.begun.put(call, bytes);
+    service.memory.add(bytes);
+    return true;
+  }
+
+  /** Whether an answer that is whole without having waited here may wait for its home's log. */
+  boolean mayPass() {
+    return budget.used(MemoryBudget.Use.UNLOGGED_ANSWERS)
+        < budget.share(MemoryBudget.Use.BEGUN_ANSWERS);
   }
 
   /**
@@ -61,10 +98,11 @@ final class AnswerGate {
       return;
     }
     service.waiting.remove(call);
+    service.refund(call);
     if (service.reading.remove(call)) {
       beingRead.add(-PendingCall.MAX_ANSWER_BYTES);
     }
-    if (service.reading.isEmpty() && service.waiting.isEmpty()) {
+    if (service.reading.isEmpty() && service.waiting.isEmpty() && service.begun.isEmpty()) {
       services.remove(call.post.service());
     }
   }
@@ -75,6 +113,7 @@ final class AnswerGate {
         && (service.reading.isEmpty() || !beingRead.isSpent())) {
       var next = service.waiting.pollFirstEntry();
       service.reading.add(next.getKey());
+      service.refund(next.getKey());
       beingRead.add(PendingCall.MAX_ANSWER_BYTES);
       next.getValue().run();
     }

@@ -28,6 +28,8 @@ final class PendingCall {
   /** An answer counts as silent until it has filled another block of this size. */
   private static final int PROGRESS_BYTES = 1 << 10;
 
+  private static final String NO_MEMORY = "the node had no memory for its answer";
+
   private static final int MAX_OFFERS = 8;
   private static final int BAD_REQUEST = 400;
 
@@ -59,6 +61,7 @@ final class PendingCall {
   private boolean sent;
   private int refusals;
   private boolean over;
+  private boolean knownToGate;
   private boolean atGate;
   private int silentPolls;
 
@@ -91,11 +94,19 @@ final class PendingCall {
     return loop.millis() > staleAtMillis;
   }
 
-  /** Appends a chunk to the body. Returns false, and ends the call, if the body gets too large. */
+  /** Appends a chunk to the body. Returns false, and ends the call, if the body gets too large or finds no room. */
   boolean take(ByteBuf chunk) {
-    if (answer.size() + chunk.readableBytes() > MAX_ANSWER_BYTES) {
+    int bytes = answer.size() + chunk.readableBytes();
+    if (bytes > MAX_ANSWER_BYTES) {
       finish(new Responded(status, answer, headers, true, false));
       return false;
+    }
+    if (bytes > AnswerGate.UNCHARGED_BYTES && !over) {
+      knownToGate = true;
+      if (!gate.mayHold(this, bytes)) {
+        fail(NO_MEMORY);
+        return false;
+      }
     }
     if (answer.size() % PROGRESS_BYTES + chunk.readableBytes() >= PROGRESS_BYTES) {
       silentPolls = 0;
@@ -154,7 +165,11 @@ final class PendingCall {
   }
 
   void answered() {
-    finish(new Responded(status, answer, headers));
+    if (knownToGate && !atGate && !gate.mayPass()) {
+      fail(NO_MEMORY);
+    } else {
+      finish(new Responded(status, answer, headers));
+    }
   }
 
   /** Marks the call as sent. After this, a failure cannot claim that the request never arrived. */
@@ -194,7 +209,7 @@ final class PendingCall {
       loop.soon(
           () -> {
             then.accept(result);
-            if (atGate) {
+            if (knownToGate) {
               gate.leave(this);
             }
           });

@@ -25,8 +25,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +76,7 @@ class HttpCallTransportTest {
       case "last" -> response.putHeader("connection", "close").end(body);
       case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
       case "huge" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES + 1]));
+      case "medium" -> response.end(Buffer.buffer(new byte[AnswerGate.FREE_BYTES]));
       case "large" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES]));
       case "stall" -> response.setChunked(true).write(Buffer.buffer(new byte[100_000]));
       case "trickle" -> {
@@ -150,6 +155,50 @@ class HttpCallTransportTest {
     assertThat(large.stream().map(CompletableFuture::join)).containsOnly(whole);
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
     assertThat(memory.used(MemoryBudget.Use.ANSWERS_BEING_READ)).isZero();
+  }
+
+  @Test
+  void answersThatWaitToBeReadAreGivenUpBeforeTheirBeginningsFillTheHeap() {
+    int heapBytes = 1 << 20;
+    var small = new MemoryBudget(heapBytes);
+    var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, MAX_SOCKETS, small);
+    var unlogged = small.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
+    unlogged.add(small.share(MemoryBudget.Use.UNLOGGED_ANSWERS));
+    var results = new LinkedBlockingQueue<Result>();
+    int calls = 60;
+    var post = new Post("service", url("h2c"), "large", "w", "key", "token", "", BODY, 0);
+    loop.execute(() -> IntStream.range(0, calls).forEach(_ -> transport.send(post, results::add)));
+
+    int mostThatFit = heapBytes / 4 / AnswerGate.FREE_BYTES;
+    for (int i = mostThatFit; i < calls; i++) {
+      assertThat(next(results)).as("an answer beyond the budget").isInstanceOf(Broken.class);
+    }
+    unlogged.close();
+    var rest = Stream.generate(() -> next(results)).limit(mostThatFit).toList();
+    assertThat(rest).doesNotContainNull().hasAtLeastOneElementOfType(Responded.class);
+
+    loop.execute(() -> transport.send(post, results::add));
+    assertThat(next(results)).isInstanceOf(Responded.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void soAreAnswersTooSmallToWaitWhileUnloggedOnesFillTheHeap(String scheme) {
+    var unlogged = memory.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
+    unlogged.add(HEAP_BYTES / 8);
+    assertThat(call(scheme, "medium")).isInstanceOf(Responded.class);
+
+    unlogged.add(HEAP_BYTES / 8);
+    assertThat(call(scheme, "medium")).isInstanceOf(Broken.class);
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+  }
+
+  private static Result next(BlockingQueue<Result> results) {
+    try {
+      return results.poll(20, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   @Test
