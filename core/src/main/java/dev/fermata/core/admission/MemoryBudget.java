@@ -109,7 +109,11 @@ public final class MemoryBudget {
 
     /** Whether they have used twice the share. The second half is for work that was let in. */
     public boolean isOverdrawn() {
-      return used.get(use.ordinal()) / 2 >= share(use);
+      return isOverdrawnWithout(0);
+    }
+
+    public boolean isOverdrawnWithout(long bytes) {
+      return (used.get(use.ordinal()) - bytes) / 2 >= share(use);
     }
 
     /** Whether they have used three times the share, which ends every exception. */

@@ -93,6 +93,14 @@ final class ActiveRuns {
     return memory.isOverdrawn() && charges.size() > 2 && charges.firstEntry().getKey() != run;
   }
 
+  /**
+   * Whether the others leave this run no room for a step. Its own charge does not count, or it
+   * would be let in again at once.
+   */
+  boolean leaveNoRoomFor(Run run) {
+    return mustGiveWay(run) && memory.isOverdrawnWithout(charges.getOrDefault(run, 0L));
+  }
+
   /** All runs but the oldest, youngest first. */
   List<Run> thatMayGiveWay() {
     return charges.sequencedKeySet().stream().skip(1).toList().reversed();

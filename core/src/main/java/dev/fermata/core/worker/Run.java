@@ -274,6 +274,9 @@ final class Run {
       worker.markIdle(this);
       return;
     }
+    if (worker.givesWay(this)) {
+      return;
+    }
     if (!betweenOtherWork && supervision.isLikelyToOverrun()) {
       yieldLane();
       return;

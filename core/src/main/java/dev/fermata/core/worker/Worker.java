@@ -142,6 +142,18 @@ public final class Worker {
     }
   }
 
+  /**
+   * Sends a run back to wait for room, if there is none to grow in. A run asks before each step,
+   * since one that has grown and begun an append is kept.
+   */
+  boolean givesWay(Run run) {
+    boolean givesWay = active.leaveNoRoomFor(run) && !run.isWorthKeeping();
+    if (givesWay) {
+      requeue(run);
+    }
+    return givesWay;
+  }
+
   /** Charges or returns an append that outlives its run, since it cannot be cancelled. */
   void chargeOrphan(long bytes) {
     active.chargeOther(bytes);

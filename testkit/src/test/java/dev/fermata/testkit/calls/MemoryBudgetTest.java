@@ -17,6 +17,7 @@ import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,12 +41,17 @@ class MemoryBudgetTest {
 
   private long allocatedInAStep;
 
+  /** The same, but not to open an execution or to take its progress. */
+  private long allocatedByTheProgram;
+
   private final Guard guard =
       new Guard() {
         @Override
         public <T> T call(Usage usage, Limits limits, Supplier<T> code) {
           usage.add(0, allocatedInAStep);
-          return code.get();
+          var result = code.get();
+          usage.add(0, result instanceof Pause ? allocatedByTheProgram : 0);
+          return result;
         }
       };
 
@@ -193,6 +199,20 @@ class MemoryBudgetTest {
     assertThat(cluster.lane().workflowsInMemory()).isLessThan(COUNT / 4);
     cluster.pass(Duration.ofMillis(due - wallMillis()));
     IntStream.range(0, COUNT).forEach(i -> assertThat(cluster.result("w" + i)).isEqualTo("1"));
+  }
+
+  @Test
+  void runsThatWereLetInSmallDoNotAllGrowWhileTheirAppendsWait() {
+    allocatedByTheProgram = HEAP_BYTES / 32;
+    cluster.commitMillis = 200;
+    var input = ByteString.copyFromUtf8(report(wallMillis() + 20_000, "x"));
+    var ids = IntStream.range(0, COUNT).mapToObj(i -> "w" + i).toList();
+    ids.forEach(id -> cluster.lane().clientService().start(id, "due", input, "", _ -> {}));
+
+    assertThat(mostFor(Duration.ofSeconds(19), () -> used(Use.ACTIVE_RUNS)))
+        .as("what active runs hold")
+        .isLessThan(3L * HEAP_BYTES / 8);
+    assertThat(results(ids)).containsOnly("1");
   }
 
   @Test
