@@ -62,7 +62,7 @@ final class RemoteExecution implements ExecutionHandle {
     session.ask(
         request,
         answer -> {
-          response = answer;
+          response = withLastClaims(answer);
           fresh = true;
           undrained = answer.getProgress();
           supervision.usage.clearBytes();
@@ -74,6 +74,14 @@ final class RemoteExecution implements ExecutionHandle {
           }
           then.run();
         });
+  }
+
+  /** A sandbox that was killed reports no claims, so those from before its last step stand in. */
+  private SandboxResponse withLastClaims(SandboxResponse answer) {
+    boolean lacksClaims = answer.hasOverrun() || answer.hasCrashed() || answer.hasPreempted();
+    return lacksClaims && answer.getClaimsCount() == 0
+        ? answer.toBuilder().addAllClaims(response.getClaimsList()).build()
+        : answer;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.fermata.core.sandbox;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.program.LoadResult;
+import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.journal.SavedChannels.Grounded;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class SandboxServer {
   /** At a line where another workflow has just run away, the CPU limit is divided by this. */
   private static final int RUNAWAY_LINE_DIVISOR = 30;
+
+  /** Each read reports this many claims, which the worker checks if this process is then killed. */
+  private static final int CLAIMS_WITH_A_READ = 32;
 
   private final Guard guard;
   private final Function<ByteString, LoadResult> loader;
@@ -72,6 +76,7 @@ public final class SandboxServer {
           .setMemory(overrun.isMemory())
           .setLocation(locationOf(overrun))
           .setLimit(overrun.isMemory() ? overrun.limit() : cpuLimitInWords(request, usage));
+      response.addAllClaims(claimsOfStopped());
     } catch (Execution.DamagedCheckpoint damage) {
       response.setDamaged(String.valueOf(damage.getMessage()));
     } catch (RuntimeException bug) {
@@ -88,6 +93,29 @@ public final class SandboxServer {
     return execution != null && overrun.location().equals(Overrun.NOWHERE)
         ? execution.location().toString()
         : overrun.location();
+  }
+
+  /**
+   * A stop may come at any instruction, so these may be damaged or missing. They only decide
+   * whether to rewind, which is always safe.
+   */
+  private List<Grounded> claimsOfStopped() {
+    try {
+      return execution == null ? List.of() : grounded(execution, execution.claims());
+    } catch (RuntimeException | OutOfMemoryError _) {
+      return List.of();
+    }
+  }
+
+  private static List<Grounded> grounded(Execution execution, List<Claim> claims) {
+    return claims.stream()
+        .map(
+            claim ->
+                Grounded.newBuilder()
+                    .setClaim(claim)
+                    .setFirstEvent(execution.firstEventBehind(List.of(claim)))
+                    .build())
+        .toList();
   }
 
   private Optional<Program> load() {
@@ -143,7 +171,8 @@ public final class SandboxServer {
     }
     switch (running.run(request.getWallMillis(), () -> !builtIn && guard.shouldYield())) {
       case Pause.Reading(var find) -> {
-        return response.setReading(find);
+        var claims = running.firstClaims(CLAIMS_WITH_A_READ);
+        return response.setReading(find).addAllClaims(grounded(running, claims));
       }
       case Pause.Yielded _ -> response.setYielded(true).setTurnOver(turnOver);
       case Pause.Waiting(var blockedOn) -> {
@@ -157,10 +186,7 @@ public final class SandboxServer {
         return response.setPreempted(true);
       }
     }
-    for (var claim : running.claims()) {
-      long event = running.firstEventBehind(List.of(claim));
-      response.addClaims(Grounded.newBuilder().setClaim(claim).setFirstEvent(event));
-    }
+    response.addAllClaims(grounded(running, running.claims()));
     return response.setNeedsCheck(running.needsCheck()).setProgress(running.drain());
   }
 }

@@ -41,8 +41,8 @@ import org.slf4j.event.Level;
  * Runs one workflow on one worker. It does one thing at a time: it runs the program until that
  * pauses, gets what the pause asks for, and runs the program again.
  *
- * <p>Invariant: no call is sent before the workflow's claims are checked and the journal that led
- * to the call is durable.
+ * <p>Invariant: no call is sent or cancelled, and no timer starts, before the workflow's claims are
+ * checked and the journal that led there is durable.
  */
 final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
@@ -50,6 +50,9 @@ final class Run {
 
   /** What a run is given is held as it came, in its journal, in its claims and in its waits. */
   private static final int COPIES = 4;
+
+  /** On a busy channel every view is soon stale, and a true runaway must still be stopped. */
+  private static final int MAX_REWINDS_AT_A_LIMIT = 5;
 
   /** What the home knows of the workflow, as of the last accepted append or load. */
   private enum Phase {
@@ -149,6 +152,9 @@ final class Run {
 
   /** Whether a watch has fired since the last check, so that a claim may be false. */
   private boolean mustRecheck;
+
+  /** How often it has been rewound in place of being stopped. */
+  private int rewindsAtALimit;
 
   Run(String id, Worker worker) {
     this.id = id;
@@ -288,7 +294,7 @@ final class Run {
     }
     var pause = execution.run(worker.loop.wallMillis());
     if (ComparisonCost.isTooHigh(execution, pause)) {
-      giveUp(Endings.TOO_COSTLY);
+      giveUpUnlessStale(Endings.TOO_COSTLY);
       return;
     }
     switch (pause) {
@@ -400,7 +406,7 @@ final class Run {
             .filter(part -> conflict != null && part.getShard() == conflict.getShard())
             .findFirst();
     if (verdict == Verdict.OVERFLOW) {
-      end(execution, Endings.OVERFLOW);
+      verify(execution, () -> end(execution, Endings.OVERFLOW));
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       permit.release();
       conflictRetry.queue(
@@ -498,7 +504,7 @@ final class Run {
         worker.snapshots.verify(
             execution.claims(),
             stale -> resume.accept(() -> judge(execution, stale, ifTrue)),
-            () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
+            () -> resume.accept(() -> giveUpUnlessStale(Endings.TOO_COSTLY)));
   }
 
   /** Like {@link #verify}, for an ending that needs the snapshot's position. */
@@ -509,7 +515,7 @@ final class Run {
             execution.claims(),
             (position, stale) ->
                 resume.accept(() -> judge(execution, stale, () -> ifTrue.accept(position))),
-            () -> resume.accept(() -> giveUp(Endings.TOO_COSTLY)));
+            () -> resume.accept(() -> giveUpUnlessStale(Endings.TOO_COSTLY)));
   }
 
   private void judge(ExecutionHandle execution, List<Claim> stale, Runnable ifTrue) {
@@ -559,7 +565,7 @@ final class Run {
   private void append(Append.Builder builder) {
     var pieces = AppendPieces.of(builder.build());
     if (pieces.stream().anyMatch(piece -> piece.getSerializedSize() > AppendPieces.MAX_BYTES)) {
-      giveUp(Endings.TOO_LARGE);
+      giveUpUnlessStale(Endings.TOO_LARGE);
       return;
     }
     parkNow = false;
@@ -813,15 +819,66 @@ final class Run {
       worker.schedule(this);
     } catch (ExecutionHandle.Runaway runaway) {
       if (supervision.isBuiltIn()) {
-        giveUp(Endings.TOO_COSTLY);
+        giveUpUnlessStale(Endings.TOO_COSTLY);
       } else {
-        pause(Append.newBuilder(), "runaway", String.valueOf(runaway.getMessage()));
+        unlessStale(
+            () -> pause(Append.newBuilder(), "runaway", String.valueOf(runaway.getMessage())));
       }
     } catch (RuntimeException e) {
       LOG.error("{}: the interpreter failed", id, e);
       giveUp(Endings.ofBug(e));
     }
     worker.stepped(this);
+  }
+
+  private void giveUpUnlessStale(Ending ending) {
+    unlessStale(() -> giveUp(ending));
+  }
+
+  /**
+   * Stops a workflow that has gone beyond a limit, unless a false view may have led it there. Then
+   * it is rewound. If its claims are themselves too costly, only the oldest are checked.
+   */
+  private void unlessStale(Runnable stop) {
+    if (execution == null || rewindsAtALimit == MAX_REWINDS_AT_A_LIMIT) {
+      stop.run();
+      return;
+    }
+    conflictRetry.leave();
+    var claims = execution.claims();
+    boolean affordable = ComparisonCost.of(claims, List.of()) <= ComparisonCost.MAX_COMPARISONS;
+    unlessStale(execution, affordable ? claims : firstFew(claims), stop);
+  }
+
+  private void unlessStale(ExecutionHandle stopped, List<Claim> claims, Runnable stop) {
+    if (claims.isEmpty()) {
+      stop.run();
+      return;
+    }
+    var few = firstFew(claims);
+    Runnable ifTooCostly =
+        few.size() < claims.size() ? () -> unlessStale(stopped, few, stop) : stop;
+    Consumer<Runnable> resume = then(Runnable::run);
+    cancelRequest =
+        worker.snapshots.verify(
+            claims,
+            stale -> resume.accept(stale.isEmpty() ? stop : () -> reloadBefore(stopped, stale)),
+            () -> resume.accept(ifTooCostly));
+  }
+
+  private static List<Claim> firstFew(List<Claim> claims) {
+    return claims.subList(0, Math.min(claims.size(), ComparisonCost.FEW));
+  }
+
+  /** Rewinds from the home's history, since the execution may be broken, or drained in vain. */
+  private void reloadBefore(ExecutionHandle stopped, List<Claim> stale) {
+    rewindsAtALimit++;
+    long event = stopped.firstEventBehind(stale);
+    if (!spaceReads.refuted(stale)) {
+      pendingAppend.rewound();
+    }
+    conflictRetry.takeConflict();
+    load(Load.newBuilder().setUntil(event));
   }
 
   private void giveUp(Ending ending) {

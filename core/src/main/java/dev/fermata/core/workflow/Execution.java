@@ -234,9 +234,19 @@ public final class Execution {
     return interpreter.channels().claims().all();
   }
 
-  /** Whether the next drain would send a call on claims that have not been {@link #checked}. */
+  /** Returns the oldest few of {@link #claims}. */
+  public List<Claim> firstClaims(int most) {
+    return interpreter.channels().claims().first(most);
+  }
+
+  /**
+   * Whether the next drain would send a call, start a timer or cancel either, on claims that have
+   * not been {@link #checked}. A rewind undoes none of those.
+   */
   public boolean needsCheck() {
-    return end == null && interpreter.channels().claims().hasUnchecked() && calls.hasUnsentCall();
+    return end == null
+        && interpreter.channels().claims().hasUnchecked()
+        && calls.hasUrgentChanges();
   }
 
   public void checked() {

@@ -94,7 +94,10 @@ final class PendingCall {
     return loop.millis() > staleAtMillis;
   }
 
-  /** Appends a chunk to the body. Returns false, and ends the call, if the body gets too large or finds no room. */
+  /**
+   * Appends a chunk to the body. Returns false, and ends the call, if the body gets too large or
+   * finds no room.
+   */
   boolean take(ByteBuf chunk) {
     int bytes = answer.size() + chunk.readableBytes();
     if (bytes > MAX_ANSWER_BYTES) {

@@ -28,6 +28,10 @@ public final class Claims {
     return all;
   }
 
+  public List<Claim> first(int most) {
+    return byPattern.values().stream().limit(most).map(Grounded::getClaim).toList();
+  }
+
   public boolean hasUnchecked() {
     return unchecked;
   }

@@ -1,0 +1,32 @@
+# Timers, cancellations and limits rested on views that were never true
+
+## How it showed
+
+A tester of the workflows found three cases on real nodes, with no fault.
+
+- A client put a supplier, got the ack, and started a workflow that asks each supplier and waits 3 s. 74 of 200 committed that nobody had answered, and had asked nobody.
+- A transaction moved a permit between a workflow's two reads. The workflow saw it nowhere, and cancelled its payment. After the rewind that call was `LOST`.
+- A loop between two marks that were read in that way never ended. The workflow was paused as a runaway, and again after each resume.
+
+## Cause
+
+Reads are provisional. They ignore holds, and an ack comes before the settle, so a read can even miss an acknowledged commit. Claims were checked before a call and before an ending of the program's own.
+But a rewind does not undo a timer's start or a cancellation either, and the worker's own verdicts were not checked at all.
+
+## Fix
+
+- Unchecked claims are checked before any append that starts or cancels a call or a timer (`Execution.needsCheck`).
+- They are checked before `runaway`, `too-costly`, `too-large` and `overflow` (`Run.unlessStale`). A sandbox reports the claims of the execution that it has stopped.
+  If it is killed, the first 32 claims as of its last read stand in. Only the first 32 are checked too where all would be too costly.
+- A run is rewound at most five times in place of the first three verdicts. On a busy channel every view is soon stale, and a true runaway would never be stopped.
+
+Reads still ignore holds. Waiting for them would hold up each reader of a busy channel, and would not prevent a view that is torn between two reads.
+
+## Test
+
+`TornViewTest`. All cases but the last failed before the fix. `too-large` and `overflow` have no test of their own.
+
+## Cost
+
+One more check for a workflow that reads and then sleeps, waits with a timeout, or cancels. Its timer starts that much later, and only once the shards that it has read from answer. A rewind that used to come
+at the commit may now come earlier, and more than once. No format or protocol changed.

@@ -1,0 +1,65 @@
+package dev.fermata.testkit.calls;
+
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+
+/** Workflows that do harm if they see a permit in neither of the two places where it can be. */
+public final class Tearing {
+  public record Note(String text) {}
+
+  private static final Channels<Note> NOTES = Channels.named("notes", Note.class);
+  private static final Operation<Note, Note> PAY = Operation.of("bank", "pay", Note.class);
+
+  private Tearing() {}
+
+  private static boolean missesThePermit(Flow flow) {
+    boolean granted = flow.tryRead(NOTES.at("granted")).isPresent();
+    flow.sleep(Duration.ofSeconds(3));
+    return flow.tryRead(NOTES.at("pending")).isEmpty() && !granted;
+  }
+
+  @Workflow
+  public static String cancels(Flow flow, Note note) {
+    var payment = flow.fork(branch -> branch.call(PAY, note));
+    if (missesThePermit(flow)) {
+      payment.cancel();
+      flow.read(NOTES.at("never"));
+    }
+    return payment.join().text();
+  }
+
+  @Workflow
+  public static String startsATimer(Flow flow, Note note) {
+    if (missesThePermit(flow)) {
+      flow.sleep(Duration.ofDays(1));
+    }
+    return "done";
+  }
+
+  /** The test's guard stops it when it returns, as it would stop an endless loop. */
+  @Workflow
+  public static String runsAway(Flow flow, Note note) {
+    return missesThePermit(flow) || note.text().equals("always") ? "endless" : "done";
+  }
+
+  @Workflow
+  public static String costsTooMuch(Flow flow, Note note) {
+    if (missesThePermit(flow)) {
+      for (int i = 0; i < 1 << 12; i++) {
+        flow.put(NOTES.at("out"), new Note(withOneHash(i)));
+      }
+    }
+    return "done";
+  }
+
+  private static String withOneHash(int bits) {
+    var text = new StringBuilder();
+    for (int i = 0; i < 12; i++) {
+      text.append((bits >> i & 1) == 0 ? "Aa" : "BB");
+    }
+    return text.toString();
+  }
+}

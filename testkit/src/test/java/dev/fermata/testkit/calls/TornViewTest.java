@@ -1,0 +1,134 @@
+package dev.fermata.testkit.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.program.LoadResult;
+import dev.fermata.core.sandbox.Guard;
+import dev.fermata.core.sandbox.Isolation;
+import dev.fermata.core.sandbox.Overrun;
+import dev.fermata.core.sandbox.Sandbox;
+import dev.fermata.core.sandbox.SandboxServer;
+import dev.fermata.core.sandbox.Usage;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.sandbox.SandboxRequest;
+import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.Pause;
+import dev.fermata.core.workflow.Program;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One transaction moves a permit between a workflow's two reads, so that it sees it nowhere. */
+class TornViewTest {
+  private static final ByteString JAR = Program.pack(List.of(Tearing.class));
+
+  private final Guard guard =
+      new Guard() {
+        @Override
+        public <T> T call(Usage usage, Limits limits, Supplier<T> code) {
+          var result = code.get();
+          boolean returned = result instanceof Pause || result instanceof SandboxResponse.Builder;
+          if (returned && result.toString().contains("endless")) {
+            throw new Overrun(false, "Tearing.java:1", "its CPU time");
+          }
+          return result;
+        }
+      };
+
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(
+          2, Budgets.DEFAULT, new Isolation(guard, _ -> new Session(), Long.MAX_VALUE));
+
+  /** Whether a sandbox is killed at an overrun, and so reports nothing else. */
+  private boolean killsSandboxes;
+
+  TornViewTest() {
+    var services = Map.of("bank", "http://bank");
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(JAR, services, then));
+    cluster.latencyMillis = 10_000;
+    cluster.service =
+        _ -> new CallTransport.Responded(200, ByteString.copyFromUtf8("{\"text\":\"paid\"}"));
+    transact("fill", "{\"put\":" + putAt("pending") + "}");
+  }
+
+  @Test
+  void noCallIsCancelled() {
+    assertThat(resultAfterATear("cancels")).isEqualTo("paid");
+  }
+
+  @Test
+  void noTimerIsStarted() {
+    assertThat(resultAfterATear("startsATimer")).isEqualTo("done");
+  }
+
+  @Test
+  void noWorkflowIsAbortedAsTooCostly() {
+    assertThat(resultAfterATear("costsTooMuch")).isEqualTo("done");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noWorkflowIsPausedAsARunaway(boolean killed) {
+    killsSandboxes = killed;
+    assertThat(resultAfterATear("runsAway")).isEqualTo("done");
+  }
+
+  @Test
+  void oneThatRunsAwayOnATrueViewStillIs() {
+    tear("runsAway", "always");
+    cluster.pass(Duration.ofSeconds(30));
+    assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("runaway");
+  }
+
+  private String resultAfterATear(String type) {
+    tear(type, "");
+    return cluster.result("w");
+  }
+
+  private void tear(String type, String text) {
+    var input = ByteString.copyFromUtf8("{\"text\":\"" + text + "\"}");
+    cluster.<Status>done(then -> cluster.lane().clientService().start("w", type, input, "", then));
+    cluster.pass(Duration.ofSeconds(1));
+    transact("move", "{\"take\":" + permitAt("pending") + ",\"put\":" + putAt("granted") + "}");
+  }
+
+  private void transact(String id, String body) {
+    var json = ByteString.copyFromUtf8(body);
+    Status status = cluster.done(then -> cluster.lane().clientService().transact(id, json, then));
+    assertThat(status.getEnding().getCommitted()).isTrue();
+    cluster.pass(Duration.ofMillis(500));
+  }
+
+  private static String permitAt(String key) {
+    return "[{\"channel\":\"notes\",\"key\":\"" + key + "\"}]";
+  }
+
+  private static String putAt(String key) {
+    return "[{\"channel\":\"notes\",\"key\":\"" + key + "\",\"tuple\":{\"text\":\"permit\"}}]";
+  }
+
+  private final class Session implements Sandbox.Session {
+    private final SandboxServer server = new SandboxServer(guard, LoadResult::of, 10_000);
+
+    @Override
+    public void ask(SandboxRequest request, Consumer<SandboxResponse> then) {
+      var response = server.serve(request).toBuilder();
+      if (killsSandboxes && response.hasOverrun()) {
+        response.clearClaims();
+      }
+      cluster.scheduler.after(1, () -> then.accept(response.build()));
+    }
+
+    @Override
+    public void close() {}
+  }
+}
