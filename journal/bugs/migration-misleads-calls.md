@@ -36,7 +36,7 @@ With `--allow-repeats` the home gives the call the new terms.
 
 The new code changed an open call, but made the old one along a journal that a rewind had cut. The replay on the old program now
 also lists the calls that the workflow's own journal leads to, and the new program must make those there. For a workflow that is paused as
-`runaway`, the old program is not run beyond the last event, so a call that it makes only there is not listed.
+`runaway`, the old program is not run beyond the last event, so all its calls are listed. If a rewind has cut some off, it then needs `--allow-repeats`.
 
 ## A recorded answer was not tried
 
@@ -46,11 +46,11 @@ The check stopped at the first read of the space, so a fix that failed on anothe
 
 A `tryTake` that had found nothing was replayed for a `take`, which then returned nothing. And tuples that the old record had rejected stayed
 passed over, though the new one accepts them. Both are now a difference from the journal, so the migration is refused.
-The journal does not tell malformed tuples from others where one alternative has several patterns on one channel, so those are not tried again.
+The journal does not tell malformed tuples from others where one alternative has several patterns on one channel and they were short together. But it then names all their tuples, so the check shares out those that fit, and refuses if they are now enough (`PassedOver`).
 
 ## Tests
 
-`MigratedCallsTest`, and `RepairIT.aPossibleRepeatIsNotResumedInPassing`.
+`MigratedCallsTest`, `MigrationCheckTest` and `RepairIT.aPossibleRepeatIsNotResumedInPassing`.
 
 ## Cost
 

@@ -162,7 +162,7 @@ class MigratedCallsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"tries, waits until", "sums, malformed fits"})
+  @CsvSource({"tries, waits until", "sums, malformed fits", "pairs, malformed fits"})
   void aRecordedMatchMustBeOneThatTheNewCodeCouldHaveMade(String way, String difference) {
     var run = start(way, 0, 10);
 

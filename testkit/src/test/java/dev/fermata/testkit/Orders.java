@@ -1,8 +1,11 @@
 package dev.fermata.testkit;
 
 import dev.fermata.api.CallFailed;
+import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Is;
+import dev.fermata.api.Match;
 import dev.fermata.api.Operation;
 import java.time.Duration;
 import java.util.TreeSet;
@@ -59,9 +62,21 @@ final class Orders {
                 ? flow.takeAll(Channels.named("plans", SmallPlan.class).at("k"))
                 : flow.takeAll(PLANS.at("k"));
       }
+      case "pairs" -> {
+        flow.put(PLANS.at("k"), new Plan(1));
+        var _ =
+            isOld
+                ? flow.tryMatch(pair(Channels.named("plans", SmallPlan.class).at("k")))
+                : flow.tryMatch(pair(PLANS.at("k")));
+      }
       default -> loops(flow);
     }
     flow.take(GO.at("k"));
+  }
+
+  /** Two tuples of one channel, by patterns that overlap. */
+  private static Match pair(Channel<?> plans) {
+    return plans.take().and(plans.where("number", Is.between(0, 99)).take());
   }
 
   /** Each plan has its own draws before the charge, and needs an answer to get past them. */

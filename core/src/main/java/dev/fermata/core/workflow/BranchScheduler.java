@@ -8,6 +8,7 @@ import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.matching.Fit;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
+import dev.fermata.core.workflow.matching.PassedOver;
 import java.time.Instant;
 import java.util.Objects;
 
@@ -247,26 +248,9 @@ final class BranchScheduler {
     return true;
   }
 
-  /** A floor that names a tuple is that of a malformed one, unless its want has a rival. */
   private boolean fitsWhatWasPassedOver(Wait.Matching matching, Finding finding) {
-    return finding.getFloorsList().stream()
-        .filter(floor -> !floor.getTuple().isEmpty() && floor.getWant() < matching.asked().size())
-        .filter(floor -> !hasRival(matching, floor.getWant()))
-        .anyMatch(
-            floor ->
-                interpreter
-                    .malformed()
-                    .fits(
-                        matching.asked().get(floor.getWant()).pattern().channel(),
-                        floor.getTuple()));
-  }
-
-  /** Whether the same alternative has another pattern on this want's channel. */
-  private static boolean hasRival(Wait.Matching matching, int index) {
-    var want = matching.wants().get(index);
-    return matching.wants().stream()
-        .filter(it -> it.alternative() == want.alternative() && it.channel().equals(want.channel()))
-        .anyMatch(it -> !it.pattern().equals(want.pattern()));
+    return !matching.asked().isEmpty()
+        && PassedOver.wouldNowCount(finding, matching.wants(), fitFor(matching));
   }
 
   private void rekey(Branch branch, ByteString key) {

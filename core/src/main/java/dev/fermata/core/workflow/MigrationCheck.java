@@ -79,12 +79,15 @@ public final class MigrationCheck {
         verdict.addClaimsBuilder().setJournal(number).addAllClaims(execution.claims());
       }
       if (number == 0 && question.getFacts().getRewoundCount() > 0) {
-        if (!question.getPausedAs().equals("runaway")) {
+        // A runaway cannot be run beyond its last event, so any call may be one that it makes
+        // there.
+        boolean runaway = question.getPausedAs().equals("runaway");
+        if (!runaway) {
           var _ = execution.run(question.getWallMillis());
         }
         question.getFacts().getCallsList().stream()
             .map(MadeCall::getCall)
-            .filter(derivedKeys::contains)
+            .filter(call -> runaway || derivedKeys.contains(call))
             .forEach(verdict::addCurrentCalls);
       }
     }

@@ -1,0 +1,54 @@
+package dev.fermata.core.workflow.matching;
+
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.schema.journal.SeenCopies;
+import java.util.List;
+
+/** Tries the tuples that a recorded match passed over as malformed on another program's records. */
+public final class PassedOver {
+  private PassedOver() {}
+
+  /**
+   * Whether the match would now find something else. A floor that names a tuple is that of a
+   * malformed one, unless several wants were short together. Then all their tuples are named, so
+   * those that fit are shared out again.
+   */
+  public static boolean wouldNowCount(Finding finding, List<Want> wants, Fit fit) {
+    return finding.getFloorsList().stream()
+        .filter(floor -> floor.getWant() < wants.size() && fits(floor, fit))
+        .map(SeenCopies::getWant)
+        .distinct()
+        .map(want -> shortWith(wants.get(want), finding, wants))
+        .distinct()
+        .anyMatch(rivals -> rivals.size() < 2 || canAllBeServed(rivals, finding, wants, fit));
+  }
+
+  /** Returns the wants of the same alternative and channel that had too few tuples. */
+  private static List<Integer> shortWith(Want want, Finding finding, List<Want> wants) {
+    return finding.getCeilingsList().stream()
+        .map(SeenCopies::getWant)
+        .filter(it -> it < wants.size() && wants.get(it).alternative() == want.alternative())
+        .filter(it -> wants.get(it).channel().equals(want.channel()))
+        .distinct()
+        .toList();
+  }
+
+  private static boolean canAllBeServed(
+      List<Integer> rivals, Finding finding, List<Want> wants, Fit fit) {
+    var assignment = new CopyAssignment();
+    for (int rival : rivals) {
+      var among = new Candidates();
+      finding.getFloorsList().stream()
+          .filter(floor -> floor.getWant() == rival && fits(floor, fit))
+          .forEach(floor -> among.add(floor.getTuple(), floor.getCopies()));
+      if (!assignment.serve(rival, wants.get(rival).copies(), among).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean fits(SeenCopies floor, Fit fit) {
+    return !floor.getTuple().isEmpty() && fit.test(floor.getWant(), floor.getTuple());
+  }
+}
