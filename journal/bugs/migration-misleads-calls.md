@@ -48,6 +48,19 @@ A `tryTake` that had found nothing was replayed for a `take`, which then returne
 passed over, though the new one accepts them. Both are now a difference from the journal, so the migration is refused.
 The journal does not tell malformed tuples from others where one alternative has several patterns on one channel and they were short together. But it then names all their tuples, so the check shares out those that fit, and refuses if they are now enough (`PassedOver`).
 
+## A call that was cancelled by a migration was then lost
+
+A second tester of the operator's tools found this regression. The new code had one more wait before its open once call. The check stops at
+that wait, so `--allow-repeats` cancelled the call. The program then came to the cancelled key, got `LOST`, and aborted. A migration back did the same.
+
+A migration's cancellation is now marked `repeatable`, and a once call that meets it moves on to the next key, as a withdrawn keyed call does.
+A rewind leads to that same next key.
+
+## An open call kept the old code's meaning of a 202
+
+The same tester found that a fix which added `acceptedIsAnswer()` was accepted, and had no effect. The author found the same for an answer's headers.
+Both now count among the call's terms. With `--allow-repeats` a queued call gets the new ones. One that has been sent is made again if its 202 would mean something else.
+
 ## Tests
 
 `MigratedCallsTest`, `MigrationCheckTest` and `RepairIT.aPossibleRepeatIsNotResumedInPassing`.
@@ -56,3 +69,4 @@ The journal does not tell malformed tuples from others where one alternative has
 
 New fields under format 8. A long workflow stores its notes once more for each migration. One with cut-off calls that follow draws is
 replayed once more, and `--allow-repeats` now replays rewound journals too. A fix that changes a cancelled call is refused even if that was never sent.
+A migration that changes a call's terms wakes the workflow.

@@ -7,6 +7,7 @@ import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.binding.Decoder;
@@ -127,6 +128,12 @@ public final class Run {
 
   void pause() {
     cluster.<Status>done(then -> cluster.lane().clientService().pause(id, then));
+  }
+
+  void pauseAs(String reason) {
+    var request = HomeRequest.newBuilder();
+    request.getPauseBuilder().setWorkflow(id).getPausedBuilder().setReason(reason);
+    var _ = cluster.lane().router().askHome(id, request, _ -> {});
   }
 
   private Status endedOrPaused() {

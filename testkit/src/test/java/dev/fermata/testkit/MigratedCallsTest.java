@@ -12,6 +12,7 @@ import dev.fermata.testkit.Orders.Charge;
 import dev.fermata.testkit.Orders.Order;
 import dev.fermata.testkit.Orders.Plan;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -150,6 +151,22 @@ class MigratedCallsTest {
   }
 
   @Test
+  void norIfTheOldCodeIsARunawayAndCannotBeRunAsFarAsThatCall() {
+    var boss = cluster.stub(APPROVE, Charge.class);
+    var run = start("discounts", 0, 0);
+    boss.next();
+    replan(0, 1);
+    cluster.skip(Duration.ofMinutes(1));
+    run.pauseAs("runaway");
+    assertThat(run.paused().getReason()).isEqualTo("runaway");
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("does not make the open call");
+    cluster.redeploy(SameShop.class);
+    run.migrate();
+  }
+
+  @Test
   void aRecordedAnswerIsTriedThoughAnotherBranchWaitsForATuple() {
     var boss = cluster.stub(APPROVE, Charge.class);
     var run = start("reads", 0, 0);
@@ -170,6 +187,69 @@ class MigratedCallsTest {
     assertThatThrownBy(run::migrate).hasMessageContaining(difference);
     cluster.redeploy(SameShop.class);
     run.migrate();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checks", "checksKeyed"})
+  void aDroppedCallThatTheNewCodeComesToLaterIsMadeAgainButOnlyOnce(String way) {
+    var service = way.equals("checks") ? bank : cluster.stub(APPROVE, Charge.class);
+    var run = start(way, 0, 0);
+    service.next();
+    service.answer(charge -> charge);
+
+    cluster.redeploy(ChangedShop.class);
+    run.migrate(ALLOW_REPEATS);
+    cluster.failOver();
+    cluster.put(PLANS.at("later"), new Plan(0));
+    cluster.skip(Duration.ofMinutes(1));
+    cluster.put(PLANS.at("later"), new Plan(1));
+    cluster.take(PLANS.at("later"), new Plan(0), 1);
+
+    assertThat(finish(run)).isEqualTo("ChangedShop");
+    assertThat(run.status().getRewinds()).isPositive();
+    assertThat(service.keys()).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void soIsOneThatAMigrationBackToTheOldCodeComesTo() {
+    var run = start("checks", 0, 0);
+    bank.next();
+    bank.answer(charge -> charge);
+
+    cluster.redeploy(ChangedShop.class);
+    run.migrate(ALLOW_REPEATS);
+    cluster.redeploy(SameShop.class);
+    run.migrate();
+
+    assertThat(finish(run)).isEqualTo("SameShop");
+    assertThat(bank.keys()).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sends, 0, 2", "sendsKeyed, 0, 2", "sends, 12, 1", "sendsKeyed, 12, 1"})
+  void a202BecomesTheAnswerOnlyIfRepeatsAreAllowed(String way, int refusals, int requests) {
+    bank.refuseConnections(refusals).failWith(202, Map.of(), "{\"text\":\"\",\"reference\":0}", 2);
+    var run = start(way, 0, 0);
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("acceptedIsAnswer()");
+    run.migrate(ALLOW_REPEATS);
+
+    assertThat(finish(run)).isEqualTo("ChangedShop");
+    assertThat(bank.requests()).hasSize(requests);
+  }
+
+  @Test
+  void aQueuedCallRecordsTheHeadersThatTheNewCodeReads() {
+    bank.refuseConnections(12).failWith(201, Map.of("Location", "shelf"), "{}", 1);
+    var run = start("files", 0, 0);
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("with another timeout");
+    run.migrate(ALLOW_REPEATS);
+
+    assertThat(finish(run)).isEqualTo("ChangedShop");
+    assertThat(bank.requests()).hasSize(1);
   }
 
   private Run start(String way, int lines, int plan) {

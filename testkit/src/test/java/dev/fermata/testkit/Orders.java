@@ -4,6 +4,7 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Http;
 import dev.fermata.api.Is;
 import dev.fermata.api.Match;
 import dev.fermata.api.Operation;
@@ -25,6 +26,8 @@ final class Orders {
   }
 
   record Charge(String text, long reference) {}
+
+  record Filed(@Http.Header("Location") String place) {}
 
   static final Channels<Plan> PLANS = Channels.named("plans", Plan.class);
   static final Channels<Plan> GO = Channels.named("go", Plan.class);
@@ -61,6 +64,25 @@ final class Orders {
             isOld
                 ? flow.takeAll(Channels.named("plans", SmallPlan.class).at("k"))
                 : flow.takeAll(PLANS.at("k"));
+      }
+      case "checks", "checksKeyed" -> {
+        var charge = new Charge("", flow.random(1_000_000_000));
+        if (!isOld) {
+          flow.read(PLANS.at("later"));
+        }
+        flow.call(order.way().equals("checks") ? CHARGE : APPROVE, charge);
+      }
+      case "sends", "sendsKeyed" -> {
+        var send = order.way().equals("sends") ? CHARGE : CHARGE.keyed();
+        flow.call(isOld ? send : send.<Charge>acceptedIsAnswer(), new Charge("", 0));
+      }
+      case "files" -> {
+        if (isOld) {
+          flow.call(CHARGE, new Charge("", 0));
+        } else {
+          var filed = flow.call(Operation.of("bank", "charge", Filed.class), new Charge("", 0));
+          flow.put(PLANS.at(filed.place()), new Plan(0));
+        }
       }
       case "pairs" -> {
         flow.put(PLANS.at("k"), new Plan(1));

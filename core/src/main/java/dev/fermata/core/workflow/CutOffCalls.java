@@ -239,6 +239,8 @@ final class CutOffCalls {
         calls.hold(key);
         winners.heldBack.add(key);
         outrun.add(new Held(branch, wait, note(branch, wait, intent)));
+      } else if (isRepeated(intent, key)) {
+        return toSuccessor(branch, key);
       } else if (!isWantedAgain(intent)) {
         return null;
       } else if (isWithdrawn(key)) {
@@ -346,6 +348,12 @@ final class CutOffCalls {
         && isCancelled(intent.getCall());
   }
 
+  /** Whether a once call must take a new key, since a migration has given this one up. */
+  private boolean isRepeated(Intent intent, ByteString key) {
+    var answer = calls.answerTo(key);
+    return intent.getKind() == Intent.Kind.ONCE && answer != null && answer.getRepeatable();
+  }
+
   private Move toSuccessor(Branch branch, ByteString key) {
     var next = key;
     do {
@@ -403,6 +411,7 @@ final class CutOffCalls {
     var cutOff =
         cutOffByRequest.computeIfAbsent(request, it -> new ArrayList<>(notes.callsAsking(it)));
     cutOff.removeIf(key -> names.isUsed(key) || !calls.isRecorded(key) || isWithdrawn(key));
+    cutOff.removeIf(key -> isRepeated(Objects.requireNonNull(call.asked().awaitedCall()), key));
     if (cutOff.isEmpty()) {
       return false;
     }

@@ -67,6 +67,13 @@ public final class MigrationCheck {
   public static Intent termsOf(Intent call) {
     var terms = Intent.newBuilder().setCall(call.getCall()).setKind(call.getKind());
     terms.setTimeoutMillis(call.getTimeoutMillis()).setOnCancel(call.getOnCancel());
+    var http = call.getHttp();
+    if (http.getAcceptedIsAnswer() || http.getReadsHeaders()) {
+      terms
+          .getHttpBuilder()
+          .setAcceptedIsAnswer(http.getAcceptedIsAnswer())
+          .setReadsHeaders(http.getReadsHeaders());
+    }
     return (call.hasRetry() ? terms.setRetry(call.getRetry()) : terms).build();
   }
 
@@ -190,8 +197,10 @@ public final class MigrationCheck {
     if (!withNewTerms.isEmpty() && !question.getAllowRepeats()) {
       var call = withNewTerms.getFirst();
       return differs(
-          ("The new code makes the open call %s/%s with another timeout, retry policy, onCancel or"
-                  + " keyed(). Allow repeats to give it those. A new timeout then starts afresh.")
+          ("The new code makes the open call %s/%s with another timeout, retry policy, onCancel,"
+                  + " keyed(), acceptedIsAnswer() or use of headers. Allow repeats to give it those."
+                  + " A new timeout then starts afresh, and a call that has been sent is made again"
+                  + " if acceptedIsAnswer() differs.")
               .formatted(call.getService(), call.getOperation()));
     }
     if (newClaim != null) {
@@ -215,7 +224,7 @@ public final class MigrationCheck {
               + " migrated once the cluster's upgrade is finished.");
     }
     boolean waits = pause instanceof Pause.Waiting(var blockedOn) && blockedOn.isEmpty();
-    return verdict.setIdle(waits && quiet).build();
+    return verdict.setIdle(waits && quiet && withNewTerms.isEmpty()).build();
   }
 
   /** Whether the cluster's format lets a verdict have notes and dropped calls. */
@@ -234,14 +243,24 @@ public final class MigrationCheck {
   }
 
   private List<Intent> withNewTerms(Execution execution) {
-    var known = new HashMap<ByteString, Intent>();
+    var known = new HashMap<ByteString, MadeCall>();
     question.getFacts().getCallsList().stream()
         .filter(MadeCall::hasTerms)
-        .forEach(call -> known.put(call.getCall(), call.getTerms()));
+        .forEach(call -> known.put(call.getCall(), call));
     return execution.awaitedCalls().stream()
-        .filter(
-            it -> known.containsKey(it.getCall()) && !termsOf(it).equals(known.get(it.getCall())))
+        .filter(it -> known.containsKey(it.getCall()) && !hasTermsOf(it, known.get(it.getCall())))
         .toList();
+  }
+
+  /** After a 202 the home no longer knows whether headers are read, and a reply has none. */
+  private static boolean hasTermsOf(Intent call, MadeCall made) {
+    return made.getAccepted()
+        ? termsOf(withoutHeaders(call)).equals(termsOf(withoutHeaders(made.getTerms())))
+        : termsOf(call).equals(made.getTerms());
+  }
+
+  private static Intent withoutHeaders(Intent call) {
+    return call.toBuilder().setHttp(call.getHttp().toBuilder().clearReadsHeaders()).build();
   }
 
   /** A call that the workflow's own journal leads to is not made up for by a rewound one. */

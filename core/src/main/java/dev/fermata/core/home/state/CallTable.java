@@ -280,6 +280,7 @@ public final class CallTable {
           call.setName(report.getService() + "/" + report.getOperation());
           if (entry.answer == null) {
             call.setTerms(entry.delivery.terms());
+            call.setAccepted(entry.delivery.stage() == Stage.ACCEPTED);
           }
         }
         made.add(call.setTimer(timer).build());
@@ -300,10 +301,14 @@ public final class CallTable {
         changed(entry);
       }
     }
-    verdict.getDroppedCallsList().forEach(call -> cancel(call, time));
+    verdict.getDroppedCallsList().forEach(call -> drop(call, time));
     for (var terms : verdict.getNewTermsList()) {
       var entry = entries.get(terms.getCall());
       if (entry != null && entry.delivery != null && isOpen(entry.call)) {
+        if (entry.delivery.isTooLateFor(terms)) {
+          drop(entry.call, time);
+          continue;
+        }
         if (terms.getTimeoutMillis() != entry.delivery.terms().getTimeoutMillis()) {
           entry.deadline = deadline(terms, time);
         }
@@ -311,6 +316,14 @@ public final class CallTable {
         entry.delivery.setTerms(terms);
         changed(entry);
       }
+    }
+  }
+
+  /** Cancels an open call in such a way that a program which needs it makes it again. */
+  private void drop(ByteString call, long time) {
+    if (isOpen(call)) {
+      var answer = Answers.of(call, Answer.Kind.CANCELLED).toBuilder().setRepeatable(true);
+      close(Objects.requireNonNull(entries.get(call)), answer.build(), time);
     }
   }
 
@@ -427,6 +440,9 @@ public final class CallTable {
     // A posted failure is final, even if the 202 that preceded it arrives later.
     if (delivery.stage() == Stage.CLOSED || (accepted && delivery.stage() == Stage.FAILED)) {
       return Receipt.REPEATED;
+    }
+    if (accepted && delivery.terms().getHttp().getAcceptedIsAnswer()) {
+      return Receipt.REPEATED; // It is from an attempt before a migration.
     }
     if (answer.hasSenderNonce() && !delivery.wasGivenBy(answer.getSenderNonce())) {
       return Receipt.REPEATED;

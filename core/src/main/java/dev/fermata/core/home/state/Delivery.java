@@ -159,7 +159,16 @@ final class Delivery {
 
   void setTerms(Intent terms) {
     var changed = intent.toBuilder().clearKind().clearTimeoutMillis().clearRetry().clearOnCancel();
+    if (changed.hasHttp()) {
+      changed.getHttpBuilder().clearAcceptedIsAnswer().clearReadsHeaders();
+    }
     intent = changed.mergeFrom(terms).build();
+  }
+
+  /** Whether these terms give a 202 another meaning, and that may already have been read. */
+  boolean isTooLateFor(Intent terms) {
+    return stage != Stage.WAITING
+        && terms.getHttp().getAcceptedIsAnswer() != intent.getHttp().getAcceptedIsAnswer();
   }
 
   boolean hasIntent() {
