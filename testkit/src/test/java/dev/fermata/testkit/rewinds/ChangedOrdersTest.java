@@ -92,6 +92,22 @@ class ChangedOrdersTest {
   }
 
   @Test
+  void soDoesOneThatReplacesTheOnlyItemOfAFork() {
+    put("b");
+    Runnable change =
+        () -> {
+          take("b");
+          put("a");
+        };
+    var run = rewind(cluster.start("sleepsAndPays", new Way("fork")), change);
+    cluster.skip(HOUR.minus(MINUTE.multipliedBy(5)));
+    assertThat(bank.requests()).containsExactly(new Ask("b"));
+
+    run.committed();
+    assertThat(bank.requests()).hasSize(2);
+  }
+
+  @Test
   void soDoesOneInTheMiddleOfALoop() {
     put("b", "d");
     var run = rewind(cluster.start("sleepsAndPays", new Way("loop")), () -> put("c"));
