@@ -20,5 +20,5 @@ From format 8, a rehearsal shows whether it will. If it does not, a memo frees t
 
 ## Cost
 
-One rehearsal and one memo for each such answer. A rehearsal must guess the answer that the old branch waits for. If the branch fails over that guess, the answer is kept until its call has ended or timed out, as before.
+One rehearsal and one memo for each such answer. A rehearsal must guess the answer that the old branch waits for. If the branch fails over that guess, the answer is kept until its call has ended or timed out, as before. `KnownRewindBugsTest` shows that, and is expected to fail.
 If it asks only after another answer than the guess, it makes a new call.

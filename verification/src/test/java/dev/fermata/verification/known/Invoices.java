@@ -38,6 +38,30 @@ final class Invoices {
     flow.call(SIGN, summary);
   }
 
+  /** Three workers have the invoices checked, and look at each answer. Two answers are enough. */
+  @Workflow
+  static void checkInAPool(Flow flow, Invoice summary) {
+    var queue = flow.privateChannel(Invoice.class);
+    var checked = flow.privateChannel(Invoice.class);
+    for (int number : due(flow)) {
+      flow.put(queue, new Invoice(number));
+    }
+    var workers = flow.forkEach(List.of(1, 2, 3), (branch, _) -> checkAll(branch, queue, checked));
+    flow.take(checked, 2);
+    workers.cancel();
+    flow.call(SIGN, summary);
+  }
+
+  private static int checkAll(Flow flow, Channel<Invoice> queue, Channel<Invoice> checked) {
+    while (true) {
+      var invoice = flow.take(queue);
+      if (flow.call(CHECK, new Payment(invoice.number(), 0)).invoice() != invoice.number()) {
+        throw new IllegalStateException("the answer is for another invoice");
+      }
+      flow.put(checked, invoice);
+    }
+  }
+
   /** Races a check of what is due against a timer, and then tells the boss which has won. */
   @Workflow
   static void checkInTime(Flow flow, Invoice summary) {

@@ -35,6 +35,27 @@ class KnownRewindBugsTest {
   }
 
   @Test
+  @KnownBug(number = 1, failsWith = "it still waits")
+  void anAnswerIsNotKeptForABranchThatChecksItsAnswers() {
+    var cluster = TestCluster.of(Invoices.class);
+    var checks = cluster.stub(Invoices.CHECK, Payment.class);
+    var boss = cluster.stub(Invoices.SIGN, Invoice.class);
+    cluster.put(Invoices.DUE, new Invoice(2));
+    cluster.put(Invoices.DUE, new Invoice(3));
+    var run = cluster.start("checkInAPool", new Invoice(0));
+    for (int i = 0; i < 2; i++) {
+      var check = checks.next();
+      check.answer(check.request());
+    }
+    var signature = boss.next();
+    cluster.put(Invoices.DUE, new Invoice(1));
+    signature.answer(new Invoice(0));
+    cluster.skip(Duration.ofMinutes(1));
+
+    assertThat(run.isRunning()).as("it still waits").isFalse();
+  }
+
+  @Test
   @KnownBug(number = 9, failsWith = "the winners that were announced")
   void aWinnerWhoseChangedCallOutlastsTheTimerWinsAgain() {
     var cluster = TestCluster.of(Invoices.class);
