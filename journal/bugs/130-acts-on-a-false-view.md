@@ -1,4 +1,6 @@
-# Timers, cancellations and limits rested on views that were never true
+# 130. Timers, cancellations and limits rested on views that were never true
+
+Fixed in part.
 
 ## How it showed
 
@@ -22,9 +24,14 @@ But a rewind does not undo a timer's start or a cancellation either, and the wor
 
 Reads still ignore holds. Waiting for them would hold up each reader of a busy channel, and would not prevent a view that is torn between two reads.
 
+## What is left
+
+A false view can still lead to one of those three verdicts, if it is the sixth in a row, or if only 32 claims are checked and those are true. Checking all in pieces was not tried,
+since it would cost the shards the very time that the limit saves. Nothing is committed in either case.
+
 ## Test
 
-`TornViewTest`. All cases but the last failed before the fix. `too-large` and `overflow` have no test of their own.
+`TornViewTest`. All cases but the last failed before the fix. `too-large` and `overflow` have no test of their own. `KnownViewBugsTest` shows what is left.
 
 ## Cost
 
