@@ -20,6 +20,9 @@ A tester of the workflows found three more, which are fixed from format 8 (`Chan
 - **A timeout that had expired** ended its wait before a new call beneath it was even sent, and the workflow committed "nobody answered". Such a timer starts again, as does one that races a new call, or that limits a wait on a private channel.
   A timer that is still running keeps its deadline, and so does one whose wait began before the match that turned false.
 
+A second tester broke that: a timer that had won a race started again, a loser that nobody had cancelled was delivered first, and both were paid. While such a timer runs, the old answers and matches that came after it now wait,
+in all branches that can see the order: those in a race with it, or all if the workflow has a private channel (`aTimerThatStartsAgainStaysAheadOfWhatCameAfterIt`). So they can be late by the timer's length.
+
 ## Test
 
 `RewindsTest.aNewWaitTakesItsWholeTime` and `aTimeoutThatWasCancelledStartsAfresh`. `theSameSleepIsNotSleptTwice` guards the other side.

@@ -69,6 +69,9 @@ final class CutOffCalls {
   /** For each timer that is being waited out again, the calls that had lost to it. */
   private final Map<ByteString, List<Held>> losers = new HashMap<>();
 
+  /** For each of those timers, the branch that waits it out. */
+  private final Map<ByteString, Branch> sleepers = new LinkedHashMap<>(0);
+
   private final Winners winners;
 
   /** The calls that wait for the winners of their races. */
@@ -112,7 +115,7 @@ final class CutOffCalls {
         branch.replacedTimers =
             Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
       }
-      branch.replacedTimers.forEach(old -> losers.putIfAbsent(old, new ArrayList<>()));
+      branch.replacedTimers.forEach(old -> waitsOutAgain(branch, old));
       if (!held && notes.isFull()) {
         names.waitsForTimer(branch, note);
       }
@@ -138,9 +141,44 @@ final class CutOffCalls {
         });
   }
 
+  /** A memo keeps which calls and timers are older than the rewind that made it start again. */
+  private void waitsOutAgain(Branch branch, ByteString timer) {
+    losers.putIfAbsent(timer, new ArrayList<>());
+    sleepers.put(timer, branch);
+    if (notes.isFull() && calls.orderAtRewind() > 0 && !names.isReplaying()) {
+      var order = ByteString.copyFromUtf8(Integer.toString(calls.orderAtRewind()));
+      var _ = calls.memo(keyOfMemo("replaced", timer), order);
+    }
+  }
+
+  /**
+   * Returns a timer that is being waited out again, and that had ended by the time of this old
+   * answer, if the branch can see which comes first.
+   */
+  @Nullable ByteString runningTimerBefore(Branch branch, ByteString answered) {
+    var note = sleepers.isEmpty() ? null : notes.call(answered);
+    if (note == null) {
+      return null;
+    }
+    for (var running : sleepers.entrySet()) {
+      var timer = running.getKey();
+      var sleeper = running.getValue();
+      if (sleeper != branch
+          && calls.answeredAs(timer) <= calls.answeredAs(answered)
+          && branch.isWithin(topOfRace(sleeper, names.hasPrivateChannels).number())) {
+        var order = calls.answerTo(keyOfMemo("replaced", timer));
+        if (order != null && note.getOrder() <= Integer.parseInt(order.getBody().toStringUtf8())) {
+          return timer;
+        }
+      }
+    }
+    return null;
+  }
+
   /** Called when a branch's wait for a call or timer has ended. */
   void detached(Branch branch, Intent intent, boolean cancelled) {
     for (var timer : branch.replacedTimers) {
+      sleepers.remove(timer);
       release(Objects.requireNonNullElse(losers.remove(timer), List.of()));
     }
     branch.replacedTimers = List.of();
@@ -224,6 +262,7 @@ final class CutOffCalls {
       var intent = Objects.requireNonNull(wait.awaitedCall());
       var key = intent.getCall();
       var earlier = notes.match(Keys.number(key));
+      var ahead = isCancelled(key) ? null : runningTimerBefore(branch, key);
       if (offer != null && offer.answeredAs() <= calls.answeredAs(key)) {
         return accept(offer);
       } else if (intent.getKind() == Intent.Kind.TIMER && leavesNoTime(branch, wait, key)) {
@@ -231,6 +270,10 @@ final class CutOffCalls {
         branch.replacedTimers =
             Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
         return toSuccessor(branch, key);
+      } else if (ahead != null) {
+        calls.hold(key);
+        var later = new Held(branch, wait, note(branch, wait, intent));
+        Objects.requireNonNull(losers.get(ahead)).add(later);
       } else if (earlier != null && lostToARunningTimer(earlier)) {
         calls.hold(key);
         var loser = new Held(branch, wait, note(branch, wait, intent));
@@ -263,15 +306,7 @@ final class CutOffCalls {
         || uncutTimers.contains(timer)) {
       return false;
     }
-    boolean hearsAll = isOnAPrivateChannel(wait);
-    var top = branch;
-    for (var above = branch.parent; above != null; above = above.parent) {
-      if (hearsAll
-          || isOnAPrivateChannel(above.waitingFor)
-          || (above.waitingFor instanceof Wait.Joining it && it.enough() < it.members().size())) {
-        top = above;
-      }
-    }
+    var top = topOfRace(branch, isOnAPrivateChannel(wait));
     var pending = new ArrayDeque<>(top.children());
     for (Branch other; (other = pending.poll()) != null; pending.addAll(other.children())) {
       if (other.parkedAs > 0
@@ -281,6 +316,19 @@ final class CutOffCalls {
       }
     }
     return false;
+  }
+
+  /** Returns the highest ancestor that waits for the first of several things, or the branch. */
+  private static Branch topOfRace(Branch branch, boolean hearsAll) {
+    var top = branch;
+    for (var above = branch.parent; above != null; above = above.parent) {
+      if (hearsAll
+          || isOnAPrivateChannel(above.waitingFor)
+          || (above.waitingFor instanceof Wait.Joining it && it.enough() < it.members().size())) {
+        top = above;
+      }
+    }
+    return top;
   }
 
   private static boolean isOnAPrivateChannel(@Nullable Wait wait) {

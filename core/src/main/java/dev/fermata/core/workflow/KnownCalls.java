@@ -116,6 +116,10 @@ final class KnownCalls {
     return this;
   }
 
+  int orderAtRewind() {
+    return orderAtRewind;
+  }
+
   boolean wasAnsweredBeforeTheRewind(ByteString key) {
     return answeredAs(key) <= answersAtRewind;
   }

@@ -103,6 +103,9 @@ final class Names {
   /** The highest {@link Branch#latestCall} of any branch at a put on a private channel. */
   int latestOnPrivateChannels;
 
+  /** Whether there is a private channel, on which any branch may see the order of others. */
+  boolean hasPrivateChannels;
+
   /** The key of the last call or timer whose answer was delivered. */
   ByteString lastAnswer = ByteString.EMPTY;
 

@@ -173,6 +173,31 @@ class ChangedOrdersTest {
     assertThat(run.result(Long.class)).isGreaterThanOrEqualTo(HOUR.toMillis());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"call", "take", "timeout"})
+  void aTimerThatStartsAgainStaysAheadOfWhatCameAfterIt(String way) {
+    put("a");
+    gate.answer(ask -> ask);
+    var run = cluster.start("fallsBack", new Way(way));
+    var slow = way.equals("take") ? null : shop.next();
+    var signature = shop.next();
+    if (slow == null) {
+      cluster.put(Orders.WITHDRAWN, new Ask("slow"));
+    } else {
+      slow.answer(new Ask("slow"));
+    }
+    cluster.skip(MINUTE);
+    cluster.put(OPEN, new Order("a", "new", "Monday", 2));
+    take("a");
+    signature.answer(new Ask(""));
+    cluster.skip(MINUTE);
+    cluster.failOver();
+
+    assertThat(run.result(String.class)).isEqualTo("fallback");
+    assertThat(run.status().getRewinds()).isPositive();
+    assertThat(bank.requests()).containsExactly(new Ask("fallback"));
+  }
+
   /** Changes the space while the workflow waits at its gate, and lets it find that out. */
   private Run rewind(Run run, Runnable change) {
     var held = gate.next();

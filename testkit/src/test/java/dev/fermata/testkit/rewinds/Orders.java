@@ -157,6 +157,35 @@ final class Orders {
     }
   }
 
+  /** A fallback comes after an hour, and before an offer that nobody cancels. */
+  @Workflow
+  static String fallsBack(Flow flow, Way way) {
+    var order = flow.read(OPEN);
+    var offers = flow.privateChannel(Ask.class);
+    var _ =
+        flow.spawn(
+            branch -> {
+              boolean takes = way.name().equals("take");
+              branch.put(offers, takes ? branch.take(WITHDRAWN) : branch.call(ASK, new Ask("")));
+            });
+    var winner = new Ask("fallback");
+    if (way.name().equals("timeout")) {
+      var _ = flow.spawn(branch -> branch.call(GATE, new Ask("audit " + order)));
+      winner = flow.take(offers, HOUR).orElse(winner);
+    } else {
+      var _ =
+          flow.spawn(
+              branch -> {
+                branch.sleep(HOUR);
+                branch.put(offers, new Ask(order.id().isEmpty() ? "" : "fallback"));
+              });
+      winner = flow.take(offers);
+    }
+    flow.call(PAY, winner);
+    flow.call(ASK, new Ask("sign"));
+    return winner.text();
+  }
+
   private static String askOrSleep(Flow flow, Ask question) {
     if (question.text().equals("none")) {
       flow.sleep(HOUR);
