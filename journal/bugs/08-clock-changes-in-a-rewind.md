@@ -14,6 +14,7 @@ Every append carries the readings. A replay also enters those that the table lac
 
 A tester of the workflows later found the opposite: `now()` at a line that had never run gave the old reading of another line, so an expired voucher was used. A new reading took the key of its position, as a random number does not.
 From format 8 it skips the keys that are noted for other lines (`ChangedOrdersTest.aLineThatHasNeverRunReadsTheClockAnew`).
+A second tester found that this repeated a call whose reading had only moved to another line, if a dozen draws came between the two. The search now tries the keys of the positions first (`aReadingAtAnotherLineIsTheOldOneIfThatSavesACallFarAhead`).
 
 ## Test
 

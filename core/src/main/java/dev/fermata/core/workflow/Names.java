@@ -41,8 +41,9 @@ final class Names {
    *
    * @param event how many events came before it
    * @param isNew whether no draw had its key before
+   * @param usual the key of its position
    */
-  record Draw(NameNote note, boolean unique, long event, boolean isNew) {
+  record Draw(NameNote note, boolean unique, long event, boolean isNew, ByteString usual) {
     Notes.Identity identity() {
       return Notes.identity(note);
     }
@@ -273,7 +274,7 @@ final class Names {
     var name =
         settle(branch, usual, journal.expected() == null ? chooseKey(wanted, unique) : usual);
     var note = wanted.toBuilder().setName(name).build();
-    draws.add(new Draw(note, unique, event, notes.usesOf(name).isEmpty()));
+    draws.add(new Draw(note, unique, event, notes.usesOf(name).isEmpty(), usual));
     notes.add(note);
     if (notes.isFull()) {
       branch.recentDraws = branch.recentDraws.with(site, Keys.number(name));
@@ -412,7 +413,7 @@ final class Names {
     var tried = imposed.getOrDefault(Notes.identity(wanted), unused);
     var name = paths.contains(tried) ? tried : unused;
     var note = wanted.toBuilder().setName(name).build();
-    lookalikes.add(new Lookalike(new Draw(note, true, journal.position(), true), paths));
+    lookalikes.add(new Lookalike(new Draw(note, true, journal.position(), true, unused), paths));
     branch.isLookalike = true;
     return name;
   }

@@ -26,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  * item needs those in a recursion, where the first item is handled apart, and after a migration.
  *
  * <ol>
+ *   <li>Draws at new lines take the old keys of their positions.
  *   <li>The new calls take the last draws of the missing calls, in the same order.
  *   <li>Draws at lines that the run comes to just once take the keys of their neighbours.
  *   <li>For each missing call, all new calls take its last draws.
- *   <li>As in 2, with ever farther neighbours.
+ *   <li>As in 3, with ever farther neighbours.
  * </ol>
  *
  * <p>A reading of the clock only ever takes another's key, and so does a random number.
@@ -69,6 +70,8 @@ final class OtherLines {
             .filter(call -> call.getDrawsCount() > 0)
             .sorted(Comparator.comparingInt(CallNote::getOrder))
             .toList();
+    proposals.add(() -> byPosition(draw -> !draw.unique()));
+    proposals.add(() -> byPosition(_ -> true));
     for (int operation : drawn.stream().map(CallNote::getOperation).distinct().toList()) {
       for (int offset : NEAR_CALLS) {
         Predicate<CallNote> wanted = isStillMissing.and(it -> it.getOperation() == operation);
@@ -88,7 +91,7 @@ final class OtherLines {
     laterProposals = proposals.size() - first;
   }
 
-  /** Like {@link #next}, for the first kind of proposal alone. Those are few. */
+  /** Like {@link #next}, for the first two kinds of proposal alone. Those are few. */
   List<Item> nextInOrder() {
     return next(laterProposals);
   }
@@ -114,6 +117,14 @@ final class OtherLines {
       int depth = draws;
       proposals.add(() -> proposal.apply(depth));
     }
+  }
+
+  private List<Item> byPosition(Predicate<Draw> which) {
+    return standing.get().names().draws.stream()
+        .filter(which)
+        .map(draw -> new Item(Map.of(draw, draw.usual())))
+        .filter(this::crossesLines)
+        .toList();
   }
 
   private List<Item> inOrder(List<CallNote> missing, int offset, int depth) {

@@ -198,6 +198,13 @@ class ChangedOrdersTest {
     assertThat(bank.requests()).containsExactly(new Ask("fallback"));
   }
 
+  @Test
+  void aReadingAtAnotherLineIsTheOldOneIfThatSavesACallFarAhead() {
+    rewind(cluster.start("paysWithACode", new Way("")), () -> put("a")).committed();
+
+    assertThat(bank.requests()).hasSize(1);
+  }
+
   /** Changes the space while the workflow waits at its gate, and lets it find that out. */
   private Run rewind(Run run, Runnable change) {
     var held = gate.next();

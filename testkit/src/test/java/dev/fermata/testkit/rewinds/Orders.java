@@ -186,6 +186,21 @@ final class Orders {
     return winner.text();
   }
 
+  /** Reads the clock at one of two lines, and draws many digits before it pays. */
+  @Workflow
+  static String paysWithACode(Flow flow, Way way) {
+    var code = new StringBuilder();
+    if (orders(flow).isEmpty()) {
+      code.append(flow.now());
+    } else {
+      code.append(flow.now().toString());
+    }
+    for (int i = 0; i < 16; i++) {
+      code.append(flow.random(10));
+    }
+    return pass(flow, flow.call(PAY, new Ask(code.toString())).text());
+  }
+
   private static String askOrSleep(Flow flow, Ask question) {
     if (question.text().equals("none")) {
       flow.sleep(HOUR);
