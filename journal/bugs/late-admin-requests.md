@@ -19,13 +19,23 @@ So it does not matter whether a try waited in a socket, in a node or between nod
 | What changes | Where its stamp is |
 | --- | --- |
 | A workflow type, a service, a node's drain, the write mode | In the view, for the latest 256. The latest that was dropped stands for all others. |
-| A trigger | In a tuple that outlives it, with the same bound (`TriggerFence`). It also notes a deletion, for the repeat. |
+| A trigger | In a tuple that outlives it, for at least as many names (`TriggerFence`). It also notes a deletion, for the repeat. |
 | A workflow's pause, and its undelivered calls | In its record. The repeat of a command is confirmed and does nothing, since the workflow may have paused itself again. |
-| A workflow's program | Nowhere. A migration stops if the type was deployed, or the workflow paused or resumed, after its stamp. |
+| A workflow's program | In its record too, once it is migrated. A migration stops if the type was deployed, or the workflow paused or resumed, after its stamp. |
 
 A request without a stamp gets one from the node, which then drops it if its connection is closed. An answer by hand counts as recorded if the call has that very answer.
 
 Remembered request ids lost: they know only requests that took effect, and not one that its client gave up. Deadlines lost, since they need clocks that agree.
+
+## What a tester of this fix found
+
+- A migration recorded no stamp, so an earlier pause that came late still paused the workflow. The entry that changes the program now records it.
+- A refused request records no stamp, so a try that a proxy had held could take effect after the client had reported a refusal. The client now reports an unknown outcome
+  if an earlier try may have reached a node. That costs a definite refusal after a timeout or a 503.
+- Once 256 names of triggers had been used, each claim of a new one dropped the same oldest stamp, so concurrent claims starved. Now 512 are kept, and the older half is dropped at once.
+  A change of a trigger reads up to twice as many stamps.
+
+Their tests are in `LateRequestsTest` and `ClientTest`.
 
 ## What is left
 

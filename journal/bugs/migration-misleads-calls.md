@@ -31,6 +31,7 @@ The pause stores the consent for whichever run comes next, and a migration ends 
 
 A key does not cover a call's timeout, retry policy, notice or kind, so a fix of those was accepted and had no effect. It is now refused.
 With `--allow-repeats` the home gives the call the new terms.
+A second tester found that this refused every migration once a rewind had changed a timeout, since the home keeps the first. Terms that the old program asks for too are now no change.
 
 ## A rewound journal vouched for an open call
 
@@ -60,6 +61,12 @@ A rewind leads to that same next key.
 
 The same tester found that a fix which added `acceptedIsAnswer()` was accepted, and had no effect. The author found the same for an answer's headers.
 Both now count among the call's terms. With `--allow-repeats` a queued call gets the new ones. One that has been sent is made again if its 202 would mean something else.
+
+## An old home hid calls from the check
+
+The same tester migrated at an upgraded node while the others were old. An old home reports no terms and no cancelled calls, so a changed timeout passed.
+A new home now marks its report as complete, and without that mark the migration is refused. So such a workflow cannot be migrated until its home is upgraded.
+A request that reaches an old node gets that version's checks, which no change here can help.
 
 ## Tests
 

@@ -4,6 +4,8 @@ import static dev.fermata.client.Requests.TO_ANSWER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fermata.client.json.JsonValues;
+import java.net.ConnectException;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
@@ -62,18 +64,24 @@ final class Nodes implements AutoCloseable {
 
   /** The body of the first 2xx. Cancelling the future ends the attempts. */
   CompletableFuture<byte[]> ask(Request request) {
-    return ask(request, System.nanoTime());
+    return begin(new Call(request, System.nanoTime(), false));
   }
 
-  /** The same, for a call whose patience has been running since this time. */
-  CompletableFuture<byte[]> ask(Request request, long beganNanos) {
+  /**
+   * The same for an operator's change, whose patience has been running since this time. Its refusal
+   * is final only if no earlier try can still take effect.
+   */
+  CompletableFuture<byte[]> change(Request request, long beganNanos) {
+    return begin(new Call(request, beganNanos, true));
+  }
+
+  private CompletableFuture<byte[]> begin(Call call) {
     if (open.size() >= MAX_OPEN_CALLS) {
       return CompletableFuture.failedFuture(
           new RejectedExecutionException(
               "This client has %s calls open, and did not send another. Wait for some to end."
                   .formatted(MAX_OPEN_CALLS)));
     }
-    var call = new Call(request, beganNanos);
     open.add(call);
     Futures.whenDone(call.answer, call::end);
     if (closed) {
@@ -110,7 +118,13 @@ final class Nodes implements AutoCloseable {
     /** What a node has last said, which explains more than a last try that was cut short. */
     private String lastSaid = "";
 
-    Call(Request request, long beganNanos) {
+    private final boolean isChange;
+
+    /** Whether a try may have reached a node, and has had no definite answer. */
+    private boolean inDoubt;
+
+    Call(Request request, long beganNanos, boolean isChange) {
+      this.isChange = isChange;
       this.beganNanos = beganNanos;
       this.request = request;
     }
@@ -166,7 +180,11 @@ final class Nodes implements AutoCloseable {
                 } else if (Futures.causeOf(failure) instanceof IllegalArgumentException bad) {
                   answer.completeExceptionally(bad);
                 } else if (!answer.isDone()) {
-                  retry(node, Transport.explain(Futures.causeOf(failure)), 0);
+                  var cause = Futures.causeOf(failure);
+                  inDoubt |=
+                      !(cause instanceof ConnectException
+                          || cause instanceof HttpConnectTimeoutException);
+                  retry(node, Transport.explain(cause), 0);
                 }
                 return true;
               })
@@ -181,8 +199,13 @@ final class Nodes implements AutoCloseable {
         // A later request has overtaken this one, of which an earlier try may have taken effect.
         answer.completeExceptionally(new UnknownOutcomeException(detail(response)));
       } else if (status / 100 == 4 && status != 429) {
-        answer.completeExceptionally(new RefusedException(status, detail(response)));
+        answer.completeExceptionally(
+            isChange && inDoubt
+                ? new UnknownOutcomeException(
+                    detail(response) + " But an earlier try got no answer, and may take effect.")
+                : new RefusedException(status, detail(response)));
       } else {
+        inDoubt |= status != 429;
         lastSaid = node.url + ": " + detail(response);
         retry(node, detail(response), status == 429 ? retryAfterMillis(response) : 0);
       }

@@ -55,7 +55,7 @@ record Requests(Nodes nodes) {
     var separator = path.endsWith("?") ? "" : path.contains("?") ? "&" : "?";
     var target = stamp == null ? path : path + separator + "stamp=" + encode(stamp);
     var request = new Request(method, target, type, body, timeout, null);
-    return Futures.block(nodes.ask(request, beganNanos));
+    return Futures.block(nodes.change(request, beganNanos));
   }
 
   /** Null from a cluster that has not been upgraded to stamps. */

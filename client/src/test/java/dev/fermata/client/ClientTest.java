@@ -103,6 +103,26 @@ class ClientTest {
   }
 
   @Test
+  void butNotThatOfAChangeWhoseEarlierTryMayYetTakeEffect() throws IOException {
+    var urls = List.of(node(HANG_UP, ""), node(404, "{\"detail\": \"no such workflow\"}"));
+    nodes
+        .get(0)
+        .createContext(
+            "/v1/stamps",
+            exchange -> {
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write("{\"stamp\": \"1\"}".getBytes(UTF_8));
+              exchange.close();
+            });
+    try (var client = Client.of(urls)) {
+      assertThatThrownBy(() -> client.admin().pause("a"))
+          .isInstanceOf(UnknownOutcomeException.class)
+          .hasMessageContaining("no such workflow");
+      assertThatThrownBy(() -> client.admin().pause("a")).isInstanceOf(RefusedException.class);
+    }
+  }
+
+  @Test
   void overloadIsWaitedOutForAsLongAsTheNodeAsks() throws IOException {
     try (var client = Client.of(List.of(node(429, "{}"), node(202, RUNNING)))) {
       long began = System.nanoTime();

@@ -135,6 +135,21 @@ class MigratedCallsTest {
   }
 
   @Test
+  void aTimeoutThatOnlyARewindHasChangedIsNoDifference() {
+    var boss = cluster.stub(APPROVE, Charge.class);
+    var run = start("hurries", 0, 0);
+    var approval = boss.next();
+    replan(0, 1);
+    cluster.skip(Duration.ofMinutes(1));
+    assertThat(run.status().getRewinds()).isPositive();
+
+    cluster.redeploy(ChangedShop.class);
+    run.migrate();
+    cluster.skip(Duration.ofHours(1));
+    assertThat(approval.isCancelled()).isTrue();
+  }
+
+  @Test
   void aRewoundJournalDoesNotMakeUpForAChangedOpenCall() {
     var boss = cluster.stub(APPROVE, Charge.class);
     var run = start("discounts", 0, 0);

@@ -76,6 +76,10 @@ final class Orders {
         var send = order.way().equals("sends") ? CHARGE : CHARGE.keyed();
         flow.call(isOld ? send : send.<Charge>acceptedIsAnswer(), new Charge("", 0));
       }
+      case "hurries" -> {
+        var timeout = Duration.ofHours(1 + flow.read(PLANS.at("k")).number());
+        flow.fork(branch -> branch.call(APPROVE.within(timeout), new Charge("", 0)));
+      }
       case "files" -> {
         if (isOld) {
           flow.call(CHARGE, new Charge("", 0));

@@ -175,6 +175,7 @@ final class Migration {
                     question.addAllOldClaims(verdict.getClaimsList());
                   }
                   question.addAllCurrentCalls(verdict.getCurrentCallsList());
+                  question.addAllCurrentTerms(verdict.getCurrentTermsList());
                   decide.run();
                 },
                 options.allowRepeats() ? decide : interrupted));

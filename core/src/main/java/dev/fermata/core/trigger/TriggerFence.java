@@ -10,7 +10,6 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,8 +25,11 @@ record TriggerFence(String name, Position stamp) {
   private static final List<Query> ALL =
       List.of(Query.newBuilder().setPattern(Patterns.any(CHANNEL)).build());
 
-  /** Beyond this, the oldest becomes the floor, which stands for all names that have none. */
-  private static final int MAX_NAMES = 256;
+  /**
+   * Beyond this, the older half gives way to the floor, which stands for all names that have none.
+   * If each claim dropped only one, all claims of new names would compete for that one.
+   */
+  private static final int MAX_NAMES = 512;
 
   /** The floor is stored under this, which is no trigger's name. */
   private static final String FLOOR = "*";
@@ -91,15 +93,19 @@ record TriggerFence(String name, Position stamp) {
   private static void dropOldest(Map<String, Position> stored, TransactionBody body) {
     var names = new TreeMap<>(stored);
     var floor = names.remove(FLOOR);
-    var oldest =
-        Collections.min(names.entrySet(), Map.Entry.comparingByValue(SerialOrder::compare));
-    body.take(CHANNEL, tuple(oldest.getKey(), oldest.getValue()));
+    var dropped =
+        names.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(SerialOrder::compare))
+            .limit(MAX_NAMES / 2)
+            .toList();
+    dropped.forEach(it -> body.take(CHANNEL, tuple(it.getKey(), it.getValue())));
+    var latest = dropped.getLast().getValue();
     if (floor == null) {
       body.requireAbsent(CHANNEL, named(FLOOR));
     } else {
       body.take(CHANNEL, tuple(FLOOR, floor));
     }
-    var raised = floor == null ? oldest.getValue() : SerialOrder.later(floor, oldest.getValue());
+    var raised = floor == null ? latest : SerialOrder.later(floor, latest);
     body.put(CHANNEL, tuple(FLOOR, raised).json(), 1);
   }
 

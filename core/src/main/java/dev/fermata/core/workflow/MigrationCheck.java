@@ -59,6 +59,11 @@ public final class MigrationCheck {
           "It is paused since its next call may be a repeat, and a migration would let that go."
               + " Allow repeats, resume it first, or cancel it.");
     }
+    if (!question.getFacts().getComplete() && !question.getClaimsOnly()) {
+      return differs(
+          "Its home is a node of an older version, which does not report all of its calls. It can"
+              + " be migrated once that node is upgraded.");
+    }
     var check = new MigrationCheck(program, question);
     return question.getClaimsOnly() ? check.claims() : check.check(question.getHistory());
   }
@@ -96,6 +101,9 @@ public final class MigrationCheck {
             .map(MadeCall::getCall)
             .filter(call -> runaway || derivedKeys.contains(call))
             .forEach(verdict::addCurrentCalls);
+      }
+      if (number == 0) {
+        execution.awaitedCalls().forEach(call -> verdict.addCurrentTerms(termsOf(call)));
       }
     }
     return verdict.build();
@@ -247,7 +255,9 @@ public final class MigrationCheck {
     question.getFacts().getCallsList().stream()
         .filter(MadeCall::hasTerms)
         .forEach(call -> known.put(call.getCall(), call));
+    var unchanged = Set.copyOf(question.getCurrentTermsList());
     return execution.awaitedCalls().stream()
+        .filter(it -> !unchanged.contains(termsOf(it)))
         .filter(it -> known.containsKey(it.getCall()) && !hasTermsOf(it, known.get(it.getCall())))
         .toList();
   }

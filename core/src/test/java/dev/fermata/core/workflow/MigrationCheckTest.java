@@ -7,6 +7,19 @@ import dev.fermata.core.schema.MigrationQuestion;
 import org.junit.jupiter.api.Test;
 
 class MigrationCheckTest {
+  @Test
+  void aWorkflowWhoseHomeIsOfAnOlderVersionIsRefused() {
+    var question = MigrationQuestion.newBuilder();
+    question
+        .getHistoryBuilder()
+        .getStartBuilder()
+        .setType(Program.TRANSACTION)
+        .setInput(ByteString.copyFromUtf8("{}"));
+
+    assertThat(MigrationCheck.of(Program.TRANSACTIONS, question.build()).getDifference())
+        .contains("older version");
+  }
+
   /** Its old program is not run beyond the last event, so it may make any of them there. */
   @Test
   void noRewoundJournalVouchesForTheCallsOfARunaway() {

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A try of an operator's request arrives after later requests have been confirmed. */
 class LateRequestsTest {
@@ -93,11 +95,12 @@ class LateRequestsTest {
     assertThat(triggers()).doesNotContain("old");
   }
 
-  @Test
-  void stampsOfOldNamesAreDroppedAndStillCount() {
+  @ParameterizedTest
+  @ValueSource(ints = {300, 600})
+  void stampsOfOldNamesAreDroppedAndStillCount(int names) {
     var late = stamp();
     assertDone(delete("t", stamp()));
-    IntStream.range(0, 300).forEach(i -> assertDone(delete("t" + i, stamp())));
+    IntStream.range(0, names).forEach(i -> assertDone(delete("t" + i, stamp())));
 
     assertOvertaken(define("t", "old", late));
     assertDone(define("t", "new", stamp()));
@@ -111,6 +114,26 @@ class LateRequestsTest {
     }
     cluster.scheduler().runFor(30_000);
     assertThat(outcomes).hasSize(50).allSatisfy(LateRequestsTest::assertDone);
+  }
+
+  @Test
+  void andWithHardlyMoreWorkOnceOldNamesMustBeDropped() {
+    long atFirst = positionsToChangeAtOnce("a");
+    IntStream.range(0, 412).forEach(i -> assertDone(delete("old" + i, stamp())));
+
+    assertThat(positionsToChangeAtOnce("b")).isLessThanOrEqualTo(5 * atFirst);
+  }
+
+  private long positionsToChangeAtOnce(String prefix) {
+    var outcomes = new ArrayList<Outcome<Json>>();
+    var stamps = IntStream.range(0, 100).mapToObj(_ -> stamp()).toList();
+    for (var stamp : stamps) {
+      cluster.lane().triggers().delete(prefix + stamp.getCounter(), stamp, outcomes::add);
+    }
+    long before = stamps.getLast().getCounter();
+    cluster.scheduler().runFor(30_000);
+    assertThat(outcomes).hasSize(100).allSatisfy(LateRequestsTest::assertDone);
+    return stamp().getCounter() - before;
   }
 
   @Test
@@ -144,6 +167,20 @@ class LateRequestsTest {
     assertThat(migrate(beforeThePause)).isEqualTo(MigrationResult.Kind.UNKNOWN);
     assertThat(cluster.<Status>done(then -> client.status("w", 0, then)).hasPaused()).isTrue();
     assertThat(migrate(stamp())).isEqualTo(MigrationResult.Kind.MIGRATED);
+  }
+
+  @Test
+  void norIsItPausedAfterALaterMigration() {
+    assertDone(deploy(FIRST, stamp()));
+    var input = ByteString.copyFromUtf8("{\"name\":\"j\",\"seconds\":9999}");
+    var client = cluster.lane().clientService();
+    cluster.<Status>done(then -> client.start("w", "work", input, "", then));
+    var late = stamp();
+    assertDone(deploy(SECOND, stamp()));
+    assertThat(migrate(stamp())).isEqualTo(MigrationResult.Kind.MIGRATED);
+    cluster.failOver();
+
+    assertOvertaken(cluster.<Outcome<Status>>await(then -> client.pause("w", late, then)));
   }
 
   @Test

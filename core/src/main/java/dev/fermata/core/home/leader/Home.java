@@ -266,7 +266,7 @@ public final class Home {
           }
           boolean records = !command.getStamp().getStep() && !workflow.isFinished();
           var response = change.apply(workflow);
-          if (records) {
+          if (records || response.getMigrated()) {
             workflow.setStamp(stamp, digest, response.hasRefusal());
           }
           return response;

@@ -426,6 +426,7 @@ public final class WorkflowState {
   MigrationFacts migrationFacts() {
     return MigrationFacts.newBuilder()
         .setRevision(revision())
+        .setComplete(true)
         .addAllCalls(calls.made())
         .addAllRewound(record.getRewoundList())
         .build();
