@@ -34,7 +34,7 @@ class BackOffice {
   /** A person answers this one, perhaps days later and after a restart of the application. */
   @FermataOperation
   void approve(Quote quote, ServiceCall call) {
-    db.sql("merge into approvals key (call_key) values (?, ?, ?)")
+    db.sql("replace into approvals values (?, ?, ?)")
         .params(call.idempotencyKey(), call.workflowId(), call.answerLater())
         .update();
   }

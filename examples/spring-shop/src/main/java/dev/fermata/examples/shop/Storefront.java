@@ -41,7 +41,7 @@ class Storefront {
 
   @PutMapping("/deliveries/{id}")
   void receive(@PathVariable String id, @RequestBody Delivery delivery) {
-    db.sql("merge into prices key (item) values (?, ?)")
+    db.sql("replace into prices values (?, ?)")
         .params(delivery.item(), delivery.price())
         .update();
     var stock = Checkout.STOCK.at(delivery.item());

@@ -145,7 +145,7 @@ class ShopIT {
   }
 
   /** The first of a run of free ports, below those that other tests and the kernel hand out. */
-  private static int freePorts() {
+  static int freePorts() {
     return ThreadLocalRandom.current()
         .ints(100, 8_200, 9_900)
         .filter(first -> IntStream.range(first, first + PORTS).allMatch(ShopIT::isFree))

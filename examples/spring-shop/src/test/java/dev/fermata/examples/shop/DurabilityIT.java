@@ -1,0 +1,110 @@
+package dev.fermata.examples.shop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Properties;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A call that the shop has confirmed is never sent again, so its row must outlive any kill. */
+class DurabilityIT {
+  private static final String SECRET = "a".repeat(32);
+  private static final int KILLS = 10;
+  private static final int CLIENTS = 12;
+  private static final int CALLS_BETWEEN_KILLS = 500;
+
+  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Set<String> confirmed = ConcurrentHashMap.newKeySet();
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path scratch;
+
+  @Test
+  @Timeout(900)
+  void noConfirmedCallIsLostToKillsUnderLoad() throws Exception {
+    for (int kill = 1; kill <= KILLS; kill++) {
+      int port = ShopIT.freePorts();
+      var shop = start(port);
+      var clients = Stream.generate(() -> new Thread(() -> call(shop, port))).limit(CLIENTS).toList();
+      try {
+        clients.forEach(Thread::start);
+        while (confirmed.size() < kill * CALLS_BETWEEN_KILLS) {
+          assertThat(shop.isAlive()).as("the shop runs; see %s", scratch).isTrue();
+          Thread.sleep(5);
+        }
+      } finally {
+        shop.destroyForcibly().waitFor();
+      }
+      for (var client : clients) {
+        client.join();
+      }
+    }
+
+    confirmed.removeAll(stored());
+    assertThat(confirmed).as("the calls that were lost").isEmpty();
+  }
+
+  private Process start(int port) throws IOException {
+    var java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    var shop =
+        new ProcessBuilder(java, "-Xmx400m", "-XX:TieredStopAtLevel=1", "-jar", "target/shop-app.jar", "--server.port=" + port);
+    shop.environment().put("SHOP_DATA", scratch.toString());
+    shop.environment().put("SHOP_SECRET", SECRET);
+    return shop.redirectErrorStream(true).redirectOutput(scratch.resolve("log").toFile()).start();
+  }
+
+  private void call(Process shop, int port) {
+    for (int n = 0; shop.isAlive(); n++) {
+      var key = UUID.randomUUID().toString();
+      var operation = n % 2 == 0 ? "approve" : "invoice";
+      var body = "{\"id\": \"w\", \"customer\": \"c" + n % 5 + "\", \"total\": 1}";
+      var request =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/fermata/shop/" + operation))
+              .headers("Authorization", "Bearer " + SECRET, "Content-Type", "application/json")
+              .headers("Idempotency-Key", key, "Fermata-Workflow", "w", "Fermata-Reply-Token", "t")
+              .timeout(Duration.ofSeconds(30))
+              .POST(HttpRequest.BodyPublishers.ofString(body));
+      var response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
+      if (response.handle((it, failure) -> failure == null && it.statusCode() < 300).join()) {
+        confirmed.add(key);
+      } else {
+        LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+      }
+    }
+  }
+
+  private Set<String> stored() throws Exception {
+    var settings = new Properties();
+    try (var in = Files.newInputStream(Path.of("src/main/resources/application.properties"))) {
+      settings.load(in);
+    }
+    var url = settings.getProperty("spring.datasource.url");
+    var keys = new HashSet<String>();
+    var sql = "select call_key from approvals union select call_key from invoices";
+    try (var db = DriverManager.getConnection(url.replace("${SHOP_DATA:./shop-data}", scratch.toString()));
+        var statement = db.createStatement();
+        var rows = statement.executeQuery(sql)) {
+      while (rows.next()) {
+        keys.add(rows.getString(1));
+      }
+    }
+    return keys;
+  }
+}

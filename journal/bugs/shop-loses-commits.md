@@ -1,0 +1,22 @@
+# The Spring example lost confirmed calls when it was killed
+
+## How it showed
+
+A tester of the connectors killed the example again and again under load. Approvals that it had answered with 202 were gone, and once an invoice. The cluster was right.
+
+## Cause
+
+The example's database, H2, lost commits although `WRITE_DELAY` was 0. H2 alone did so too: with ten writers, 57 confirmed rows were gone after one of about 110 kills. We did not find out why.
+
+## Fix
+
+The example uses HSQLDB, which syncs a log before each commit.
+
+## Test
+
+**No test is known to fail without this fix.** `DurabilityIT` kills the example ten times under load, and passed in its one run on H2 too.
+The tester's script depends on timing. With H2 it failed in three of the tester's four runs, and of our two one passed and one had no verdict. With HSQLDB it passed twice.
+
+## Cost
+
+A folder of the example's data from before is not read. HSQLDB's lock file is off, so nothing keeps two applications out of one folder.
