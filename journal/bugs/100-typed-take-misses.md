@@ -13,7 +13,7 @@ The take sent the record's JSON as a `match`. A transaction has no types, so it 
 
 `Spellings` remembers the stored JSON of a record that was read, if its own JSON would miss that. The take then asks for `exactly` the stored tuple. A unit is `exactly` `{}`.
 
-What is left: a record that was built, or copied, is still compared as Java spells it. The take then aborts, and changes nothing.
+What is left: a record that did not come from `read(channel)` is still compared as Java spells it. The take then aborts, and changes nothing.
 Reading the channel first was passed over, since a repeat of the transaction would have another body and get 409. The fix that is left to try is to send the record's outline
 ([28](28-equal-tuple-not-matched.md)). That adds to the public API, and the client would need its own `OutlineBuilder`.
 
@@ -24,3 +24,8 @@ Reading the channel first was passed over, since a repeat of the transaction wou
 ## Cost
 
 A typed read also writes each record, to compare the two. A transaction that takes a unit has another body than before, so its repeat by a newer client gets 409.
+
+## Review
+
+A second tester put a record that was read on another channel, and could not take it there: the first fix asked for the stored form everywhere. It now holds only on the channel
+that the record came from, where a put writes it too (`aRecordThatWasReadIsFoundWhereverItIsPut`).

@@ -19,3 +19,7 @@ A restore notes its backup's origin in the folder, and refuses a folder whose cl
 ## Cost
 
 A restore into a folder that an older release left unfinished must begin again in an empty one.
+
+## Review
+
+A second tester repeated a restore that had finished, and its cluster was started again. The note is now deleted when the restore ends. Only the tester's script shows that.

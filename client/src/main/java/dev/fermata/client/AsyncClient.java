@@ -1,5 +1,6 @@
 package dev.fermata.client;
 
+import dev.fermata.client.json.Spellings;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.encode;
 
@@ -102,7 +103,7 @@ public final class AsyncClient {
 
   /** Reads all tuples of one channel, as the channel's record. */
   public <T extends Record> CompletableFuture<List<Copies<T>>> read(Channel<T> channel) {
-    return Futures.map(read(Query.of(channel)), snapshot -> snapshot.tuples(0, channel.type()));
+    return Futures.map(read(Query.of(channel)), snapshot -> snapshot.results().get(0).stream().map(row -> new Copies<>(Spellings.read(channel, row.tuple()), row.count())).toList());
   }
 
   /** Reads one page of a channel's committed changes. See {@link Client#changes}. */

@@ -1,7 +1,7 @@
 package dev.fermata.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.fermata.client.json.Spellings;
+import dev.fermata.client.json.JsonValues;
 import java.util.List;
 
 /**
@@ -27,7 +27,7 @@ public record ChangePage(List<Change> changes, String next) {
      * @throws IllegalArgumentException if it does not fit
      */
     public <T> T tuple(Class<T> type) {
-      return Spellings.read(tuple, type);
+      return JsonValues.fromJson(tuple, type);
     }
   }
 }

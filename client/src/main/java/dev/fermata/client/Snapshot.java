@@ -2,7 +2,7 @@ package dev.fermata.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Copies;
-import dev.fermata.client.json.Spellings;
+import dev.fermata.client.json.JsonValues;
 import java.util.List;
 
 /**
@@ -26,7 +26,7 @@ public record Snapshot(String position, List<List<Row>> results) {
      * @throws IllegalArgumentException if it does not fit
      */
     public <T> T tuple(Class<T> type) {
-      return Spellings.read(tuple, type);
+      return JsonValues.fromJson(tuple, type);
     }
   }
 

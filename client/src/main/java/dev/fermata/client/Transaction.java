@@ -29,11 +29,11 @@ public final class Transaction {
 
   /**
    * Adds a take of so many copies of one tuple, from a channel that a program declares. A record
-   * that a read or the change feed has returned finds its tuple, however that is spelled. Any other
+   * that {@link Client#read(Channel)} has returned from there finds its tuple, however that is spelled. Any other
    * is compared as the JSON that Java writes for it.
    */
   public <T extends Record> Transaction take(Channel<T> channel, T tuple, long count) {
-    var stored = Spellings.storedFormOf(tuple);
+    var stored = Spellings.storedFormOf(channel, tuple);
     boolean isUnit = tuple.getClass().getRecordComponents().length == 0;
     if (stored == null && !isUnit) {
       return take(channel.name(), channel.key(), tuple, count);
@@ -51,9 +51,10 @@ public final class Transaction {
     return this;
   }
 
-  /** Adds a put of so many copies of a tuple, on a channel that a program declares. */
+  /** Adds a put of so many copies of a tuple, on a channel that a program declares. A record that was read from there keeps the spelling by which it is taken. */
   public <T extends Record> Transaction put(Channel<T> channel, T tuple, long count) {
-    return put(channel.name(), channel.key(), tuple, count);
+    var stored = Spellings.storedFormOf(channel, tuple);
+    return put(channel.name(), channel.key(), stored == null ? tuple : stored, count);
   }
 
   Object body() {

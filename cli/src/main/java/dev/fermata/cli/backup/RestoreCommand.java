@@ -44,7 +44,7 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand implements Callable<Integer> {
   private static final int MIN_LOCAL_NODES = 3;
 
-  /** The file in which a local cluster keeps the origin of its backup. */
+  /** The file in which a local cluster keeps the origin of its backup, until it serves. */
   private static final String RESTORED_FROM = "restored-from";
 
   @Parameters(paramLabel = "FILE", showDefaultValue = Visibility.NEVER, description = "The backup.")
@@ -104,6 +104,7 @@ public final class RestoreCommand implements Callable<Integer> {
       try (var client = cluster.connectTo(local.urls())) {
         run(restore, client, peersOf(local), copies);
       }
+      Files.deleteIfExists(dir.resolve(RESTORED_FROM));
       System.out.println("It is at " + String.join(",", local.urls()));
     }
     return 0;

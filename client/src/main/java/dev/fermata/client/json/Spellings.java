@@ -1,5 +1,6 @@
 package dev.fermata.client.json;
 
+import dev.fermata.api.Channel;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
@@ -15,26 +16,29 @@ import org.jspecify.annotations.Nullable;
  * are told apart by identity.
  */
 public final class Spellings {
-  private static final Map<Key, JsonNode> STORED = new ConcurrentHashMap<>();
+  private record Origin(String channel, String key, JsonNode tuple) {}
+
+  private static final Map<Key, Origin> STORED = new ConcurrentHashMap<>();
   private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
 
   private Spellings() {}
 
-  /** Reads a stored tuple as this type. */
-  public static <T> T read(JsonNode stored, Class<T> type) {
-    T value = JsonValues.fromJson(stored, type);
+  /** Reads a stored tuple as its channel's record. */
+  public static <T extends Record> T read(Channel<T> channel, JsonNode stored) {
+    T value = JsonValues.fromJson(stored, channel.type());
     for (var gone = COLLECTED.poll(); gone != null; gone = COLLECTED.poll()) {
       STORED.remove((Key) gone);
     }
-    if (value instanceof Record && !isFoundAsWritten(value, stored)) {
-      STORED.put(new Key(value, COLLECTED), stored.deepCopy());
+    if (!isFoundAsWritten(value, stored)) {
+      STORED.put(new Key(value, COLLECTED), new Origin(channel.name(), channel.key(), stored));
     }
     return value;
   }
 
-  /** The tuple from which this very record was read, or null if its own JSON finds that. */
-  public static @Nullable JsonNode storedFormOf(Record record) {
-    return STORED.get(new Key(record, null));
+  /** The tuple of this channel from which this very record was read, if its own JSON misses it. */
+  public static @Nullable JsonNode storedFormOf(Channel<?> channel, Record record) {
+    var origin = STORED.get(new Key(record, null));
+    return origin != null && origin.channel.equals(channel.name()) && origin.key.equals(channel.key()) ? origin.tuple : null;
   }
 
   private static boolean isFoundAsWritten(Object record, JsonNode stored) {
