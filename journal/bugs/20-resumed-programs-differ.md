@@ -30,29 +30,34 @@ A test then went through the whole allowlist, and these were fixed too:
   `Locale.availableLocales()`; the names of lambdas and proxies; and the order of fields in the message of a failed parse.
 - `Deque.reversed()` on a `LinkedList` threw a `ClassCastException`, since a bridge method had taken its recipe's place.
 
-The last two parts were fixed after that:
+One more part was fixed after that:
 
 - **`==` on strings and boxes.** A checkpoint says which strings are interned, and which boxes were made with `new`. Where a value of the JDK hands out a string from a cache of its own, a program gets the interned one,
   and it gets a copy of a `BigDecimal`'s digits (`JdkCaches`). Java leaves open which object those methods return. To compare strings by value would be simpler, but would differ from what Java does specify.
-- **A program's own list, set, map or entry** hashed its enums by name, and the JDK's by identity, so a hash table did not find the one by the other. The program still gets its own hash.
-  The JDK now gets the one that its own collections have, if the class keeps its interface's contract (`OwnHash`).
 
 ## Test
 
 `AllowlistTest` asks `Allowlist` for every type and member, generates a call of each, and fails if it finds no receiver for one. It chains those calls into short programs, and runs each straight, as plain Java,
-restored after every step, and in a second JVM with another language and zone. It includes `==` on every result, and compares with Java only where Java specifies the result. It does not vary the line separator.
+restored after every step, and in a second JVM with another language and zone. It includes `==` on every result but strings beside a `URI` or a class, and compares with Java only where Java specifies the result. It does not vary the line separator.
 
-`ResumingTest.aProgramEndsAlikeWhetherOrNotItIsResumed` and `ExactnessTest`. The two cases in `KnownBugsTest` that were expected to fail now pass.
+`ResumingTest.aProgramEndsAlikeWhetherOrNotItIsResumed` and `ExactnessTest`. For what is left, two tests in `KnownBugsTest` are expected to fail.
 
 ## Cost
 
 A checkpoint hashes or compares each key once more. Checkpoints have new shapes, which are written only for workflows of the third encoding (format 7). Their version and the numbers of constants are unchanged.
 The later shapes are written for every workflow once format 8 is on. Changes that a replay could notice apply only to workflows of the fourth encoding (`Edition`), unless the old result differed between JVMs or restores anyway.
 
-A save looks each string up in the JVM's table. A hash table goes through a key that is a program's own collection three times, and not once. Neither was measured.
-The new hash holds for old workflows too, since they share the program's constant tables. So one that had missed such a key before the upgrade finds it in a replay, and can diverge. A library's `ConcurrentHashMap` now halts on such a key that holds an enum, as it does on the JDK's.
+A save looks each string up in the JVM's table. That was not measured.
 
 ## What is left
+
+A tester of the fixes broke two attempts, which were undone:
+
+- A list or set of the JDK hashes its enums by identity, and a program's own `hashCode` gets their names' hashes, so a hash table does not find the one by the other. We gave the JDK the hash of an equal collection of its own.
+  That has to walk the program's collection, which halted on one with a cycle and threw on one that cannot be listed. It also changed the replay of old workflows, which share the program's constant tables. That was worse than the bug.
+- `==` on the parts of a `URI`, and on `getCanonicalName()`. Those may be null, and with a call inserted behind them, the JVM's message for that null named our call. Workflows that had put the message into a request diverged at the upgrade.
+
+The same tester found that old workflows got the root locale from `DateTimeFormatter`'s constants, and diverged. They now keep the JDK's. `ExactnessTest` has all three cases, which failed before. Also left:
 
 - Workflows from before the fourth encoding still get the JDK's cached strings and digits, since their replay must not change.
 - Workflows from before the third encoding keep the old cursor, and their forks copy as they did.

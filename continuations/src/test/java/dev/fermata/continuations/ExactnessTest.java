@@ -113,6 +113,43 @@ class ExactnessTest {
   }
 
   @Test
+  void aCollectionWithItsOwnHashIsNotWalked() {
+    var body =
+        """
+        class Evens extends AbstractSet<Integer> {
+          public Iterator<Integer> iterator() { throw new UnsupportedOperationException(); }
+          public int size() { return Integer.MAX_VALUE; }
+          public int hashCode() { return 2; }
+        }
+        var sets = new HashSet<Object>();
+        return sets.add(new Evens());""";
+
+    assertThat(Source.start(MEMBERS, body).finish()).isEqualTo(new Step.Returned(true));
+  }
+
+  /** A workflow that has put such a message into a request would diverge if it changed. */
+  @ParameterizedTest
+  @CsvSource({
+    "java.net.URI.create(\"mailto:x\").getHost(), java.net.URI.getHost()",
+    "new Object() {}.getClass().getCanonicalName(), getCanonicalName",
+    "((Object) new Object() { public String toString() { return null; } }).toString(), Text.scrub"
+  })
+  void theMessageForANullResultNamesWhatItAlwaysHas(String call, String named) {
+    var body = "try { return %s.length(); } catch (NullPointerException e) { return e.getMessage(); }";
+
+    assertThat(Source.start(MEMBERS, body.formatted(call)).finish().toString()).contains(named);
+  }
+
+  @Test
+  void anOldWorkflowKeepsTheLocaleOfTheFormattersConstants() {
+    var body = "var f = java.time.format.DateTimeFormatter.ISO_DATE; host.take(); return f.getLocale().toString();";
+    var program = Source.load(MEMBERS, body);
+
+    assertThat(Edition.SECOND.run(() -> Run.straight(program, "run")))
+        .isEqualTo(new Step.Returned(java.time.format.DateTimeFormatter.ISO_DATE.getLocale().toString()));
+  }
+
+  @Test
   void anOldWorkflowMakesTheTextThatItMadeBefore() {
     var program =
         Source.load(MEMBERS, "return \"\" + new R(\"[B@12\", List.of(new int[0], \"[I@1\"), 1);");
@@ -130,12 +167,9 @@ class ExactnessTest {
           var v = MathContext.DECIMAL64; host.take(); return v == MathContext.DECIMAL64;      | true
           var v = java.time.DayOfWeek.MONDAY.name(); host.take(); return v == java.time.DayOfWeek.MONDAY.name(); | true
           var v = new String("MONDAY"); host.take(); return v == java.time.DayOfWeek.MONDAY.name(); | false
-          var u = java.net.URI.create("http://a/b"); var v = u.getHost(); host.take(); return v == u.getHost(); | true
           Object d = new BigDecimal("1.25"); var v = String.valueOf(d); host.take(); return v == d.toString(); | true
           var v = new Integer(5); var w = v; host.take(); return (v == w) + " " + (v == Integer.valueOf(5)); | true false
           var v = new Boolean(true); host.take(); return v == Boolean.TRUE;                   | false
-          class L extends AbstractList<E> { public E get(int i) { return E.A; } public int size() { return 1; } public int hashCode() { return 31 + E.A.hashCode(); } } class M extends L { public int hashCode() { return super.hashCode(); } } var v = new HashSet<Object>(List.of(List.of(E.A))); host.take(); return v.contains(new L()) + " " + v.contains(new M()) + " " + (new M().hashCode() == List.of(E.A).hashCode()); | true true true
-          class S extends AbstractSet<E> { public Iterator<E> iterator() { return List.of(E.B).iterator(); } public int size() { return 1; } public int hashCode() { return E.B.hashCode(); } } var v = new HashMap<Object, Integer>(Map.of(new S(), 7)); host.take(); return v.get(EnumSet.of(E.B)); | 7
           class L extends AbstractList<E> { int n; public E get(int i) { return E.A; } public int size() { return n; } public int hashCode() { return 5; } } var l = new L(); var v = new HashSet<>(List.of(l)); l.n++; host.take(); return v.contains(l); | true
           var v = new ClassCastException("A$$Lambda/0x1f"); host.take(); return new Error(v).getMessage(); | java.lang.ClassCastException: A$$Lambda/0x1f
           try { return (String) (Object) java.util.function.Function.identity(); } catch (ClassCastException e) { var v = new Error("A$$Lambda/0x1f", e); var w = new Error(e); host.take(); return v.getMessage() + w.getMessage().contains("/0x"); } | A$$Lambda/0x1ffalse

@@ -222,10 +222,14 @@ final class ExactShapes {
     fields.sort(Comparator.comparing(Field::getName));
     for (var field : fields) {
       Object held = ObjectShapes.reflect(() -> field.get(null));
-      Object value = held instanceof DateTimeFormatter it ? Portable.inRootLocale(it) : held;
+      Object value = held instanceof DateTimeFormatter it ? Portable.copyInRootLocale(it) : held;
       String name = type.getSimpleName() + "." + field.getName();
       CONSTANTS.put(name, value);
       CONSTANT_NAMES.putIfAbsent(value, name);
+      if (value != held) { // Workflows of an earlier edition have the JDK's own.
+        CONSTANTS.put("Jdk" + name, held);
+        CONSTANT_NAMES.putIfAbsent(held, "Jdk" + name);
+      }
     }
   }
 

@@ -54,7 +54,6 @@ public final class Hashes {
       case null -> 0;
       case String text -> text.hashCode();
       case Enum<?> constant -> constant.name().hashCode();
-      case OwnHash own -> own.fermataOwnHash();
       case Object _ when BY_IDENTITY.get(value.getClass()) -> ofIdentity(value);
       case Object _ when Ordered.overrides(value, Ordered.OWN_HASH) -> value.hashCode();
       default -> ofContents(value);
@@ -75,27 +74,6 @@ public final class Hashes {
       case Record record when Modifier.isPublic(record.getClass().getModifiers()) ->
           ofComponents(record);
       default -> hashesAnIdentity(value) ? ofIdentity(value) : value.hashCode();
-    };
-  }
-
-  /**
-   * Returns the hash that an equal collection of the JDK has, so that a hash table finds the one by
-   * the other. Those hash an enum by its identity. A class that does not keep the contract of its
-   * interface has its own idea of equality, and so keeps its own hash.
-   */
-  public static int forTheJdk(OwnHash value) {
-    int own = value.fermataOwnHash();
-    int byIdentity = asTheJdkHashes(value);
-    return own == byIdentity || own == ofContents(value) ? byIdentity : own;
-  }
-
-  private static int asTheJdkHashes(Object value) {
-    return switch (value) {
-      case List<?> list -> Arrays.hashCode(list.toArray());
-      case Set<?> set -> set.stream().mapToInt(Objects::hashCode).sum();
-      case Map<?, ?> map -> map.entrySet().stream().mapToInt(Hashes::asTheJdkHashes).sum();
-      case Map.Entry<?, ?> it -> Objects.hashCode(it.getKey()) ^ Objects.hashCode(it.getValue());
-      default -> throw new IllegalArgumentException("not a collection: " + value.getClass());
     };
   }
 

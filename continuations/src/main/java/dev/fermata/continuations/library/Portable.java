@@ -44,6 +44,11 @@ public final class Portable {
 
   /** The loader passes each of {@code DateTimeFormatter}'s constants through this. */
   public static DateTimeFormatter inRootLocale(DateTimeFormatter constant) {
+    return Edition.current().isBefore(Edition.THIRD) ? constant : copyInRootLocale(constant);
+  }
+
+  /** Returns the same copy each time. */
+  public static DateTimeFormatter copyInRootLocale(DateTimeFormatter constant) {
     return IN_ROOT_LOCALE.computeIfAbsent(constant, _ -> constant.withLocale(Locale.ROOT));
   }
 

@@ -89,9 +89,6 @@ public final class Loader {
     }
     eachClass(type -> type.methods.forEach(method -> new AllocationChecks(method).apply()));
     eachClass(new Substitutions(known)::apply);
-    var ownHashes = new OwnHashes(known);
-    eachClass(ownHashes::redirectCallsOfSuper);
-    eachClass(ownHashes::rename);
     var waits = new WaitAnalysis(known);
     Map<String, byte[]> rewritten = new HashMap<>();
     eachClass(type -> rewritten.put(Code.readable(type.name), rewrite(type, waits)));

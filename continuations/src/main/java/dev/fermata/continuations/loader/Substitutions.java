@@ -199,14 +199,15 @@ final class Substitutions {
       case MethodInsnNode call when call.owner.equals("java/lang/Math") ->
           call.owner = INEXACT.contains(call.name) ? "java/lang/StrictMath" : call.owner;
       case MethodInsnNode call -> {
+        if (mayPrintIdentity(call)) {
+          code.insert(call, call(Text.class, "scrub", String.class));
+        }
+        // These go ahead of that, since the JVM's message for a null names the last call.
         if (mayHandOutACachedString(call)) {
           code.insertBefore(call, new InsnNode(DUP));
           code.insert(call, call(JdkCaches.class, "handedOut", Object.class, String.class));
         } else if (call.owner.equals("java/math/BigDecimal") && call.desc.equals(TO_DIGITS)) {
           code.insert(call, call(JdkCaches.class, "digits", BigInteger.class));
-        }
-        if (mayPrintIdentity(call)) {
-          code.insert(call, call(Text.class, "scrub", String.class));
         }
         keepIdentityOut(code, call);
         replacement(call).ifPresent(replacement -> code.set(call, replacement));
@@ -224,8 +225,11 @@ final class Substitutions {
     }
   }
 
+  /** Leaves out the getters that may return null, whose name the JVM writes into its message. */
   private boolean mayHandOutACachedString(MethodInsnNode call) {
+    boolean mayBeNull = call.owner.equals("java/net/URI") ? call.name.startsWith("get") : call.name.equals("getCanonicalName");
     return call.desc.equals("()Ljava/lang/String;")
+        && !mayBeNull
         && call.getOpcode() != INVOKESTATIC
         && call.getOpcode() != INVOKESPECIAL
         && known.jdk(call.owner).stream()

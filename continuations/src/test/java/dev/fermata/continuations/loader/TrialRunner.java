@@ -1,5 +1,6 @@
 package dev.fermata.continuations.loader;
 
+import java.net.URI;
 import dev.fermata.continuations.Suspendable;
 import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
@@ -76,13 +77,19 @@ final class TrialRunner {
       while (values[first] != value) {
         first++;
       }
-      seen.identities().add(value instanceof Threw ? -1 : first);
+      seen.identities().add(hasReliableIdentity(value, values) ? first : -1);
       Object details = value instanceof Threw ? value : onSamples("showDetails", value);
       Object text = value instanceof Threw ? value : onSamples("show", value);
       seen.details().add(details + (text instanceof Threw threw ? threw.message() : ""));
       seen.texts().add(text instanceof Threw threw ? "threw " + threw.type() : (String) text);
     }
     return seen;
+  }
+
+  /** What is left of bug 20: the parts of a URI, and a class's canonical name. */
+  private static boolean hasReliableIdentity(Object value, Object[] all) {
+    return !(value instanceof Threw)
+        && !(value instanceof String && Arrays.stream(all).anyMatch(it -> it instanceof URI || it instanceof Class));
   }
 
   Object onSamples(String method, Object... arguments) {

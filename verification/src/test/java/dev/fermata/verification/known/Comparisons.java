@@ -1,5 +1,6 @@
 package dev.fermata.verification.known;
 
+import java.net.URI;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import java.time.DayOfWeek;
@@ -8,7 +9,7 @@ import java.util.AbstractList;
 import java.util.HashSet;
 import java.util.List;
 
-/** Workflows whose comparisons once did not come out as in plain Java. */
+/** Workflows whose comparisons do not, or once did not, come out as in plain Java. */
 final class Comparisons {
   record None() {}
 
@@ -42,6 +43,16 @@ final class Comparisons {
     flow.sleep(Duration.ofSeconds(1));
     flow.sleep(Duration.ofSeconds(1));
     return name == DayOfWeek.MONDAY.name();
+  }
+
+  @Workflow
+  @SuppressWarnings("ReferenceEquality")
+  static boolean sameHost(Flow flow, None none) {
+    var uri = URI.create("http://a/b");
+    String host = uri.getHost();
+    flow.sleep(Duration.ofSeconds(1));
+    flow.sleep(Duration.ofSeconds(1));
+    return host == uri.getHost();
   }
 
   @Workflow

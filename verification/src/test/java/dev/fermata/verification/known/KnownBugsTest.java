@@ -42,6 +42,15 @@ class KnownBugsTest {
   }
 
   @Test
+  @KnownBug(number = 20, failsWith = "== on a part of a URI")
+  void aPartOfAUriIsOneObjectAfterARestore() {
+    var cluster = TestCluster.resumingAtEveryWait(Comparisons.class);
+    var run = cluster.start("sameHost", new Comparisons.None());
+
+    assertThat(run.result(Boolean.class)).as("== on a part of a URI").isTrue();
+  }
+
+  @Test
   @KnownBug(number = 63, failsWith = "events that one resumption replayed")
   void aLongHistoryIsNotReplayedFromItsStartThoughTheWorkflowHoldsOver64MiB() {
     var cluster = new SoloCluster(1, 1, Shard.Settings.DEFAULT, _ -> (_, _) -> {});
@@ -69,6 +78,7 @@ class KnownBugsTest {
   }
 
   @Test
+  @KnownBug(number = 20, failsWith = "an equal list is found")
   void aListOfEnumsFindsAnEqualListThatHashesForItself() {
     var run = TestCluster.of(Comparisons.class).start("findsEqualList", new Comparisons.None());
 
