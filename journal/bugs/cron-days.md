@@ -24,3 +24,8 @@ A `W` names no day in a month that lacks its number. With five fields, a day fie
 ## Cost
 
 A stored schedule of those forms changes its days with the upgrade. A day that was left out since its last run counts as missed, so `--missed` may start it late.
+
+## Review
+
+A second tester stored `0 9 31 4,6 */2` with the old release. It has no date now, and the list of all triggers answered 503. Only a new definition is refused for that; a stored one has no `next`
+(`aStoredScheduleThatHasNoDateCanStillBeRead`).

@@ -10,7 +10,7 @@ Only the lane that saw the 401 dropped its token.
 
 ## Fix
 
-The home marks such a retry, and its sender replaces its token first, unless it has done so in the last 30 s.
+The home marks such a retry, and its sender replaces its token first, unless it has done so in the last second.
 
 ## Test
 
@@ -18,4 +18,8 @@ The home marks such a retry, and its sender replaces its token first, unless it 
 
 ## Cost
 
-At most one more fetch every 30 s for each lane. The mark is sent without waiting for a format, since it is never stored and an older node ignores it.
+At most one more fetch a second for each lane. The mark is sent without waiting for a format, since it is never stored and an older node ignores it.
+
+## Review
+
+A second tester revoked the tokens twice within the 30 s for which a token first counted as new. That is now one second, so both revocations and the change of sender would have to fall within it.

@@ -19,3 +19,7 @@ While earlier times wait, those that fall due during the current run are skipped
 ## Cost
 
 It needs format 8.
+
+## Review
+
+A second tester had a time fall between the last look and a run's end, where it joined those that wait. The schedule now also looks at each of its times (`aTimeJustBeforeALateRunEndsIsSkippedToo`).

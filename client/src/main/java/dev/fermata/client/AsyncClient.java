@@ -1,6 +1,5 @@
 package dev.fermata.client;
 
-import dev.fermata.client.json.Spellings;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.encode;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
 import dev.fermata.client.Snapshot.Row;
+import dev.fermata.client.json.Spellings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -103,7 +103,12 @@ public final class AsyncClient {
 
   /** Reads all tuples of one channel, as the channel's record. */
   public <T extends Record> CompletableFuture<List<Copies<T>>> read(Channel<T> channel) {
-    return Futures.map(read(Query.of(channel)), snapshot -> snapshot.results().get(0).stream().map(row -> new Copies<>(Spellings.read(channel, row.tuple()), row.count())).toList());
+    return Futures.map(
+        read(Query.of(channel)),
+        snapshot ->
+            snapshot.results().get(0).stream()
+                .map(row -> new Copies<>(Spellings.read(channel, row.tuple()), row.count()))
+                .toList());
   }
 
   /** Reads one page of a channel's committed changes. See {@link Client#changes}. */

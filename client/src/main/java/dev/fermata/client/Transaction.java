@@ -29,8 +29,8 @@ public final class Transaction {
 
   /**
    * Adds a take of so many copies of one tuple, from a channel that a program declares. A record
-   * that {@link Client#read(Channel)} has returned from there finds its tuple, however that is spelled. Any other
-   * is compared as the JSON that Java writes for it.
+   * that {@link Client#read(Channel)} has returned from there finds its tuple, however that is
+   * spelled. Any other is compared as the JSON that Java writes for it.
    */
   public <T extends Record> Transaction take(Channel<T> channel, T tuple, long count) {
     var stored = Spellings.storedFormOf(channel, tuple);
@@ -51,7 +51,10 @@ public final class Transaction {
     return this;
   }
 
-  /** Adds a put of so many copies of a tuple, on a channel that a program declares. A record that was read from there keeps the spelling by which it is taken. */
+  /**
+   * Adds a put of so many copies of a tuple, on a channel that a program declares. A record that
+   * was read from there keeps the spelling by which it is taken.
+   */
   public <T extends Record> Transaction put(Channel<T> channel, T tuple, long count) {
     var stored = Spellings.storedFormOf(channel, tuple);
     return put(channel.name(), channel.key(), stored == null ? tuple : stored, count);

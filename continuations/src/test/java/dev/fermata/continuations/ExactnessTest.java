@@ -135,18 +135,21 @@ class ExactnessTest {
     "((Object) new Object() { public String toString() { return null; } }).toString(), Text.scrub"
   })
   void theMessageForANullResultNamesWhatItAlwaysHas(String call, String named) {
-    var body = "try { return %s.length(); } catch (NullPointerException e) { return e.getMessage(); }";
+    var body =
+        "try { return %s.length(); } catch (NullPointerException e) { return e.getMessage(); }";
 
     assertThat(Source.start(MEMBERS, body.formatted(call)).finish().toString()).contains(named);
   }
 
   @Test
   void anOldWorkflowKeepsTheLocaleOfTheFormattersConstants() {
-    var body = "var f = java.time.format.DateTimeFormatter.ISO_DATE; host.take(); return f.getLocale().toString();";
+    var body =
+        "var f = java.time.format.DateTimeFormatter.ISO_DATE; host.take(); return f.getLocale().toString();";
     var program = Source.load(MEMBERS, body);
 
     assertThat(Edition.SECOND.run(() -> Run.straight(program, "run")))
-        .isEqualTo(new Step.Returned(java.time.format.DateTimeFormatter.ISO_DATE.getLocale().toString()));
+        .isEqualTo(
+            new Step.Returned(java.time.format.DateTimeFormatter.ISO_DATE.getLocale().toString()));
   }
 
   @Test

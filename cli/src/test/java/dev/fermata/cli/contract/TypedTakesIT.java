@@ -50,7 +50,9 @@ class TypedTakesIT {
     var seats = filled("typed-moved", Seat.class, SEAT);
     var sold = Channels.named("typed-sold", Seat.class).at("k");
     var seat = client.read(seats).getFirst().tuple();
-    client.transact("typed-copy", new Transaction().take(seats, seat, 1).put(seats, seat, 1).put(sold, seat, 1));
+    client.transact(
+        "typed-copy",
+        new Transaction().take(seats, seat, 1).put(seats, seat, 1).put(sold, seat, 1));
 
     assertThat(takes(sold, seat)).isTrue();
     assertThat(takes(seats, seat)).isTrue();

@@ -1,7 +1,7 @@
 package dev.fermata.client.json;
 
-import dev.fermata.api.Channel;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.api.Channel;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.Map;
@@ -38,7 +38,11 @@ public final class Spellings {
   /** The tuple of this channel from which this very record was read, if its own JSON misses it. */
   public static @Nullable JsonNode storedFormOf(Channel<?> channel, Record record) {
     var origin = STORED.get(new Key(record, null));
-    return origin != null && origin.channel.equals(channel.name()) && origin.key.equals(channel.key()) ? origin.tuple : null;
+    return origin != null
+            && origin.channel.equals(channel.name())
+            && origin.key.equals(channel.key())
+        ? origin.tuple
+        : null;
   }
 
   private static boolean isFoundAsWritten(Object record, JsonNode stored) {

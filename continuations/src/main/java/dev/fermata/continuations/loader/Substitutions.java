@@ -227,7 +227,10 @@ final class Substitutions {
 
   /** Leaves out the getters that may return null, whose name the JVM writes into its message. */
   private boolean mayHandOutACachedString(MethodInsnNode call) {
-    boolean mayBeNull = call.owner.equals("java/net/URI") ? call.name.startsWith("get") : call.name.equals("getCanonicalName");
+    boolean mayBeNull =
+        call.owner.equals("java/net/URI")
+            ? call.name.startsWith("get")
+            : call.name.equals("getCanonicalName");
     return call.desc.equals("()Ljava/lang/String;")
         && !mayBeNull
         && call.getOpcode() != INVOKESTATIC

@@ -1,6 +1,5 @@
 package dev.fermata.continuations.loader;
 
-import java.net.URI;
 import dev.fermata.continuations.Suspendable;
 import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
@@ -9,6 +8,7 @@ import dev.fermata.continuations.runtime.Halt;
 import java.io.Serializable;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -89,7 +89,8 @@ final class TrialRunner {
   /** What is left of bug 20: the parts of a URI, and a class's canonical name. */
   private static boolean hasReliableIdentity(Object value, Object[] all) {
     return !(value instanceof Threw)
-        && !(value instanceof String && Arrays.stream(all).anyMatch(it -> it instanceof URI || it instanceof Class));
+        && !(value instanceof String
+            && Arrays.stream(all).anyMatch(it -> it instanceof URI || it instanceof Class));
   }
 
   Object onSamples(String method, Object... arguments) {

@@ -43,18 +43,13 @@ record Schedule(
 
   static Schedule parse(JsonObject spec) {
     spec.allowOnly("kind", "type", "input", "cron", "zone", "overlap", "missed", "timeField");
-    var schedule =
-        new Schedule(
-            spec.text("type"),
-            spec.object("input").json(),
-            Timetable.parse(spec.text("cron"), zone(spec.has("zone") ? spec.text("zone") : "UTC")),
-            spec.choice("overlap", Overlap.SKIP),
-            spec.choice("missed", Missed.LATEST),
-            spec.optionalText("timeField"));
-    if (schedule.times.after(0) == Timetable.NEVER) {
-      throw new IllegalArgumentException("No date fits the cron expression.");
-    }
-    return schedule;
+    return new Schedule(
+        spec.text("type"),
+        spec.object("input").json(),
+        Timetable.parse(spec.text("cron"), zone(spec.has("zone") ? spec.text("zone") : "UTC")),
+        spec.choice("overlap", Overlap.SKIP),
+        spec.choice("missed", Missed.LATEST),
+        spec.optionalText("timeField"));
   }
 
   private static ZoneId zone(String name) {
@@ -96,6 +91,9 @@ record Schedule(
       markHandled(round, due);
     } else if (overlap == Overlap.SKIP && round.keepsSpans) {
       skipBehindThoseThatWait(round);
+      // The run may end before the next poll, and after the next time.
+      round.finish(Math.min(round.pollMillis(), times.after(round.nowMillis) - round.nowMillis));
+      return;
     }
     round.finish(round.pollMillis());
   }

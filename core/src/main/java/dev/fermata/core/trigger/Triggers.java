@@ -116,7 +116,11 @@ public final class Triggers {
       throw new IllegalArgumentException(
           "A trigger may have " + MAX_SPEC_BYTES + " bytes at most.");
     }
-    return TriggerSpec.parse(spec);
+    var parsed = TriggerSpec.parse(spec);
+    if (parsed instanceof Schedule schedule && schedule.times().after(0) == Timetable.NEVER) {
+      throw new IllegalArgumentException("No date fits the cron expression.");
+    }
+    return parsed;
   }
 
   private void define(
@@ -296,9 +300,10 @@ public final class Triggers {
     var json = describe(definition);
     json.fields().putAll(state.counts().fields());
     if (!definition.paused() && TriggerSpec.parse(definition.spec()) instanceof Schedule schedule) {
-      json.with(
-          "next",
-          Instant.ofEpochMilli(schedule.next(definition, state, loop.wallMillis())).toString());
+      long next = schedule.next(definition, state, loop.wallMillis());
+      if (next != Timetable.NEVER) {
+        json.with("next", Instant.ofEpochMilli(next).toString());
+      }
     }
     var shown = open.stream().limit(MAX_IDS_SHOWN).<Json>map(Json.Text::new).toList();
     return json.with("running", open.size())

@@ -2,8 +2,11 @@ package dev.fermata.core.trigger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.tuple.Json;
 import java.time.Instant;
 import java.time.ZoneId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,6 +67,15 @@ class TimetableTest {
       time = times.after(time);
       assertThat(Instant.ofEpochMilli(time)).hasToString("2027-" + day + "T09:00:00Z");
     }
+  }
+
+  /** An older release took the two day fields as alternatives, and so accepted it. */
+  @Test
+  void aStoredScheduleThatHasNoDateCanStillBeRead() {
+    var stored = "{'kind': 'schedule', 'type': 't', 'cron': '0 9 31 4,6 */2'}".replace('\'', '"');
+    var schedule = (Schedule) TriggerSpec.parse(Json.parse(ByteString.copyFromUtf8(stored)));
+
+    assertThat(schedule.times().after(0)).isEqualTo(Timetable.NEVER);
   }
 
   private static long millis(String time) {

@@ -24,8 +24,8 @@ final class AccessTokens {
   /** The backoff after a failed fetch, which keeps many calls from flooding a failing server. */
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 1_000;
 
-  /** Longer than the usual wait before a retry. */
-  private static final long COUNTS_AS_NEW_MILLIS = 30_000;
+  /** Bounds how often retries can make a lane fetch a token. */
+  private static final long COUNTS_AS_NEW_MILLIS = 1_000;
 
   private record Waiter(Consumer<String> granted, Consumer<String> failed) {}
 
@@ -82,7 +82,7 @@ final class AccessTokens {
 
   /**
    * For a call whose token was rejected, perhaps on another lane. The retries of many calls share
-   * one new token, since some servers revoke a token when they issue the next.
+   * one new token.
    */
   void replaceUnlessJustDone() {
     if (token != null && loop.millis() >= newUntil) {

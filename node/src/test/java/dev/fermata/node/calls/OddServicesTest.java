@@ -413,7 +413,8 @@ class OddServicesTest {
   }
 
   @Test
-  void aCallWhoseTokenWasRejectedElsewhereGetsANewOne(@TempDir Path dir) throws IOException {
+  void aCallWhoseTokenWasRejectedElsewhereGetsANewOne(@TempDir Path dir)
+      throws IOException, InterruptedException {
     var issued = new AtomicInteger();
     var url =
         serve(
@@ -431,13 +432,14 @@ class OddServicesTest {
 
     var sent = new ArrayList<String>();
     for (boolean rejected : List.of(false, true, true)) {
+      Thread.sleep(sent.size() == 2 ? 1_100 : 0);
       var http = HttpOptions.newBuilder().setNeedsNewToken(rejected).build();
       var post = new Post("odd", url, "any", "po-1", "key", "token", "", BODY, 0, http);
       var result = new CompletableFuture<Result>();
       loop.execute(() -> transport.send(post, result::complete));
       sent.add(((Responded) result.join()).body().toStringUtf8());
     }
-    assertThat(sent).containsExactly("Bearer t1", "Bearer t2", "Bearer t2");
+    assertThat(sent).containsExactly("Bearer t1", "Bearer t2", "Bearer t3");
   }
 
   @Test

@@ -63,6 +63,14 @@ final class Jobs {
     flow.sleep(Duration.ofSeconds(10));
   }
 
+  /** Ends between two of a trigger's polls. */
+  @Workflow
+  public static void hurry(Flow flow, Job job) {
+    long began = flow.now().toEpochMilli();
+    flow.sleep(Duration.ofSeconds(job.seconds()).minusMillis(100));
+    flow.put(DONE, new Done(job.name(), began, flow.now().toEpochMilli()));
+  }
+
   @Workflow
   public static void forward(Flow flow, Job job) {
     flow.put(Channels.named("forwarded", Job.class).at(""), job);

@@ -107,6 +107,24 @@ class TriggersTest {
     assertThat(tuples("jobs")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {12_100, 12_400, 12_700})
+  void aTimeJustBeforeALateRunEndsIsSkippedToo(int heldUpMillis) {
+    var spec = "{%s, 'cron': '* * * * * *', 'input': {'seconds': 2}}";
+    define(spec.formatted(SCHEDULE.replace("work", "hurry")));
+    cluster.scheduler().leap(heldUpMillis);
+    pass(Duration.ofSeconds(1));
+    long calm = now();
+    pass(Duration.ofSeconds(60));
+
+    assertThat(tuples("done")).hasSizeGreaterThan(20);
+    for (var run : tuples("done")) {
+      long due = Instant.parse(((Json.Text) run.at(List.of("name"))).value()).toEpochMilli();
+      long began = Long.parseLong(run.at(List.of("began")).canonical().toStringUtf8());
+      assertThat(due <= calm || began - due < 1_000).as("%s began on time", run).isTrue();
+    }
+  }
+
   @Test
   void aConsumerKeepsItsLimitThroughFailoversAndConsumesEachCopyOnce() {
     define("{" + CONSUMER + ", 'limit': 3}");

@@ -1,8 +1,8 @@
 package dev.fermata.verification.known;
 
-import java.net.URI;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
+import java.net.URI;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.util.AbstractList;

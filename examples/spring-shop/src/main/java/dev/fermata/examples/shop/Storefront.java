@@ -41,9 +41,7 @@ class Storefront {
 
   @PutMapping("/deliveries/{id}")
   void receive(@PathVariable String id, @RequestBody Delivery delivery) {
-    db.sql("replace into prices values (?, ?)")
-        .params(delivery.item(), delivery.price())
-        .update();
+    db.sql("replace into prices values (?, ?)").params(delivery.item(), delivery.price()).update();
     var stock = Checkout.STOCK.at(delivery.item());
     fermata.transact(id, new Transaction().put(stock, new Unit(), delivery.units()));
   }

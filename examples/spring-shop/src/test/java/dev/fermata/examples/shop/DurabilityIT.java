@@ -30,7 +30,8 @@ class DurabilityIT {
   private static final int CLIENTS = 12;
   private static final int CALLS_BETWEEN_KILLS = 500;
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Set<String> confirmed = ConcurrentHashMap.newKeySet();
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -42,7 +43,8 @@ class DurabilityIT {
     for (int kill = 1; kill <= KILLS; kill++) {
       int port = ShopIT.freePorts();
       var shop = start(port);
-      var clients = Stream.generate(() -> new Thread(() -> call(shop, port))).limit(CLIENTS).toList();
+      var clients =
+          Stream.generate(() -> new Thread(() -> call(shop, port))).limit(CLIENTS).toList();
       try {
         clients.forEach(Thread::start);
         while (confirmed.size() < kill * CALLS_BETWEEN_KILLS) {
@@ -64,7 +66,13 @@ class DurabilityIT {
   private Process start(int port) throws IOException {
     var java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     var shop =
-        new ProcessBuilder(java, "-Xmx400m", "-XX:TieredStopAtLevel=1", "-jar", "target/shop-app.jar", "--server.port=" + port);
+        new ProcessBuilder(
+            java,
+            "-Xmx400m",
+            "-XX:TieredStopAtLevel=1",
+            "-jar",
+            "target/shop-app.jar",
+            "--server.port=" + port);
     shop.environment().put("SHOP_DATA", scratch.toString());
     shop.environment().put("SHOP_SECRET", SECRET);
     return shop.redirectErrorStream(true).redirectOutput(scratch.resolve("log").toFile()).start();
@@ -76,7 +84,8 @@ class DurabilityIT {
       var operation = n % 2 == 0 ? "approve" : "invoice";
       var body = "{\"id\": \"w\", \"customer\": \"c" + n % 5 + "\", \"total\": 1}";
       var request =
-          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/fermata/shop/" + operation))
+          HttpRequest.newBuilder(
+                  URI.create("http://127.0.0.1:" + port + "/fermata/shop/" + operation))
               .headers("Authorization", "Bearer " + SECRET, "Content-Type", "application/json")
               .headers("Idempotency-Key", key, "Fermata-Workflow", "w", "Fermata-Reply-Token", "t")
               .timeout(Duration.ofSeconds(30))
@@ -98,7 +107,9 @@ class DurabilityIT {
     var url = settings.getProperty("spring.datasource.url");
     var keys = new HashSet<String>();
     var sql = "select call_key from approvals union select call_key from invoices";
-    try (var db = DriverManager.getConnection(url.replace("${SHOP_DATA:./shop-data}", scratch.toString()));
+    try (var db =
+            DriverManager.getConnection(
+                url.replace("${SHOP_DATA:./shop-data}", scratch.toString()));
         var statement = db.createStatement();
         var rows = statement.executeQuery(sql)) {
       while (rows.next()) {
