@@ -14,7 +14,7 @@ An operator's request said nothing of when it began. Each compared and set only 
 ## Fix
 
 A request carries a fencing token, its *stamp*: a position that the client takes before its first try (`Stamps`). What it changes records the stamp in the same commit, and refuses lower ones.
-So it does not matter whether a try waited in a socket, in a node or between nodes. A request that changes nothing records its stamp too, and so shuts out one that its client gave up.
+So it does not matter whether a try waited in a socket, in a node or between nodes. A request that finds nothing to change records its stamp too, and so shuts out one that its client gave up.
 
 | What changes | Where its stamp is |
 | --- | --- |
@@ -39,8 +39,12 @@ Their tests are in `LateRequestsTest` and `ClientTest`.
 
 ## What is left
 
+The first two are known issue 102, which `KnownLateRequestsTest` shows.
+
 - Until format 8 is on there are no stamps. Only the check of the connection helps then.
 - A plain HTTP request without a stamp still counts as new if the node reads it before it hears that the client has gone. Nothing in it shows its age.
+- All tries have one stamp, so a node's refusal of one does not shut out another. A plain HTTP client must draw the same conclusion as the Java client.
+  Likewise, if a migration's result for a workflow is `refused`, an earlier try that got no answer can still move it, should it pass the checks by then.
 - Founding, adding shards, the steps of a restore and `unsafe-trust-disk` carry none. No later request takes any of them back, so a late one has nothing to undo.
 
 ## Test

@@ -1,0 +1,56 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Position;
+import dev.fermata.memory.MemoryNode;
+import dev.fermata.verification.known.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/** An operator gives up making the cluster read-only, and ends that mode. Then the try arrives. */
+class KnownLateRequestsTest {
+  private static final String LATE = "the late try is refused";
+
+  private Fleet fleet = Fleet.founded(1, 1, 1, 1);
+
+  @Test
+  void aLateTryWithAStampUndoesNothing() {
+    assertUndoesNothing(stampFor(Stamps.NONE));
+  }
+
+  @Test
+  @KnownBug(number = 102, failsWith = LATE)
+  void norDoesOneWithout() {
+    assertUndoesNothing(Stamps.NONE);
+  }
+
+  @Test
+  @KnownBug(number = 102, failsWith = LATE)
+  void norOneInAClusterThatIsStillAtFormat7() {
+    fleet = new Fleet(1, 0);
+    fleet.add(MemoryNode.info("n1").toBuilder().setMaxFormat(7).build(), Fleet.peers("n1"));
+    assertThat(fleet.found("n1", 1, 1)).isInstanceOf(Outcome.Done.class);
+    fleet.awaitRest();
+
+    assertUndoesNothing(stampFor(Stamps.NONE));
+  }
+
+  private void assertUndoesNothing(Position carried) {
+    assertThat(setReadOnly(false, stampFor(Stamps.NONE))).isInstanceOf(Outcome.Done.class);
+
+    assertThat(setReadOnly(true, carried)).as(LATE).isEqualTo(Stamps.overtaken());
+  }
+
+  /** Does what the gateway does with a request whose connection is still open. */
+  private Outcome<Boolean> setReadOnly(boolean readOnly, Position carried) {
+    var stamp = stampFor(carried);
+    return fleet.await(then -> fleet.admin("n1").setReadOnly(readOnly, stamp, then));
+  }
+
+  private Position stampFor(Position carried) {
+    Outcome<Position> outcome = fleet.await(then -> fleet.admin("n1").stamp(carried, then));
+    return ((Outcome.Done<Position>) outcome).value();
+  }
+}
