@@ -33,6 +33,16 @@ final class Catalogue {
     return found;
   }
 
+  /** Needs an index for each of 24 further traits. */
+  @Workflow
+  static long byOtherTraits(Flow flow, Many values) {
+    long found = 0;
+    for (int i = 0; i < 24 * values.count(); i++) {
+      found += flow.count(ARTICLES.where("traits.u" + i % 24, i));
+    }
+    return found;
+  }
+
   @Workflow
   static long byNumbers(Flow flow, Many numbers) {
     long found = 0;

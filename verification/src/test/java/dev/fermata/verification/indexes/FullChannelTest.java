@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.indexes.Catalogue.Many;
+import dev.fermata.verification.known.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A workflow does not abort because others have taken a channel's indexes. */
@@ -16,6 +17,17 @@ class FullChannelTest {
   @Test
   void smallCountsCommitWhateverOthersHaveMatchedOn() {
     countAfterMatchesOn(24);
+  }
+
+  @Test
+  @KnownBug(number = 95, failsWith = "too-costly")
+  void smallCountsCommitWhileOthersUseAllExtraIndexes() {
+    var cluster = TestCluster.of(Catalogue.class);
+    assertThat(cluster.start("fill", new Many(1_000)).result(Long.class)).isEqualTo(1_000);
+    assertThat(cluster.start("byTraits", new Many(24)).result(Long.class)).isZero();
+    assertThat(cluster.start("byOtherTraits", new Many(2)).result(Long.class)).isZero();
+
+    assertThat(cluster.start("byNumbers", new Many(33)).result(Long.class)).isZero();
   }
 
   private static void countAfterMatchesOn(int fields) {

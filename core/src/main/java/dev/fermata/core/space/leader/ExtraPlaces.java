@@ -74,7 +74,7 @@ final class ExtraPlaces {
     return place < 0 ? null : field.toBuilder().setExtraPlace(place).build();
   }
 
-  /** Runs the task after a pause, in which a lease may end. */
+  /** Runs the task after a pause. */
   void later(Runnable task) {
     deadlines.after(deadlines.timings().shard().overloadPauseMillis, task);
   }

@@ -213,10 +213,7 @@ final class Indexer {
         }
       }
       var extras = extraFields.values().stream().flatMap(Set::stream).toList();
-      if (!extras.isEmpty() && !hasTurn && counterTurns.wouldWait(patterns)) {
-        // It must not renew a lease, for whose end the request that has the turn may be waiting.
-        awaitTurn(extras.getFirst().getChannel());
-      } else if (counted.values().stream().flatMap(List::stream).allMatch(channels::hasCounter)
+      if (counted.values().stream().flatMap(List::stream).allMatch(channels::hasCounter)
           && extras.stream().allMatch(extraPlaces::isIndexed)) {
         extras.forEach(field -> extraPlaces.lease(field, queuedMillis));
         finish(task);
@@ -240,7 +237,7 @@ final class Indexer {
 
     /**
      * Notes the extra indexes that the pattern relies on. Returns false if it must wait for one,
-     * after which it proceeds again.
+     * after which it proceeds again, or if it was refused.
      */
     private boolean hasExtraIndexes(Pattern pattern) {
       for (var field : channels.fieldsWithoutRoom(pattern)) {
@@ -256,9 +253,12 @@ final class Indexer {
       return true;
     }
 
+    /** Never waits for a lease to end, since its holder and all counts would queue behind it. */
     private void buildExtra(@Nullable ExtendIndex step) {
       var build = step == null ? null : build(() -> channels.lacksExtraIndex(step) ? step : null);
-      if (build == null) {
+      if (step == null) {
+        finish(tooCostly);
+      } else if (build == null) {
         extraPlaces.later(this::proceed);
       } else {
         build.waiting.add(this::proceed);

@@ -33,21 +33,16 @@ class ExtraIndexesTest {
     awaitAnswers(1);
   }
 
+  /** Waiting for a place, with the channel's turn, kept the holders from using theirs. */
   @Test
-  void moreRequestsThanThereArePlacesAllEndThoughOthersKeepAsking() {
-    for (int field = 0; field < FIELDS; field++) {
-      check(counts(field));
-    }
-    rig.loop.runUntil(() -> answers.size() >= ExtraIndex.PLACES, 60_000);
-    for (int second = 0; second < 120 && answers.size() < FIELDS; second++) {
-      for (int field = 0; field < ExtraIndex.PLACES; field++) {
-        rig.snapshots.check(counts(field), (_, _) -> {}, () -> {});
-      }
-      rig.loop.runFor(1_000);
-    }
+  void noRequestWaitsForALease() {
+    takeAllPlaces();
 
-    assertThat(answers).hasSize(FIELDS).containsOnly("0 stale");
-    assertThat(extraFields()).hasSize(ExtraIndex.PLACES);
+    check(counts(ExtraIndex.PLACES));
+    check(counts(0));
+    rig.loop.runFor(rig.loop.timings().shard().heldUpReadMillis);
+
+    assertThat(answers).containsExactlyInAnyOrder("too costly", "0 stale");
   }
 
   @Test
@@ -59,6 +54,9 @@ class ExtraIndexesTest {
     rig.loop.runFor(rig.loop.timings().shard().heldUpReadMillis);
     assertThat(extraFields()).isEqualTo(before);
 
+    answers.clear();
+    awaitTheEndOfAllLeases();
+    check(counts(ExtraIndex.PLACES));
     awaitAnswers(1);
     assertThat(extraFields()).isNotEqualTo(before);
   }
@@ -66,6 +64,7 @@ class ExtraIndexesTest {
   @Test
   void aReplacementOutlivesChangesAndAFailoverAndLeavesNoEntryBehind() {
     takeAllPlaces();
+    awaitTheEndOfAllLeases();
     check(counts(ExtraIndex.PLACES));
     rig.runUntil(() -> !rig.space(0).channels.extraIndexes(CHANNEL).getFirst().isComplete());
     rig.failOver(0);
@@ -117,6 +116,10 @@ class ExtraIndexesTest {
     check(
         IntStream.range(0, ExtraIndex.PLACES).boxed().flatMap(it -> counts(it).stream()).toList());
     awaitAnswers(1);
+  }
+
+  private void awaitTheEndOfAllLeases() {
+    rig.loop.runFor(3 * rig.loop.timings().shard().heldUpReadMillis);
   }
 
   private void change(Delta delta) {
