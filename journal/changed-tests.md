@@ -173,7 +173,10 @@ to `ShiftedDrawsTest`, `RewindsTest` and `OldAnswerOrderTest`. The last of these
 | --- | --- | --- |
 | `ResumingTest.anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed`, the case `hoardNoise` ([bug 63](bugs/63-replay-from-zero.md)) | It demanded a pause for a workflow's size, which was the bug. It has moved to the test that demands a commit and a bounded replay after a failover. | Not reviewed. |
 | `KnownBugsTest.aLongWorkflowCommitsByItselfHoweverMuchItHolds` (bug 63) | It passes now, and `ResumingTest` demands the same for 11 MB and for 65 MiB. Its successor shows what is left: the replay of a workflow that holds 65 MiB. | Not reviewed. |
-| `OddServicesTest.aConnectionThatTakesNoMoreBytesIsClosed` ([the bug](bugs/busy-service-loses-a-call.md)) | A shut window stood in for lost packets, and so the test demanded the bug. The server now really drops them, at once or after its window has filled. The request, the verdict and the limit of 30 s are the same. | Not reviewed. |
+| `OddServicesTest.aConnectionThatTakesNoMoreBytesIsClosed` ([the bug](bugs/busy-service-loses-a-call.md)) | A shut window stood in for lost packets, and so the test demanded the bug. The server now really drops them, at once or after its window has filled. The request, the verdict and the limit of 30 s are the same. | **Right**, by reading. The limit holds only if the loss begins early, which is a cost of the fix. |
 
 `AllowlistTest` compared the identity of every string for the short time that [bug 20](bugs/20-resumed-programs-differ.md#what-is-left) seemed fixed. With two attempts undone, it leaves out strings beside a `URI` or a class, and `ExactnessTest` has lost three rows.
 Both bugs have a test that is expected to fail, and `AllowlistTest` is still stricter than before the attempts. Nobody else has reviewed this.
+
+`ExtraIndexesTest` demanded that 30 requests share 24 places by waiting, which [hung real nodes](bugs/95-indexes-are-never-given-up.md#review) and was undone. That demand is now a test of `FullChannelTest`
+that is expected to fail, and two other cases let the leases end before they ask for a place. Nobody else has reviewed this.

@@ -17,7 +17,7 @@ as for [counters](56-counters-evict-each-other.md), builds its indexes there, an
 
 - The leader chooses the place, and the choice is in the log. An old index is cleared in slices, as it was built, and serves no match from the first slice on.
 - A request leases the extra indexes that it relies on, since it may be judged seconds later. Without them it would scan the channel once for each claim, in one task.
-- While a request has the turn, no other renews a lease. So it waits for at most one, and never replaces an index that it needs itself.
+- A request never replaces an index that it needs itself. If all others are leased, it is refused as before. That is what is left of the bug.
 
 The first 24 indexes are still kept for good. Giving those up was rejected: it could take the index of a busy field away, and only a request that is too costly would bring it back.
 
@@ -27,10 +27,12 @@ The first 24 indexes are still kept for good. Giving those up was rejected: it c
 
 ## Cost
 
-A channel can have 56 indexes in place of 32, and each change updates them all. If all 24 extra ones are in use, a request that needs another waits for 8 s, or for as long as a contender that relies on one may queue.
-Meanwhile the others that rely on extra indexes wait behind it. The first workflow on a further field still scans for each of its matches, since the index is built only for its check.
+A channel can have 56 indexes in place of 32, and each change updates them all. The first workflow on a further field still scans for each of its matches, since the index is built only for its check.
 Until format 8 is on, the workflow aborts as before. The simulation's programs match on too few fields to reach any of this.
 
 ## Review
 
 A second reviewer proved it from a suspicion of the outside review.
+
+A tester of the fix found that it hung. A request waited for a lease to end while it had the turn, so the lease's holder could not prepare, and both began again. Eight workflows had not ended after 130 s,
+and a single count took 52 s behind them. That was worse than the bug, so the waiting was undone (`ExtraIndexesTest.noRequestWaitsForALease`).

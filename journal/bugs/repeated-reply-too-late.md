@@ -19,3 +19,8 @@ A workflow keeps a digest of each posted answer for as long as its outcome, and 
 ## Cost
 
 Eight bytes in the outcome for each posted answer, from format 8 on.
+
+## Review
+
+A second tester found the receipts kept after a purge, a restart and a restore. But a post that only repeats the call's own response leaves none (known issue 103).
+The workflow is usually archived by then, and an archived record is never written again. Left to try: a receipt under a key of its own.

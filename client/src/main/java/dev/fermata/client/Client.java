@@ -138,7 +138,10 @@ public final class Client implements AutoCloseable {
     return block(async.transact(id, transaction));
   }
 
-  /** Reads all that the queries match, page after page, from one snapshot. */
+  /**
+   * Reads all that the queries match, page after page, from one snapshot. It is refused with 410 if
+   * that outlasts the snapshot, which is kept for at least 30 s.
+   */
   public Snapshot read(Query... queries) {
     return block(async.read(queries));
   }
