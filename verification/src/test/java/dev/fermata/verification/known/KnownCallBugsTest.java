@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.api.Flow;
-import dev.fermata.api.Operation;
-import dev.fermata.api.Workflow;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.port.CallTransport;
@@ -33,17 +30,6 @@ import org.junit.jupiter.api.Test;
 /** The README's known issues of calls to services. */
 class KnownCallBugsTest {
   private static final ByteString EMPTY = ByteString.copyFrom("{}", UTF_8);
-
-  static final class Asking {
-    record None() {}
-
-    private Asking() {}
-
-    @Workflow
-    static None ask(Flow flow, None none) {
-      return flow.call(Operation.<None, None>of("desk", "ask", None.class), none);
-    }
-  }
 
   @Test
   @KnownBug(number = 103, failsWith = "the repeat of an acknowledged post")
