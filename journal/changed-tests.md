@@ -154,9 +154,9 @@ version was never committed, the one that stands was judged against the design a
 | `ColdStartTest`, `MemoryBudgetTest` and `ScriptedCluster` ([bug 73](bugs/73-cold-cluster-stays-overloaded.md); no check was changed) | The first is moved from `KnownClusterBugsTest`, without its mark. A helper of the second is more general, and the third counts bytes. | **As strict.** No assertion was removed. Judged by reading. |
 | `LoneVoterTest`, the two cases in which a drained node or one without storage was not waited for ([bug 5](bugs/05-old-disk-of-a-lone-voter.md)) | They demanded a lead in a state that cannot be told from that of an old disk, which was the bug. Now the voter must name the node and wait, must lead once it is trusted, and must lead unattended once the node has left the view and the seeds. | **Right,** judged by reading. The old expectation was the bug, and both ways out of the wait are demanded. |
 | The simulation's `Operator` ([bug 5](bugs/05-old-disk-of-a-lone-voter.md); no check was changed) | It trusts the disk of a lone control voter, as the runbook says, if every node that the voter still waits for was switched off for good. A wait for any other node still fails the run. | **Weaker for progress in that one case,** which is the recorded cost of the fix. Judged by reading. The checks of safety are unchanged, and only a disk that has its data is trusted. |
-| `LoneVoterTest`, the two cases of a shard that moved away and back ([bug 5](bugs/05-old-disk-of-a-lone-voter.md); no check was changed) | They pass now, and lose their marks as known bugs. The steps of the first moved into a method that other cases share. | Not reviewed. |
+| `LoneVoterTest`, the two cases of a shard that moved away and back ([bug 5](bugs/05-old-disk-of-a-lone-voter.md); no check was changed) | They pass now, and lose their marks as known bugs. The steps of the first moved into a method that other cases share. | **As strict,** judged by a second reader, by reading. The shared method has the same steps, limit and assertion. |
 | `StateRepairTest.aLeaderWhoseReadFailsStepsDownAndIsRepaired` ([bug 66](bugs/66-damage-on-each-replica.md)) | It looked after 100 ms whether the replica led, by when it can be repaired and rightly elected again. The copy is now held back, and the replica must not lead at that time, nor for five more seconds. | **Stricter,** judged by reading. It looks five seconds longer, and still demands the repair. |
-| `DamagedFilesTest` and `KnownBugsIT` ([bug 53](bugs/53-damage-ends-the-node.md), [bug 66](bugs/66-damage-on-each-replica.md); neither had failed) | The first harms files in place, cuts a log within its records, and demands a report. The second is now `ReproductionsIT`, and its script must pass. | **The first is stricter,** judged by reading: a report, one more harm, and a running node. The second lost only its mark and its name, and nobody else has read that. |
+| `DamagedFilesTest` and `KnownBugsIT` ([bug 53](bugs/53-damage-ends-the-node.md), [bug 66](bugs/66-damage-on-each-replica.md); neither had failed) | The first harms files in place, cuts a log within its records, and demands a report. The second is now `ReproductionsIT`, and its script must pass. | **The first is stricter,** judged by reading: a report, one more harm, and a running node. So is the second, judged by another reader: it lost only its mark and its name, and its script is unchanged. |
 
 ## Rewinds, with format 8
 
@@ -176,7 +176,22 @@ to `ShiftedDrawsTest`, `RewindsTest` and `OldAnswerOrderTest`. The last of these
 | `OddServicesTest.aConnectionThatTakesNoMoreBytesIsClosed` ([the bug](bugs/busy-service-loses-a-call.md)) | A shut window stood in for lost packets, and so the test demanded the bug. The server now really drops them, at once or after its window has filled. The request, the verdict and the limit of 30 s are the same. | **Right**, by reading. The limit holds only if the loss begins early, which is a cost of the fix. |
 
 `AllowlistTest` compared the identity of every string for the short time that [bug 20](bugs/20-resumed-programs-differ.md#what-is-left) seemed fixed. With two attempts undone, it leaves out strings beside a `URI` or a class, and `ExactnessTest` has lost three rows.
-Both bugs have a test that is expected to fail, and `AllowlistTest` is still stricter than before the attempts. Nobody else has reviewed this.
+Both bugs have a test that is expected to fail, and `AllowlistTest` is still stricter than before the attempts.
+A second reader agrees, by reading: all that it leaves out now was left out at f2a0edac too, and `ExactnessTest` has every row that it had then. No test shows the case of a class's canonical name.
 
 `ExtraIndexesTest` demanded that 30 requests share 24 places by waiting, which [hung real nodes](bugs/95-indexes-are-never-given-up.md#review) and was undone. That demand is now a test of `FullChannelTest`
 that is expected to fail, and two other cases let the leases end before they ask for a place. Nobody else has reviewed this.
+
+## A second reading of all changes since f2a0edac
+
+Someone who wrote none of them read every change to an existing test, up to eae9081e. Tests that are not named here or above only gained cases or helpers.
+
+| Test | Change | Review |
+| --- | --- | --- |
+| `KnownRewindBugsTest`, the two cases of [bug 1](bugs/01-rewind-repeats-a-call.md) | Both gave way to cases of what is left. | **As strict.** `ShiftedDrawsTest` has both: "first apart" must be paid once, and `aRepeatThatCannotBeAvoidedWaitsForAnOperator` is no longer skipped with checkpoints. The old case allowed that pause too. |
+| `KnownValueBugsTest`, the two cases of [bug 28](bugs/28-equal-tuple-not-matched.md) | They demanded a count of one. `AlteredValuesTest` demands an exception for them, and a new case shows the silent miss. | **Was weaker; restored.** An exception is better than a wrong count, but it is not the promised match. Both are back, and are expected to fail with it. |
+| `ExtraIndexesTest.moreRequestsThanThereArePlacesAllEndThoughOthersKeepAsking` ([bug 95](bugs/95-indexes-are-never-given-up.md)) | It was replaced by `noRequestWaitsForALease`, when waiting for a place was undone. | **Was weaker; restored in part.** It again demands that all 30 requests end, and that 24 succeed. That the others may be refused is the open bug, which `FullChannelTest` shows. |
+| `ExtraIndexesTest`, two cases that replace an index | They first let the leases end. | **Weaker for the same cause:** a request no longer waits for that by itself. Their assertions are the same. |
+| `ReproductionsIT`, `KnownBugsTest`, `KnownClusterBugsTest`, `NewcomerTest`, `StuckCommitsTest` and `FullChannelTest` | Cases of bugs 20, 22, 66, 71, 84, 95 and 96 lost their marks, and some steps moved into shared methods. | **Stricter.** They must pass now, with the same steps and limits. |
+| `PlacementTest`, `MemoryBudgetTest` and `ShopIT` | Helpers are more general. | **The same** for the older cases. |
+| The planted `migration-ignores-open-calls`, `new-leader-forgets-timers` and `scrub-is-ignored` | They were made again on the new code. | **The same mistakes.** All patches apply. They were not run. |

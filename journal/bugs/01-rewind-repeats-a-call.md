@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A purchase forked a quote for each supplier, and then a payment. A supplier was added during the approval. The card was charged twice
 under two keys, and the approver was asked again. No node failed.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review and the first independent check both found it.
+
 After an outage that outlasted the outcome's retention, one id had two commits. With `--outcome-retention-bytes`, two minutes were enough.
 In the simulation's seed 9338080, a deposed leader's start arrived after the purge.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A node was drained during a resharding, and switched off once the command had returned. Shards were then split onto it, and 13 of 200
 acknowledged puts were gone.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 With `LANG=fa_IR.UTF-8`, every node came back from a clean restart with "its disk is empty". The files were there, under names such as `۰۰۰۰۰۰۰۰۰۰۰۱-7812….log`.
 
 ## Cause

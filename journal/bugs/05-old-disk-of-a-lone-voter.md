@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The first independent check found it.
+
 A cluster with one replica a shard moved from n1 to other nodes. n1 then rebooted on a copy of its disk from before, while the others were frozen.
 It answered reads from the copy, and acknowledged puts. When it heard of the move, it deleted them.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 With one replica, one flipped bit in the newest table left 0 of 71 MB after a start, and nothing was set aside.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A workflow put order lines, read them back, and charged the sum. A fix changed a line. The migration was accepted without `--allow-repeats`,
 and the card was charged the old sum and then the new one.
 

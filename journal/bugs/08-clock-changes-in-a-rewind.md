@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A workflow read the clock, was paused on a failure, and was migrated. It charged with that time in the request, was rewound, and charged again with a later time.
 
 ## Cause

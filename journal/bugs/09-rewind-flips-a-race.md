@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 An answer came within milliseconds of a timer. The workflow told a service "approved", and after an unrelated rewind "too late".
 
 ## Cause
@@ -24,7 +26,7 @@ A fourth: the previous version had already stored the wrong order. A replay now 
 A fifth: after 64 reads in a row, a loser got its turn though the winner was still reading its way to its call. While calls are cut off, a run may now read 20,000 times more before that.
 
 A tester of the workflows found that the third fix went too far. A watcher that its parent had cancelled ignored a withdrawal that came during the parent's new call, and the order was shipped.
-Such a match now looks once. If it finds nothing, it is an ordinary wait again, and gets a tuple that comes later (`ChangedOrdersTest`). One that had lost to a sibling or to a timer still waits for its winner.
+Such a match now looks once. If it finds nothing, it is an ordinary wait again, and gets a tuple that comes later (`ChangedOrdersTest`). One that had lost to a sibling or to a timer still waits for its winner. This reopens one race, which is [bug 107](107-cancelled-watcher-wins.md).
 
 ## Test
 

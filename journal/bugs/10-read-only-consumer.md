@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A consumer's type was deployed again with `readOnly = true`. One tuple then gave over 200 commits in 10 s, and stayed.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A workflow that threw an `InternalError`, a tuple or an input whose constructor threw an `Error`, and an `assert` in a comparator each ended the node.
 The workflow was durable, so it ended the next node too, and again after each restart.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A program passed `"GET "` to the constructor of `Operation.Options`. Each node that was given the keyed call exited, again after each restart.
 Over HTTP/1.1 the text went into the request line unchecked.
 

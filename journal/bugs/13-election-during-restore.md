@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A shard's leader was killed between two pieces of a restore. Both other nodes exited with "a stored record is missing", and again at each start.
 
 ## Cause

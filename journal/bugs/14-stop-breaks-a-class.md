@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Workflows that made 129 MB of garbage were stopped. Later ones on that node aborted with "Could not initialize class java.math.MutableBigInteger".
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Somebody without a certificate opened more connections than the node had descriptors. Its next file could not be opened, which it took for a failed disk.
 
 ## Cause

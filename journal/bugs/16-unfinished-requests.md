@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A client without a token began 180,000 requests with 230 tiny headers each. Every node ran out of heap.
 
 ## Cause

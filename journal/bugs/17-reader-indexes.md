@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Reads that matched on fields with names of 1 MB filled the heap of every replica. After a restart, an ordinary read did it again.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 The user `nobody` made `/dev/shm/fermata-root` before the node started, with a link in it. The node overwrote the private file that the link named. Cutting the marks short then ended the node.
 
 ## Cause

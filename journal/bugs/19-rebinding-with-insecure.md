@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A node with `--insecure` answered a deploy whose `Host` and `Origin` were `evil.example`, as a browser sends them after DNS rebinding.
 
 ## Cause

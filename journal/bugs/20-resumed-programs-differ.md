@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 After a checkpoint is restored, a `TreeSet` in which two elements have come to tie loses one, a `singletonList` cannot be sorted, `== Instant.MAX` is false,
 a loop over an `EnumSet` that swaps a member skips one, and a `ParseException` has lost its offset. With no checkpoint, `Pattern.namedGroups()`, `ZoneId.SHORT_IDS` and
 `super.toString()` differ between JVMs, so a call that contains them is made again under another key.

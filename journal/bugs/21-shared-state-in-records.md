@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A program with the constant `new Is.Equal(new int[1])` is accepted. Its second workflow sees what the first wrote into that array.
 
 ## Cause

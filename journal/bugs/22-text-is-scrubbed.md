@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 `String.format("[%s@%d]", "B", 120)` gives `[B]`, and `List.of("B@abc.de").toString()` gives `[B.de]`.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review and the first independent check both found it.
+
 A node that had been frozen or cut off sent its queued calls ten seconds after their workflow had committed, and once calls after their program was told `LOST`.
 The kernel of a killed node went on sending what was in its connections.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 After a rewind, a wait of 8 s for another tuple ended in 0.08 s. So did a sleep between two new calls.
 
 ## Cause
@@ -42,6 +44,6 @@ A second reviewer then found that entries, joiners and exceptions still looked a
 ## What is left
 
 In a loop in one branch, an item that takes another's place keeps its sleep. That is the very history of a request that has changed after the same sleep, which must not be slept twice (`theSameSleepIsNotSleptTwice`).
-So it is if the old item's call had not been made yet. The documents say so. A call whose timeout alone has changed is the same call, and keeps its first timeout.
+So it is if the old item's call had not been made yet. That is [bug 106](106-new-item-inherits-a-sleep.md). A call whose timeout alone has changed keeps its first timeout, which is [bug 105](105-call-keeps-its-first-timeout.md).
 
 A workflow that took notes under format 7 keeps that format's hashes of items. With new ones, the upgrade itself would rename its forks and start its timers again. `KnownRewindBugsTest` shows it, and is expected to fail.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A keyed call lost a race and was cancelled. After a rewind it was needed, failed at once as `LOST`, and the purchase aborted.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 The first page came from the old cluster, and showed the debit of a transfer made after the backup. The second came from the restored cluster,
 under the same position, and lacked the credit.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 One backup was restored twice, and the second copy was then replaced by its own backup. A reader of the first copy got 200 and the other
 history's changes, in every second try. After a return to an older backup, a reader got 400 where 410 is promised.
 

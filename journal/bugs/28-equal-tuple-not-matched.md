@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A client wrote `{"at": "2027-03-01T12:00:00Z"}`. A workflow read it, and then counted no tuple with that `OffsetDateTime`, none with
 its empty `Optional`, and none that was `exactly` it. A take would have waited for ever.
 

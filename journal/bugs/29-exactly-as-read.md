@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 After puts of the prices 10.50 and 10.500, a read showed two of `{"price": 10.5}`. A take of `exactly` that was `no-match`, and `absent` of it committed.
 
 ## Cause

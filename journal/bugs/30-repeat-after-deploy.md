@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 After a deploy whose input has one more field, the very same request got 400, though its workflow had committed.
 
 ## Cause

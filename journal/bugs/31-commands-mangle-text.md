@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Under `LC_ALL=C`, `put people Müller` committed under another key, and `read --json` printed `Z?rich`. `put handles @@x` committed under `@x`.
 `changes >/dev/full` exited with 0, and named a position to go on from.
 

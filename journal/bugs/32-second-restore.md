@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 `restore` was run again on a cluster that had been restored from that backup, and had changed since. It printed "is restored" and exited with 0.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A restore was interrupted for 45 s. A timer with 32 s left at the backup fired within 2 s of the restore's end.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A follower was restarted cleanly while the cluster was read-only. Afterwards 21 of 60 workflows aborted with `lost`, and the service had got none of those calls.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A regular expression on 3,000 characters halted its workflow on a cold node and passed on a warm one, so a failover aborted the workflow.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A workflow with a `TreeSet` whose comparator could no longer compare one element, and one with a `headMap` in a cycle, aborted as `internal-error`,
 but only if they ran long enough for a checkpoint.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Seven open requests of 1 MB aborted if a checkpoint was due, and so did one `readAll` of 7 MB. A read-only report aborted on one match of 13 MB.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Forty counts over 120 tuples of 38 bytes aborted as `too-costly`, because their channel had once held a tuple of 200 kB.
 
 ## Cause

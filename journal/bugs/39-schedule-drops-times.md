@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 With `--overlap wait` and `--missed all`, a change of the input dropped ten waiting times.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A journal was exported through a URL with a host of 2,100 letters, and the log had the path `/`.
 
 ## Cause

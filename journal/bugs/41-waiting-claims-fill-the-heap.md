@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Each workflow takes a document of 400 KB, and waits for an approval. With some 2,300 waiting on a heap of 1 GB, and no client, all three nodes ran out of memory in turn.
 
 ## Cause

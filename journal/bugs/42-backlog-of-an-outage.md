@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Workflows that each put 30 KB on a shard that is down are all accepted. At about 30,700 on a heap of 1 GB their healthy home exited, and again after its restart.
 
 ## Cause

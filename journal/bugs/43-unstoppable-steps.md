@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A loop that logged a large list, and a `removeAll` inside `AtomicReference.updateAndGet`, each held a lane for 10 s and then ended two nodes.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 After 150 s away, the node began to copy all its shards, filled its disk and exited with 74. Each start swept the half copies and began them all again.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 2,500 workflows with an input of 500 KB sleep on a heap of 1 GB. One client asks for their statuses, and the leader exits after about 2,000. Timers that fall due together do the same.
 
 ## Cause

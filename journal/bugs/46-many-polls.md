@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 60,000 polls for a result of 1 MB stopped a node for 35 s, and 5,000 on connections of their own used up its direct memory. 300,000 polls with long URLs filled its heap.
 
 ## Cause

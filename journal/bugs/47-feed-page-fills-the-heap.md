@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 64 shards each got one commit of 100,000 tuples. One `GET /v1/changes` then ended a node whose heap was 1,600 MB. The read role was enough.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 1,000 workflows each fetch 7 answers of 1 MB from a service that takes 10 s. The leader ran out of a heap of 3 GB.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 1,500 workflows wake, and each starts four successors of 1 MB. The leader ran out of a heap of 3 GB. The same bytes as puts did no harm.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Workflows that each keep 900 KB while they sleep start at 200 a second. After some 6,000 the leader ran out of a heap of 3 GB.
 
 ## Cause

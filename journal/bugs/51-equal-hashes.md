@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Nine reads of 10,000 tuples with one hash stopped commits for 12 to 27 s.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 The node used a whole core, logged nothing and never listened.
 
 ## Cause

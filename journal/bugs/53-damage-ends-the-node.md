@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A node exited with 74, or never started: after a MANIFEST went missing under `LANG=de_DE`, with a bad sector in a MANIFEST, after a state's folder had vanished, and after an old copy was unpacked over its folder.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 After a put with a field name of 60,000 characters, the client, the commands and the mirror could read neither that channel nor its feed.
 
 ## Cause

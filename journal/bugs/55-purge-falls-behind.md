@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 With `--journal-retention-bytes 20M` and 600 results of 33 KB a second, one shard kept 541 MB after a minute.
 
 ## Cause

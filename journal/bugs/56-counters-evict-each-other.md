@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Ten transactions with eight `absent` conditions each, on one large channel, never ended. Their holds on another shard stayed, so reads got 503 and backups failed.
 
 ## Cause

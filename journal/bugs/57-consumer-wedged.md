@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 After a tuple whose failure quoted an emoji, or after 200 keys of control characters, nothing more was consumed, and `lastError` was empty.
 
 ## Cause

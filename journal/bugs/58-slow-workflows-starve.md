@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Beside 20 small commits a second, a `takeAll` of 40,000 tuples had not ended after 60 s. A workflow that computed for half a second was paused as a runaway, when its lost tries added up.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Beside 1,200 puts a second, `absent` on that channel was rewound a thousand times, and its client got 503 in place of `no-match`.
 
 ## Cause

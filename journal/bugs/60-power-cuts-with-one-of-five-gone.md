@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 One of five replicas was gone for good. Another had a power cut 40 s later, and a third 30 s after that. The shard then waited for an operator.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review and the first independent check both found it.
+
 1. One node was down for 30 s under load, and returned. A second was lost while the first caught up.
 2. One node was down for 35 s. Then a second was lost, and only then did the first return.
 

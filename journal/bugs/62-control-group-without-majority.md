@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Three of seven nodes were lost, and each shard lost at most one replica. They were three of the control group's five, and no read or commit was answered.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The first independent check found it.
+
 A workflow with 40,000 recorded matches replays them all after a failover. Its result is right, and its status has a warning.
 
 ## Cause

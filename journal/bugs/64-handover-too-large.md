@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 Rewinds left 42 requests of 1 MB open. After a restart, the response that gave them to a new sender was dropped again and again.
 
 ## Cause

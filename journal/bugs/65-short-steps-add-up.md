@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A workflow whose steps each took 0.3 s was paused after 58 of them, though a step may take 15 s.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A different tuple was damaged on each replica. Once all three had been read, nothing on the shard could be read or committed.
 
 ## Cause

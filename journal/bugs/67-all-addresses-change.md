@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 After a power cut three nodes came back at new addresses, with two of them as seeds. Nothing could be read, and a node said that another
 machine was up under its id.
 

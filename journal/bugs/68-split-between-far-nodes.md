@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 With round trips of 80 ms and 20 transactions a second, a split was put off 25 times in 90 s. Backups are refused meanwhile.
 
 ## Cause

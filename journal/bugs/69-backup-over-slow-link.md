@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 With 64 shards and 0.8 MB/s, every try ended after a minute with "its image is gone".
 
 ## Cause

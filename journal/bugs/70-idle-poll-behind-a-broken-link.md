@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The simulation found it.
+
 Seed 9088847 at `ed741bd2`: a node's poll at a shard stayed open for as long as nothing changed. It has not shown on real nodes.
 
 ## Cause

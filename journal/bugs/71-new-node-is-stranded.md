@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The simulation found it.
+
 Seed 9130921 at `ed741bd2`: a new node got a view from the cluster's only member, and their link broke before it was admitted. That member was drained, and the new node never joined. It holds no data. It has not shown on real nodes.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The simulation found it.
+
 Seed 9121853 at `ed741bd2`: one task did more work than the simulation's bound allows.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The authors found it with a benchmark.
+
 In `bench stall-requests`, with 6,500 transactions a second that are repeated a second after each refusal, three nodes once had not caught up after a minute.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The project's own audit found it.
+
 A page went on beyond the commit that reached its limit, if the next commit had the very next position. When the audit found this, the documents were changed and the code was not (e90ceee3).
 
 ## Cause

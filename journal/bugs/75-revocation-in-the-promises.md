@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The first independent check found it.
+
 The promises said that certificates cannot be revoked, and that revoking a token needs restarts. The guide said otherwise.
 
 ## Cause

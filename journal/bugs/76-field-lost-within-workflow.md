@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review found it.
+
 A workflow took `{"id", "email"}` as a record without `email`, put it back, and then took it with a record that has `email`. It read
 null, and committed null. So it went if the workflow had put the full tuple itself.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+A reviewer of the memory budget found it.
+
 On a heap of 4 MiB, 150 workflows each read from a healthy shard and wrote to a dead one. Others of their home wrote only to the healthy shard, and had not committed 900 s later.
 All committed within 10 s of the dead shard's return. Nothing was lost.
 

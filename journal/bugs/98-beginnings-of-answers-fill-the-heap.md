@@ -17,6 +17,11 @@ So does a small one while a quarter of the heap is taken by answers that are not
 
 Limiting the calls in flight by their largest possible answers was not chosen. It would allow a few thousand, also where every answer is tiny.
 
+## What is left
+
+A once call is promised to be `lost` only if its connection or its sender is. Here the node drops an answer that cannot be had again, with no fault. A second reader found that, and `KnownAnswerBugsTest` shows it.
+The limit on calls in flight would avoid it, and was not tried.
+
 ## Test
 
 `HttpCallTransportTest.answersThatWaitToBeReadAreGivenUpBeforeTheirBeginningsFillTheHeap` and `soAreAnswersTooSmallToWaitWhileUnloggedOnesFillTheHeap` failed before the fix.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+A reviewer of areas that had hardly been examined found it.
+
 Ann's tuple had `"coins": 1.000000000000000001`, and Bob's `"coins": 1`. A search in the console for Ann's amount showed Bob's tuple, and not hers.
 
 ## Cause

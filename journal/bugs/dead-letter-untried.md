@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review suspected it.
+
 Something else took the tuple of a consumer's workflow, which aborted with `no-match`. An equal tuple arrived before the retry, and with `--attempts 1` it was moved to the dead letters without a run.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review suspected it.
+
 A lone replica acknowledged a write. That batch of the node's log was damaged, and the machine rebooted. The node reported the damage, but the replica led without the write.
 
 ## Cause

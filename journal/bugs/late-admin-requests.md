@@ -39,7 +39,7 @@ Their tests are in `LateRequestsTest` and `ClientTest`.
 
 ## What is left
 
-The first two are known issue 102, which `KnownLateRequestsTest` shows.
+The first two, and the migration in the third, are known issue 102. `KnownLateRequestsTest` shows the first two. The migration was found by reading, and has no test.
 
 - Until format 8 is on there are no stamps. Only the check of the connection helps then.
 - A plain HTTP request without a stamp still counts as new if the node reads it before it hears that the client has gone. Nothing in it shows its age.

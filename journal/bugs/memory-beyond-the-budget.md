@@ -5,6 +5,8 @@ or were found by [listing every collection](../../docs/memory.md).
 
 ## How it showed
 
+The authors of the memory budget found them.
+
 In one JVM, on a budget for a heap of 4 MiB: workflows that waited to read from a shard that was down all stayed on their worker. A home assigned any number of
 runnable workflows. A new leader resumed every attempt in its store. Calls with large requests were all sent at once, and each load of a workflow read all its open requests.
 

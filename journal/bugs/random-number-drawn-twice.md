@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by reading. A loop that draws a number and forks twice got its first numbers again from the 128th round on, with no rewind.
+The author of a fix of [bug 1](01-rewind-repeats-a-call.md) found it by reading. A loop that draws a number and forks twice got its first numbers again from the 128th round on, with no rewind.
 
 ## Cause
 

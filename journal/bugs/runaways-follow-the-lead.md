@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The project's own test suite found it.
+
 The whole suite was run on two cores at f3b6c3ae. One test failed: in `RunawayIT`, the start of the eighth runaway got a 503. That test failed again when it ran alone.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The author of the fix of [bug 2](02-started-twice.md) noted it as left over.
+
 The clocks were three minutes ahead, and were corrected. When the times that had run early came again, each committed a second time, since its outcome had been purged.
 
 ## Cause

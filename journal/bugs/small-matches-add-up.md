@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review suspected it.
+
 A workflow read one tuple of 1 MB by 40 patterns, and failed with "covers more tuples than a workflow can hold". It may match 128 MiB. Whether it failed depended on the node, since a reload from a checkpoint reset the sum.
 
 ## Cause

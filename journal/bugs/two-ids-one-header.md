@@ -2,6 +2,8 @@
 
 ## How it showed
 
+The outside review suspected it.
+
 The ids `a b` and `a%20b` both reached a service as `a%20b`, and `100%` could not be decoded.
 
 ## Cause

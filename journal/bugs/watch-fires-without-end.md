@@ -2,6 +2,8 @@
 
 ## How it showed
 
+A reviewer of the memory budget found it.
+
 A watch woke 600 workflows, whose commits needed a dead shard. On a heap of 4 MiB, their lane then ran a million tasks in a third of a simulated second, and did not stop.
 
 ## Cause

@@ -18,4 +18,25 @@ class KnownValueBugsTest {
         .as("tuples that would be read so")
         .isOne();
   }
+
+  @Test
+  @KnownBug(number = 28, failsWith = "The constructor of Address has changed")
+  void aValueThatAConstructorHasChangedIsMatched() {
+    expectOne("addresses");
+  }
+
+  @Test
+  @KnownBug(number = 28, failsWith = "A tuple with fields was read")
+  void aRecordWithoutComponentsMatchesATupleWithFields() {
+    expectOne("units");
+  }
+
+  private static void expectOne(String type) {
+    var cluster = TestCluster.of(Mailing.class);
+    cluster.put(Channels.named("list", Mailing.Typed.class).at(""), new Mailing.Typed("Ann@x.org"));
+
+    assertThat(cluster.start(type, new Mailing.Unit()).result(Long.class))
+        .as("tuples that equal the one read")
+        .isOne();
+  }
 }

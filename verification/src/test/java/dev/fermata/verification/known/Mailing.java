@@ -5,7 +5,7 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import java.util.Locale;
 
-/** A program that counts tuples by a value that its record changes, without having read one. */
+/** Programs that count tuples by a value that their record changes. */
 final class Mailing {
   /** What a client stores. */
   record Typed(String email) {}
@@ -16,7 +16,21 @@ final class Mailing {
     }
   }
 
+  record Unit() {}
+
   private Mailing() {}
+
+  @Workflow
+  static long addresses(Flow flow, Unit none) {
+    var list = Channels.named("list", Address.class).at("");
+    return flow.count(list.exactly(flow.read(list)));
+  }
+
+  @Workflow
+  static long units(Flow flow, Unit none) {
+    var list = Channels.named("list", Unit.class).at("");
+    return flow.count(list.exactly(flow.read(list)));
+  }
 
   @Workflow
   static long count(Flow flow, Typed wanted) {

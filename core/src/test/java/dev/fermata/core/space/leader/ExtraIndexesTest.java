@@ -33,6 +33,27 @@ class ExtraIndexesTest {
     awaitAnswers(1);
   }
 
+  /** That those without a place are refused is what is left of bug 95. */
+  @Test
+  void moreRequestsThanThereArePlacesAllEndThoughOthersKeepAsking() {
+    for (int field = 0; field < FIELDS; field++) {
+      check(counts(field));
+    }
+    rig.loop.runUntil(() -> answers.size() >= ExtraIndex.PLACES, 60_000);
+    for (int second = 0; second < 120 && answers.size() < FIELDS; second++) {
+      for (int field = 0; field < ExtraIndex.PLACES; field++) {
+        rig.snapshots.check(counts(field), (_, _) -> {}, () -> {});
+      }
+      rig.loop.runFor(1_000);
+    }
+
+    assertThat(answers).hasSize(FIELDS).isSubsetOf("0 stale", "too costly");
+    assertThat(answers)
+        .filteredOn("0 stale"::equals)
+        .hasSizeGreaterThanOrEqualTo(ExtraIndex.PLACES);
+    assertThat(extraFields()).hasSize(ExtraIndex.PLACES);
+  }
+
   /** Waiting for a place, with the channel's turn, kept the holders from using theirs. */
   @Test
   void noRequestWaitsForALease() {

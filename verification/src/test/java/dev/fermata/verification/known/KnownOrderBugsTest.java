@@ -1,0 +1,77 @@
+package dev.fermata.verification.known;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.verification.known.Orders.Order;
+import org.junit.jupiter.api.Test;
+
+/** The README's known issues about timers and races after a rewind. */
+class KnownOrderBugsTest {
+  private static final Order SUMMARY = new Order("summary");
+
+  private final TestCluster cluster = TestCluster.of(Orders.class);
+  private final Stub<Order, Order> shop = cluster.stub(Orders.ASK, Order.class);
+  private final Stub<Order, Order> boss = cluster.stub(Orders.SIGN, Order.class);
+  private final Stub<Order, Order> buyer =
+      cluster.stub(Orders.TELL, Order.class).answer(order -> order);
+
+  @Test
+  @KnownBug(number = 105, failsWith = "a call with a timeout of a day")
+  void aCallGetsTheLongerTimeoutThatARewindHasGivenIt() {
+    var run = cluster.start("askInTime", SUMMARY);
+    rewind(
+        run,
+        () -> {
+          cluster.put(Orders.OPEN, new Order("a"));
+          cluster.put(Orders.WITHDRAWN, new Order("b"));
+        });
+    assertThat(buyer.requests()).containsExactly(new Order("PT24H"));
+    cluster.skip(ofMinutes(10));
+
+    assertThat(run.isRunning()).as("a call with a timeout of a day still waits").isTrue();
+  }
+
+  @Test
+  @KnownBug(number = 106, failsWith = "orders whose hour has passed")
+  void anItemThatReplacesAnotherInALoopTakesItsWholeSleep() {
+    cluster.put(Orders.OPEN, new Order("old"));
+    var run = cluster.start("sleepForEach", SUMMARY);
+    rewind(
+        run,
+        () -> {
+          cluster.take(Orders.OPEN, new Order("old"), 1);
+          cluster.put(Orders.OPEN, new Order("new"));
+        });
+
+    assertThat(buyer.requests())
+        .as("orders whose hour has passed")
+        .containsExactly(new Order("old"));
+  }
+
+  @Test
+  @KnownBug(number = 107, failsWith = "the winners that were announced")
+  void aWatcherThatHadLostToItsParentLosesAgain() {
+    var run = cluster.start("shipUnlessWithdrawn", SUMMARY);
+    shop.next().answer(SUMMARY);
+    rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
+    cluster.put(Orders.WITHDRAWN, new Order("withdrawn"));
+    cluster.skip(ofMinutes(1));
+
+    assertThat(buyer.requests())
+        .as("the winners that were announced")
+        .containsExactly(new Order("shipped"));
+  }
+
+  /** Changes the space while the workflow waits for its signature, and lets it find that out. */
+  private void rewind(Run run, Runnable change) {
+    var signature = boss.next();
+    change.run();
+    signature.answer(SUMMARY);
+    cluster.skip(ofMinutes(1));
+    assertThat(run.status().getRewinds()).isPositive();
+  }
+}
