@@ -180,7 +180,7 @@ Both bugs have a test that is expected to fail, and `AllowlistTest` is still str
 A second reader agrees, by reading: all that it leaves out now was left out at f2a0edac too, and `ExactnessTest` has every row that it had then. No test shows the case of a class's canonical name.
 
 `ExtraIndexesTest` demanded that 30 requests share 24 places by waiting, which [hung real nodes](bugs/95-indexes-are-never-given-up.md#review) and was undone. That demand is now a test of `FullChannelTest`
-that is expected to fail, and two other cases let the leases end before they ask for a place. Nobody else has reviewed this.
+that is expected to fail, and two other cases let the leases end before they ask for a place. The review is below.
 
 ## A second reading of all changes since f2a0edac
 
