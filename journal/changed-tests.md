@@ -171,8 +171,8 @@ to `ShiftedDrawsTest`, `RewindsTest` and `OldAnswerOrderTest`. The last of these
 
 | Test | Change | Review |
 | --- | --- | --- |
-| `ResumingTest.anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed`, the case `hoardNoise` ([bug 63](bugs/63-replay-from-zero.md)) | It demanded a pause for a workflow's size, which was the bug. It has moved to the test that demands a commit and a bounded replay after a failover. | Not reviewed. |
-| `KnownBugsTest.aLongWorkflowCommitsByItselfHoweverMuchItHolds` (bug 63) | It passes now, and `ResumingTest` demands the same for 11 MB and for 65 MiB. Its successor shows what is left: the replay of a workflow that holds 65 MiB. | Not reviewed. |
+| `ResumingTest.anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed`, the case `hoardNoise` ([bug 63](bugs/63-replay-from-zero.md)) | It demanded a pause for a workflow's size, which was the bug. It has moved to the test that demands a commit and a bounded replay after a failover. | **Right**, by reading: the new one also demands a resumption and checks the data. |
+| `KnownBugsTest.aLongWorkflowCommitsByItselfHoweverMuchItHolds` (bug 63) | It passes now, and `ResumingTest` demands the same for 11 MB and for 65 MiB. Its successor shows what is left: the replay of a workflow that holds 65 MiB. | **It was weaker:** it allowed 130 simulated seconds in place of 60. The case without a sleep has 60 again. |
 | `OddServicesTest.aConnectionThatTakesNoMoreBytesIsClosed` ([the bug](bugs/busy-service-loses-a-call.md)) | A shut window stood in for lost packets, and so the test demanded the bug. The server now really drops them, at once or after its window has filled. The request, the verdict and the limit of 30 s are the same. | **Right**, by reading. The limit holds only if the loss begins early, which is a cost of the fix. |
 
 `AllowlistTest` compared the identity of every string for the short time that [bug 20](bugs/20-resumed-programs-differ.md#what-is-left) seemed fixed. With two attempts undone, it leaves out strings beside a `URI` or a class, and `ExactnessTest` has lost three rows.

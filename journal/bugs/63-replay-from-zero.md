@@ -48,3 +48,6 @@ A loop is now found by the flow of control (`ExactnessTest.aWaitThatCannotRepeat
 One that held a `TreeSet` copied from a descending view was paused, since the JDK's reversed comparator cannot be saved.
 
 A further review found that a workflow which is loaded again at each wait could pass a multiple of 9,000 unpaused, since it had not yet tried a checkpoint in that load. It now tries one first (`UnsavedHistoryTest`).
+
+A tester of the pieces held 12 to 45 MiB through kills, rewinds, a resharding and a restore. But a migration's verdict can carry only a whole checkpoint, so such a workflow
+replayed all its 30,000 events after one. That is left (`ResumingTest.aMigrationKeepsACheckpointThatNeedsPieces`).

@@ -12,6 +12,7 @@ import dev.fermata.core.shard.Shard;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.SoloCluster;
 import dev.fermata.testkit.TestCluster;
+import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -142,9 +143,27 @@ class ResumingTest {
   }
 
   @Test
+  @KnownBug(number = 63, failsWith = "events that one resumption replayed")
+  void aMigrationKeepsACheckpointThatNeedsPieces() {
+    var cluster = running("hoardNoise");
+    var jar = Program.pack(List.of(Holders.class, Resumed.None.class));
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
+    var options = new Migrator.Options(false, false);
+    cluster.<List<MigrationResult>>done(
+        then -> cluster.lane().migrator().migrate(List.of("w"), options, then));
+    cluster.scheduler().runFor(120_000);
+
+    Status status = cluster.done(then -> cluster.lane().clientService().status("w", 0, then));
+    assertThat(status.getEnding().getCommitted()).isTrue();
+    assertThat(status.getMostReplayed())
+        .as("events that one resumption replayed")
+        .isLessThanOrEqualTo(10_000);
+  }
+
+  @Test
   void aWorkflowThatHoldsTooMuchForAnyCheckpointCommitsByItself() {
     var cluster = running("hoardMore");
-    cluster.scheduler().runFor(120_000);
+    cluster.scheduler().runFor(50_000);
 
     Status status = cluster.done(then -> cluster.lane().clientService().status("w", 0, then));
     assertThat(status.getPaused().getReason()).as("why it waits for an operator").isEmpty();
