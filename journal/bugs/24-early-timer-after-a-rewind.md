@@ -15,15 +15,22 @@ A timer's key was its length and its occurrence, so a new wait found an old time
 A timer's [note](01-rewind-repeats-a-call.md) has its match, its line, and its place in the order in which calls and timers were started. It is reused only for the same
 wait, and only if its branch has waited for nothing that was started later. Otherwise the wait moves to a new key. A cancelled timer gets a new deadline.
 
-A tester of the workflows found three more, which are fixed from format 8 (`ChangedOrdersTest`):
+A tester of the workflows found three more. From format 8, one is fixed and one in part (`ChangedOrdersTest`):
 
-- **A `fork` for a new item** inherited a finished sleep. What a fork captures now counts as its item, so any change of that starts its timers again.
+- **A `fork` for a new item** inherited a finished sleep. This is [open](#attempts-that-failed).
 - **A new item in a loop** did too. If a rehearsal shows that the call which had followed a timer now comes after a later wait at that line, the timer starts again (`Foresight`).
-- **A timeout that had expired** ended its wait before a new call beneath it was even sent, and the workflow committed "nobody answered". Such a timer starts again, as does one that races a new call, or that limits a wait on a private channel.
+- **A timeout that had expired** ended its wait before a new call beneath it was even sent, and the workflow committed "nobody answered". Such a timer starts again if the call is made by a branch that had made none before the rewind,
+  and if each other branch only joins, waits on a private channel with no timeout, or waits for a call that was cancelled when this timer ended. Then only what is new can overtake it.
   A timer that is still running keeps its deadline, and so does one whose wait began before the match that turned false.
 
-A second tester broke that: a timer that had won a race started again, a loser that nobody had cancelled was delivered first, and both were paid. While such a timer runs, the old answers and matches that came after it now wait,
-in all branches that can see the order: those in a race with it, or all if the workflow has a private channel (`aTimerThatStartsAgainStaysAheadOfWhatCameAfterIt`). So they can be late by the timer's length.
+## Attempts that failed
+
+1. **Starting more timers again.** All that a `fork` captures counted as its item, and any new call near an expired timeout started that again. A second tester showed that a timer which had won a race
+   then lost it to an answer that nobody had cancelled, and both parties were paid. A fork that captures an order was enough, or an audit call in an unrelated branch.
+2. **Holding old answers behind such a timer.** A third tester showed that a held answer then lost to a timeout that it had beaten, and that after two rewinds the longer of two sleeps won. 17 of 70 workflows paid twice.
+
+Paying twice is worse than an early timer. So the holding and the rule for forks are undone, and the rule for timeouts is narrowed as above. The guards are `aTimerThatHadWonStaysAheadOfWhatCameAfterIt`,
+`aSleepThatIsInNoRaceMakesNoAnswerMissItsTimeout`, `theShorterSleepWinsAgainAfterEachOfTwoRewinds` and `aNewBranchGivesNoSecondChanceToAnOfferThatCameTooLate`.
 
 ## Test
 
@@ -42,6 +49,9 @@ A further review found that a new item skipped its sleep if the items were URIs.
 A second reviewer then found that entries, joiners and exceptions still looked alike. They are in that test now. Items that are only handles of forks, or comparators of the JDK, are told apart by their order.
 
 ## What is left
+
+A `fork` that takes the place of one whose item is gone can keep its sleep. An expired timeout leaves no time for a changed call, nor for a new branch while an older one could overtake it.
+`KnownRewindBugsTest` shows the fork and the changed call, and is expected to fail.
 
 In a loop in one branch, an item that takes another's place keeps its sleep. That is the very history of a request that has changed after the same sleep, which must not be slept twice (`theSameSleepIsNotSleptTwice`).
 So it is if the old item's call had not been made yet. That is [bug 106](106-new-item-inherits-a-sleep.md). A call whose timeout alone has changed keeps its first timeout, which is [bug 105](105-call-keeps-its-first-timeout.md).

@@ -67,10 +67,7 @@ final class Branch implements OwnChannels.Observer {
   /** Whether it is a member of a {@code forkEach}. */
   boolean hasItem;
 
-  /**
-   * A hash of the item of the nearest such member: itself, or an ancestor. From format 8, it also
-   * has what the forks since then were given.
-   */
+  /** A hash of the item of the nearest such member: itself, or an ancestor. */
   int item;
 
   /** A hash of the stack that asked for its latest timer. */

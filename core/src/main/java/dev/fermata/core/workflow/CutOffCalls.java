@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A timer counts only for the same wait at the same line, and only if it was started after
  *       every call and timer that its branch has since waited for. Otherwise a new one is started.
  *       If the old one had won a race, the losers wait for the new one. A timer that has expired
- *       also starts again if it would leave a new call no time, or if it was for another item of a
- *       loop.
+ *       also starts again if it would leave a new branch no time, or if it was for another item of
+ *       a loop.
  *   <li>A call that had lost a race waits while one of the {@link Winners} is on its way.
  * </ul>
  */
@@ -68,9 +69,6 @@ final class CutOffCalls {
 
   /** For each timer that is being waited out again, the calls that had lost to it. */
   private final Map<ByteString, List<Held>> losers = new HashMap<>();
-
-  /** For each of those timers, the branch that waits it out. */
-  private final Map<ByteString, Branch> sleepers = new LinkedHashMap<>(0);
 
   private final Winners winners;
 
@@ -115,7 +113,7 @@ final class CutOffCalls {
         branch.replacedTimers =
             Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
       }
-      branch.replacedTimers.forEach(old -> waitsOutAgain(branch, old));
+      branch.replacedTimers.forEach(old -> losers.putIfAbsent(old, new ArrayList<>()));
       if (!held && notes.isFull()) {
         names.waitsForTimer(branch, note);
       }
@@ -141,44 +139,9 @@ final class CutOffCalls {
         });
   }
 
-  /** A memo keeps which calls and timers are older than the rewind that made it start again. */
-  private void waitsOutAgain(Branch branch, ByteString timer) {
-    losers.putIfAbsent(timer, new ArrayList<>());
-    sleepers.put(timer, branch);
-    if (notes.isFull() && calls.orderAtRewind() > 0 && !names.isReplaying()) {
-      var order = ByteString.copyFromUtf8(Integer.toString(calls.orderAtRewind()));
-      var _ = calls.memo(keyOfMemo("replaced", timer), order);
-    }
-  }
-
-  /**
-   * Returns a timer that is being waited out again, and that had ended by the time of this old
-   * answer, if the branch can see which comes first.
-   */
-  @Nullable ByteString runningTimerBefore(Branch branch, ByteString answered) {
-    var note = sleepers.isEmpty() ? null : notes.call(answered);
-    if (note == null) {
-      return null;
-    }
-    for (var running : sleepers.entrySet()) {
-      var timer = running.getKey();
-      var sleeper = running.getValue();
-      if (sleeper != branch
-          && calls.answeredAs(timer) <= calls.answeredAs(answered)
-          && branch.isWithin(topOfRace(sleeper, names.hasPrivateChannels).number())) {
-        var order = calls.answerTo(keyOfMemo("replaced", timer));
-        if (order != null && note.getOrder() <= Integer.parseInt(order.getBody().toStringUtf8())) {
-          return timer;
-        }
-      }
-    }
-    return null;
-  }
-
   /** Called when a branch's wait for a call or timer has ended. */
   void detached(Branch branch, Intent intent, boolean cancelled) {
     for (var timer : branch.replacedTimers) {
-      sleepers.remove(timer);
       release(Objects.requireNonNullElse(losers.remove(timer), List.of()));
     }
     branch.replacedTimers = List.of();
@@ -262,7 +225,6 @@ final class CutOffCalls {
       var intent = Objects.requireNonNull(wait.awaitedCall());
       var key = intent.getCall();
       var earlier = notes.match(Keys.number(key));
-      var ahead = isCancelled(key) ? null : runningTimerBefore(branch, key);
       if (offer != null && offer.answeredAs() <= calls.answeredAs(key)) {
         return accept(offer);
       } else if (intent.getKind() == Intent.Kind.TIMER && leavesNoTime(branch, wait, key)) {
@@ -270,10 +232,6 @@ final class CutOffCalls {
         branch.replacedTimers =
             Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
         return toSuccessor(branch, key);
-      } else if (ahead != null) {
-        calls.hold(key);
-        var later = new Held(branch, wait, note(branch, wait, intent));
-        Objects.requireNonNull(losers.get(ahead)).add(later);
       } else if (earlier != null && lostToARunningTimer(earlier)) {
         calls.hold(key);
         var loser = new Held(branch, wait, note(branch, wait, intent));
@@ -297,8 +255,9 @@ final class CutOffCalls {
   }
 
   /**
-   * Whether a cut-off timer that has long expired would end a wait that a new call might end first:
-   * one beneath its branch, or in a race with it, or any if the wait is on a private channel.
+   * Whether a cut-off timer that has long expired would end a wait that a new branch might end
+   * first: one beneath its branch, or in a race with it, or any if the wait is on a private
+   * channel. Nothing older may be able to overtake the timer, or a race would get another winner.
    */
   private boolean leavesNoTime(Branch branch, Wait wait, ByteString timer) {
     if (!notes.isFull()
@@ -306,20 +265,7 @@ final class CutOffCalls {
         || uncutTimers.contains(timer)) {
       return false;
     }
-    var top = topOfRace(branch, isOnAPrivateChannel(wait));
-    var pending = new ArrayDeque<>(top.children());
-    for (Branch other; (other = pending.poll()) != null; pending.addAll(other.children())) {
-      if (other.parkedAs > 0
-          && other.waitingFor instanceof Wait.Calling(var intent, _)
-          && calls.isNewAndOpen(intent.getCall())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns the highest ancestor that waits for the first of several things, or the branch. */
-  private static Branch topOfRace(Branch branch, boolean hearsAll) {
+    boolean hearsAll = isOnAPrivateChannel(wait);
     var top = branch;
     for (var above = branch.parent; above != null; above = above.parent) {
       if (hearsAll
@@ -328,7 +274,43 @@ final class CutOffCalls {
         top = above;
       }
     }
-    return top;
+    var root = top;
+    while (root.parent != null) {
+      root = root.parent;
+    }
+    return anyWithin(top, it -> it != branch && isNewAndCalling(it))
+        && !anyWithin(root, it -> it != branch && mayOvertake(it, timer));
+  }
+
+  private static boolean anyWithin(Branch top, Predicate<Branch> test) {
+    var pending = new ArrayDeque<>(List.of(top));
+    for (Branch branch; (branch = pending.poll()) != null; pending.addAll(branch.children())) {
+      if (branch.outcome == null && test.test(branch)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it waits for a service, and has made no call in an earlier run. */
+  private boolean isNewAndCalling(Branch branch) {
+    return branch.parkedAs > 0
+        && branch.waitingFor instanceof Wait.Calling(var intent, _)
+        && intent.getKind() != Intent.Kind.TIMER
+        && calls.isNewAndOpen(intent.getCall())
+        && notes.callsOf(branch.path).stream().allMatch(calls::isNew);
+  }
+
+  /** Whether it could go on while the timer runs again, for a reason that is not new. */
+  private boolean mayOvertake(Branch branch, ByteString timer) {
+    if (branch.waitingFor instanceof Wait.Calling(var intent, _)) {
+      var earlier = notes.match(Keys.number(intent.getCall()));
+      boolean lost = earlier != null && earlier.getCancelled() && earlier.getAfter().equals(timer);
+      return !lost && !isNewAndCalling(branch);
+    }
+    return branch.waitingFor instanceof Wait.Matching it
+        ? it.involvesSpace() || it.timer() != null
+        : !(branch.waitingFor instanceof Wait.Joining);
   }
 
   private static boolean isOnAPrivateChannel(@Nullable Wait wait) {

@@ -264,7 +264,6 @@ final class Interpreter {
   }
 
   long nextPrivateChannel() {
-    names.hasPrivateChannels = true;
     return ++privateChannels;
   }
 
@@ -287,7 +286,6 @@ final class Interpreter {
     channels.restore(saved.channels());
     channelTypes = saved.channelTypes();
     privateChannels = saved.privateChannels();
-    names.hasPrivateChannels = privateChannels > 0;
     readsInARow = saved.readsInARow();
     cutOffCalls.winners().afterARead = readsInARow > 0;
     observedBytes = saved.observedBytes();

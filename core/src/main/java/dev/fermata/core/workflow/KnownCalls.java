@@ -116,20 +116,18 @@ final class KnownCalls {
     return this;
   }
 
-  int orderAtRewind() {
-    return orderAtRewind;
-  }
-
   boolean wasAnsweredBeforeTheRewind(ByteString key) {
     return answeredAs(key) <= answersAtRewind;
   }
 
-  /** Whether only this run has made the call, and it has no answer yet. */
-  boolean isNewAndOpen(ByteString key) {
+  /** Whether only this run has made the call. */
+  boolean isNew(ByteString key) {
     var note = notes.call(key);
-    return answerTo(key) == null
-        && !isHeld(key)
-        && (!isRecorded(key) || (note != null && note.getOrder() > orderAtRewind));
+    return !isRecorded(key) || (note != null && note.getOrder() > orderAtRewind);
+  }
+
+  boolean isNewAndOpen(ByteString key) {
+    return answerTo(key) == null && !isHeld(key) && isNew(key);
   }
 
   /** Exempts the entries that the table had at the last rewind from the limit on calls. */

@@ -104,9 +104,6 @@ final class Names {
   /** The highest {@link Branch#latestCall} of any branch at a put on a private channel. */
   int latestOnPrivateChannels;
 
-  /** Whether there is a private channel, on which any branch may see the order of others. */
-  boolean hasPrivateChannels;
-
   /** The key of the last call or timer whose answer was delivered. */
   ByteString lastAnswer = ByteString.EMPTY;
 
@@ -184,8 +181,6 @@ final class Names {
       child.item = child.hasItem ? Long.hashCode(child.content) : parent.item;
       if (child.hasItem && notes.isFullFromTheStart()) {
         child.item = given instanceof Number ? child.item & ~NO_INDEX : child.item | NO_INDEX;
-      } else if (notes.isFullFromTheStart()) {
-        child.item = Long.hashCode(Keys.mix(parent.item, whole));
       }
       child.parts = Arrays.copyOf(fingerprint.parts(), fingerprint.parts().length + 1);
       child.parts[fingerprint.parts().length] = repeats;

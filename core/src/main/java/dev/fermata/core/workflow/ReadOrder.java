@@ -63,7 +63,6 @@ final class ReadOrder {
             && nextAnswer <= calls.answeredAs(earlier.getAfter());
     if (behind
         || cutOffCalls.lostToARunningTimer(earlier)
-        || cutOffCalls.runningTimerBefore(branch, earlier.getAfter()) != null
         || cutOffCalls.winners().outrun(branch, earlier)) {
       return Turn.AFTER_THE_NEXT_ANSWER;
     }

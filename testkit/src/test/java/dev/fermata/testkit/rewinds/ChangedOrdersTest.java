@@ -92,22 +92,6 @@ class ChangedOrdersTest {
   }
 
   @Test
-  void soDoesOneThatReplacesTheOnlyItemOfAFork() {
-    put("b");
-    Runnable change =
-        () -> {
-          take("b");
-          put("a");
-        };
-    var run = rewind(cluster.start("sleepsAndPays", new Way("fork")), change);
-    cluster.skip(HOUR.minus(MINUTE.multipliedBy(5)));
-    assertThat(bank.requests()).containsExactly(new Ask("b"));
-
-    run.committed();
-    assertThat(bank.requests()).hasSize(2);
-  }
-
-  @Test
   void soDoesOneInTheMiddleOfALoop() {
     put("b", "d");
     var run = rewind(cluster.start("sleepsAndPays", new Way("loop")), () -> put("c"));
@@ -175,7 +159,7 @@ class ChangedOrdersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"call", "take", "timeout"})
-  void aTimerThatStartsAgainStaysAheadOfWhatCameAfterIt(String way) {
+  void aTimerThatHadWonStaysAheadOfWhatCameAfterIt(String way) {
     put("a");
     gate.answer(ask -> ask);
     var run = cluster.start("fallsBack", new Way(way));
@@ -196,6 +180,47 @@ class ChangedOrdersTest {
     assertThat(run.result(String.class)).isEqualTo("fallback");
     assertThat(run.status().getRewinds()).isPositive();
     assertThat(bank.requests()).containsExactly(new Ask("fallback"));
+  }
+
+  @Test
+  void aSleepThatIsInNoRaceMakesNoAnswerMissItsTimeout() {
+    put("a");
+    var run = cluster.start("remindsOnTheSide", new Way(""));
+    for (int seconds : new int[] {3, 2}) {
+      var call = shop.next();
+      cluster.skip(Duration.ofSeconds(seconds));
+      call.answer(call.request());
+    }
+    rewind(run, () -> revise("a")).committed();
+
+    assertThat(bank.requests()).containsExactly(new Ask("supplier"));
+  }
+
+  @Test
+  void theShorterSleepWinsAgainAfterEachOfTwoRewinds() {
+    put("a", "b");
+    var run = cluster.start("racesTwoSleeps", new Way(""));
+    rewind(run, () -> revise("a"));
+    rewind(run, () -> revise("b"));
+    gate.next().answer(new Ask(""));
+
+    assertThat(run.result(String.class)).isEqualTo("a");
+    assertThat(bank.requests()).containsExactly(new Ask("a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cancel", "leave"})
+  void aNewBranchGivesNoSecondChanceToAnOfferThatCameTooLate(String way) {
+    var run = cluster.start("auditsOnTheSide", new Way(way));
+    var late = shop.next();
+    cluster.skip(HOUR.plus(MINUTE));
+    if (way.equals("leave")) {
+      late.answer(late.request());
+    }
+    shop.answer(ask -> ask);
+    rewind(run, () -> put("a")).committed();
+
+    assertThat(bank.requests()).containsExactly(new Ask("fallback"), new Ask("audit"));
   }
 
   @Test
@@ -222,6 +247,11 @@ class ChangedOrdersTest {
     for (var id : ids) {
       cluster.put(OPEN, new Order(id, "new", "Monday", 1));
     }
+  }
+
+  private void revise(String id) {
+    cluster.put(OPEN, new Order(id, "new", "Monday", 2));
+    take(id);
   }
 
   private void take(String... ids) {

@@ -186,6 +186,50 @@ final class Orders {
     return winner.text();
   }
 
+  /** An offer beats its timeout, while a reminder sleeps that is in no race. */
+  @Workflow
+  static String remindsOnTheSide(Flow flow, Way way) {
+    var order = orders(flow).getFirst();
+    var offers = flow.privateChannel(Ask.class);
+    var _ = flow.spawn(branch -> offerAfter(branch, 4, branch.privateChannel(Ask.class), order));
+    flow.call(ASK, new Ask("prepare"));
+    var _ = flow.spawn(branch -> answer(branch, new Ask("supplier"), offers));
+    var winner = flow.take(offers, Duration.ofSeconds(3)).orElse(new Ask("fallback"));
+    return pass(flow, flow.call(PAY, winner).text());
+  }
+
+  /** The first order sleeps less than the second, and wins. */
+  @Workflow
+  static String racesTwoSleeps(Flow flow, Way way) {
+    var orders = orders(flow);
+    var first = orders.getFirst();
+    var second = orders.getLast();
+    var offers = flow.privateChannel(Ask.class);
+    var _ = flow.spawn(branch -> offerAfter(branch, 2, offers, first));
+    var _ = flow.spawn(branch -> offerAfter(branch, 4, offers, second));
+    var winner = flow.call(PAY, flow.take(offers));
+    flow.call(GATE, new Ask("" + orders));
+    return winner.text();
+  }
+
+  /** Audits each order, and waits an hour for an offer that has nothing to do with them. */
+  @Workflow
+  static String auditsOnTheSide(Flow flow, Way way) {
+    var offers = flow.privateChannel(Ask.class);
+    var _ = flow.forkEach(orders(flow), (branch, it) -> branch.call(PAY, new Ask("audit")));
+    var supplier = flow.spawn(branch -> answer(branch, new Ask("supplier"), offers));
+    var winner = flow.take(offers, HOUR).orElse(new Ask("fallback"));
+    if (way.name().equals("cancel")) {
+      supplier.cancel();
+    }
+    return pass(flow, flow.call(PAY, winner).text());
+  }
+
+  private static void offerAfter(Flow flow, int seconds, Channel<Ask> offers, Order order) {
+    flow.sleep(Duration.ofSeconds(seconds));
+    flow.put(offers, new Ask(order.id()));
+  }
+
   /** Reads the clock at one of two lines, and draws many digits before it pays. */
   @Workflow
   static String paysWithACode(Flow flow, Way way) {

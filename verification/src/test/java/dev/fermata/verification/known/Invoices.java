@@ -62,6 +62,32 @@ final class Invoices {
     }
   }
 
+  /** A fork for each invoice waits an hour, and pays it. */
+  @Workflow
+  static void payLater(Flow flow, Invoice summary) {
+    for (int number : due(flow)) {
+      flow.fork(
+              branch -> {
+                branch.sleep(Duration.ofHours(1));
+                return branch.call(PAY, new Payment(number, 0));
+              })
+          .join();
+    }
+    flow.call(SIGN, summary);
+  }
+
+  /** Waits a minute for a check of what is due, and returns whether that came. */
+  @Workflow
+  static boolean checkOrGiveUp(Flow flow, Invoice summary) {
+    int count = due(flow).size();
+    var checked = flow.privateChannel(Payment.class);
+    var check = flow.spawn(it -> it.put(checked, it.call(CHECK, new Payment(count, 0))));
+    boolean came = flow.take(checked, Duration.ofMinutes(1)).isPresent();
+    check.cancel();
+    flow.call(SIGN, summary);
+    return came;
+  }
+
   /** Races a check of what is due against a timer, and then tells the boss which has won. */
   @Workflow
   static void checkInTime(Flow flow, Invoice summary) {

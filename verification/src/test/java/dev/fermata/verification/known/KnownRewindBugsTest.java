@@ -74,6 +74,41 @@ class KnownRewindBugsTest {
     assertThat(boss.requests()).as("the winners that were announced").hasSize(1);
   }
 
+  @Test
+  @KnownBug(number = 24, failsWith = "the payments within the hour")
+  void anItemThatReplacesTheOnlyItemOfAForkTakesItsWholeSleep() {
+    var cluster = TestCluster.of(Invoices.class);
+    var bank = cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);
+    var boss = cluster.stub(Invoices.SIGN, Invoice.class);
+    cluster.put(Invoices.DUE, new Invoice(2));
+    cluster.start("payLater", new Invoice(0));
+    var signature = boss.next();
+    cluster.put(Invoices.DUE, new Invoice(1));
+    cluster.take(Invoices.DUE, new Invoice(2), 1);
+    signature.answer(new Invoice(0));
+    cluster.skip(Duration.ofMinutes(55));
+    assertThat(bank.requests()).as("the payments within the hour").hasSize(1);
+
+    cluster.skip(Duration.ofMinutes(10));
+    assertThat(bank.requests()).hasSize(2);
+  }
+
+  @Test
+  @KnownBug(number = 24, failsWith = "the changed check came in time")
+  void aChangedCallGetsTheTimeThatAnExpiredTimerAllowed() {
+    var cluster = TestCluster.of(Invoices.class);
+    var checks = cluster.stub(Invoices.CHECK, Payment.class);
+    var boss = cluster.stub(Invoices.SIGN, Invoice.class);
+    cluster.put(Invoices.DUE, new Invoice(2));
+    var run = cluster.start("checkOrGiveUp", new Invoice(0));
+    var signature = boss.next();
+    checks.answer(payment -> payment);
+    cluster.put(Invoices.DUE, new Invoice(1));
+    signature.answer(new Invoice(0));
+
+    assertThat(run.result(Boolean.class)).as("the changed check came in time").isTrue();
+  }
+
   /** Another input stands for another match, and an empty journal for the rewind. */
   @Test
   @KnownBug(number = 24, failsWith = "what the new item does")
