@@ -37,3 +37,16 @@ since it would cost the shards the very time that the limit saves. Nothing is co
 
 One more check for a workflow that reads and then sleeps, waits with a timeout, or cancels. Its timer starts that much later, and only once the shards that it has read from answer. A rewind that used to come
 at the commit may now come earlier, and more than once. No format or protocol changed.
+
+## A bug that the fix caused
+
+A tester who attacked the fix counted a busy channel once, and then read 200 quiet keys with a short sleep after each. That took 20 s and 566 rewinds, where it had taken 2 s and 2.
+With 1,000 keys it had not ended after 75 s. Each timer checked all claims, and the count was stale again every time.
+
+A timer needs a view that was true, not one that still is. So after its first rewind a run remembers the position of its last check before a timer, and the claims that were true there (`Run.checkForTimers`).
+If only those have turned false, and the newer claims are true both now and at that position, the timer starts. The view was then true as a whole, and the newer claims have missed no ack.
+Calls, cancellations and the commit are checked as before. Checking only the newer claims, or giving up the check after some rewinds, would have let a torn view through again.
+
+`TornViewTest.aViewThatWasTrueIsNotRewoundAtEachTimer` failed before. `butItStartsNoTimerOnceItIsTorn` guards the other side.
+
+The cost is a position and up to two checks for each such timer. A position serves for 10 s, since a shard must undo all changes above it. So such a loop is still rewound a few times every 10 s.

@@ -54,6 +54,8 @@ public interface ExecutionHandle {
 
   boolean needsCheck();
 
+  boolean onlyStartsTimers();
+
   void checked();
 
   boolean mustAppend();

@@ -62,6 +62,11 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
   }
 
   @Override
+  public boolean onlyStartsTimers() {
+    return execution.onlyStartsTimers();
+  }
+
+  @Override
   public void checked() {
     execution.checked();
   }

@@ -4,6 +4,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
@@ -137,6 +138,14 @@ final class RemoteExecution implements ExecutionHandle {
   @Override
   public boolean needsCheck() {
     return response.getNeedsCheck();
+  }
+
+  @Override
+  public boolean onlyStartsTimers() {
+    return undrained.getCancelsCount() == 0
+        && undrained.getIntentsList().stream()
+            .map(Intent::getKind)
+            .allMatch(kind -> kind == Intent.Kind.TIMER || kind == Intent.Kind.MEMO);
   }
 
   /** Always true, since the sandbox has drained its progress already and keeps no copy. */

@@ -85,6 +85,21 @@ public final class Snapshots {
   }
 
   /**
+   * Finds whether the claims were all true at an earlier position. The answer is no if a shard
+   * cannot tell.
+   *
+   * @return a task that cancels the check
+   */
+  public Runnable wereTrueAt(Position position, List<Claim> claims, Consumer<Boolean> then) {
+    var shards = new ShardRequests(router, loop);
+    Runnable unknown = () -> then.accept(false);
+    new ClaimCheck(
+            shards, position, claims, (_, stale) -> then.accept(stale.isEmpty()), unknown, unknown)
+        .start();
+    return shards::cancelAll;
+  }
+
+  /**
    * Finds which of the claims are false, for a caller that does not need the position. Claims on a
    * single shard are first checked without fetching one: if they are true whichever of the shard's
    * holds commit, they are true at the latest position.

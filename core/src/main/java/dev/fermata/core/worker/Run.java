@@ -29,7 +29,9 @@ import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoding;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,9 @@ final class Run {
   /** On a busy channel every view is soon stale, and a true runaway must still be stopped. */
   private static final int MAX_REWINDS_AT_A_LIMIT = 5;
 
+  /** A check at an older position would make a shard undo too many changes in one step. */
+  private static final long MAX_VIEW_AGE_MILLIS = 10_000;
+
   /** What the home knows of the workflow, as of the last accepted append or load. */
   private enum Phase {
     /** The program may go on. */
@@ -63,6 +68,9 @@ final class Run {
     /** The home is trying to commit. A conflict or a reload ends this. */
     COMMITTING
   }
+
+  /** Claims that were true together at one position. Each was also true at some time after its read. */
+  private record TrueView(Position position, long checkedAtMillis, Set<Claim> claims) {}
 
   /** Whether the run can take a step. */
   private enum Activity {
@@ -155,6 +163,12 @@ final class Run {
 
   /** How often it has been rewound in place of being stopped. */
   private int rewindsAtALimit;
+
+  /** Only after a rewind is a position worth fetching for the check before a timer. */
+  private boolean wasRewound;
+
+  /** What the checks before timers have found since the last rewind. */
+  private @Nullable TrueView trueView;
 
   Run(String id, Worker worker) {
     this.id = id;
@@ -491,10 +505,60 @@ final class Run {
           append(how.setProgress(execution.drain()));
         };
     if (always || execution.needsCheck() || spaceReads.hasUncheckedSpeculation()) {
-      verify(execution, append);
+      boolean forTimers =
+          !always && !spaceReads.hasUncheckedSpeculation() && execution.onlyStartsTimers();
+      if (forTimers && wasRewound) {
+        checkForTimers(execution, append);
+      } else {
+        verify(execution, append);
+      }
     } else {
       append.run();
     }
+  }
+
+  /**
+   * A timer needs a view that was true, not one that still is. Otherwise a workflow that has once
+   * read a busy channel would be rewound at each timer. So claims that an earlier check has passed
+   * may have turned false, if the newer ones are true both now and at the position of that check.
+   */
+  private void checkForTimers(ExecutionHandle execution, Runnable ifTrue) {
+    Consumer<Runnable> resume = then(Runnable::run);
+    cancelRequest =
+        worker.snapshots.check(
+            execution.claims(),
+            (position, stale) ->
+                resume.accept(() -> judgeForTimers(execution, position, stale, ifTrue)),
+            () -> resume.accept(() -> giveUpUnlessStale(Endings.TOO_COSTLY)));
+  }
+
+  private void judgeForTimers(
+      ExecutionHandle execution, Position position, List<Claim> stale, Runnable ifTrue) {
+    if (stale.isEmpty()) {
+      trueView = new TrueView(position, worker.loop.millis(), new HashSet<>(execution.claims()));
+    }
+    var view = trueView;
+    if (stale.isEmpty()
+        || view == null
+        || !view.claims().containsAll(stale)
+        || worker.loop.millis() - view.checkedAtMillis() > MAX_VIEW_AGE_MILLIS) {
+      judge(execution, stale, ifTrue);
+      return;
+    }
+    var newer = execution.claims().stream().filter(it -> !view.claims().contains(it)).toList();
+    Consumer<Boolean> judged =
+        then(
+            wereTrue -> {
+              if (wereTrue) {
+                view.claims().clear();
+                view.claims().addAll(execution.claims());
+                execution.checked();
+                ifTrue.run();
+              } else {
+                judge(execution, stale, ifTrue);
+              }
+            });
+    cancelRequest = worker.snapshots.wereTrueAt(view.position(), newer, judged);
   }
 
   /** Checks every claim against one snapshot, and rewinds if any is false. */
@@ -547,6 +611,7 @@ final class Run {
    * since the workflow never really observed that state.
    */
   private void rewind(ExecutionHandle from, List<Claim> stale) {
+    trueView = null;
     if (lacksNotes()) {
       drop(); // The reloaded execution finds the same false claims.
       return;
@@ -554,6 +619,7 @@ final class Run {
     long event = from.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
       pendingAppend.rewound();
+      wasRewound = true;
     }
     conflictRetry.takeConflict();
     execution = from.rewind(event);
@@ -704,6 +770,9 @@ final class Run {
     }
     if (load.hasUntil() && loaded.getRevision() != revision) {
       return;
+    }
+    if (loaded.getRevision() != revision) {
+      trueView = null; // Another worker may have rewound it.
     }
     revision = loaded.getRevision();
     startNonce = 0;
@@ -873,6 +942,7 @@ final class Run {
   /** Rewinds from the home's history, since the execution may be broken, or drained in vain. */
   private void reloadBefore(ExecutionHandle stopped, List<Claim> stale) {
     rewindsAtALimit++;
+    trueView = null;
     long event = stopped.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
       pendingAppend.rewound();

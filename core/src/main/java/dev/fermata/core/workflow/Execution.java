@@ -249,6 +249,11 @@ public final class Execution {
         && calls.hasUrgentChanges();
   }
 
+  /** Whether the next drain would send no call, and cancel nothing. */
+  public boolean onlyStartsTimers() {
+    return calls.onlyStartsTimers();
+  }
+
   public void checked() {
     interpreter.channels().claims().checked();
   }

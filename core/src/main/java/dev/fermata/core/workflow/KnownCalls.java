@@ -325,6 +325,11 @@ final class KnownCalls {
     return any(unrecorded, Entry::needsIntent) || any(abandoned, entry -> entry.answer == null);
   }
 
+  /** Whether the next drain would send no call, and cancel nothing. */
+  boolean onlyStartsTimers() {
+    return !hasUnsentCall() && !any(abandoned, entry -> entry.answer == null);
+  }
+
   /**
    * Avoids a stream for an empty list, which is the usual case and is checked after every answer.
    */

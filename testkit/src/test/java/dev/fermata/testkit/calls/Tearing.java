@@ -39,6 +39,17 @@ public final class Tearing {
     return "done";
   }
 
+  /** Reads a busy key once, and then a quiet one before each of its timers. */
+  @Workflow
+  public static String paces(Flow flow, Note note) {
+    var _ = flow.count(NOTES.at("busy"));
+    for (int i = 0; i < 8; i++) {
+      var _ = flow.tryRead(NOTES.at("quiet" + i));
+      flow.sleep(Duration.ofMillis(500));
+    }
+    return note.text().equals("looks") ? startsATimer(flow, note) : "done";
+  }
+
   /** The test's guard stops it when it returns, as it would stop an endless loop. */
   @Workflow
   public static String runsAway(Flow flow, Note note) {

@@ -89,15 +89,46 @@ class TornViewTest {
     assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("runaway");
   }
 
+  @Test
+  void aViewThatWasTrueIsNotRewoundAtEachTimer() {
+    paceBesideAWriter("");
+    assertThat(cluster.result("w")).isEqualTo("done");
+    assertThat(cluster.status("w").getRewinds()).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void butItStartsNoTimerOnceItIsTorn() {
+    paceBesideAWriter("looks");
+    cluster.pass(Duration.ofSeconds(2));
+    movePermit();
+    cluster.pass(Duration.ofSeconds(10));
+    assertThat(cluster.status("w").getEnding().getCommitted()).isTrue();
+  }
+
+  private void paceBesideAWriter(String text) {
+    start("paces", text);
+    for (int i = 0; i < 7; i++) {
+      transact("busy" + i, "{\"put\":" + putAt("busy") + "}");
+    }
+  }
+
   private String resultAfterATear(String type) {
     tear(type, "");
     return cluster.result("w");
   }
 
   private void tear(String type, String text) {
+    start(type, text);
+    cluster.pass(Duration.ofSeconds(1));
+    movePermit();
+  }
+
+  private void start(String type, String text) {
     var input = ByteString.copyFromUtf8("{\"text\":\"" + text + "\"}");
     cluster.<Status>done(then -> cluster.lane().clientService().start("w", type, input, "", then));
-    cluster.pass(Duration.ofSeconds(1));
+  }
+
+  private void movePermit() {
     transact("move", "{\"take\":" + permitAt("pending") + ",\"put\":" + putAt("granted") + "}");
   }
 
