@@ -19,4 +19,7 @@ public interface Sandbox {
 
   /** Opens a session, which queues for a process. An urgent session goes first. */
   Session open(boolean urgent);
+
+  /** A workflow is paused for its CPU time at this line, so others may be stopped there early. */
+  default void ranAwayAt(String location) {}
 }

@@ -34,6 +34,9 @@ public final class Supervision {
   private int crashes;
   private String lastLocation = "";
 
+  /** The line at which it last ran out of CPU time, or empty if its last stop had another cause. */
+  private String slowLine = "";
+
   Supervision(String workflow, Supervisor supervisor) {
     this.supervisor = supervisor;
     guard = supervisor.isolation.guard();
@@ -90,6 +93,14 @@ public final class Supervision {
     }
   }
 
+  /** Its overrun stands. One that a false view led to says nothing about other workflows. */
+  public void pausedAsRunaway() {
+    var sandbox = supervisor.isolation.sandbox();
+    if (sandbox != null && !slowLine.isEmpty()) {
+      sandbox.ranAwayAt(slowLine);
+    }
+  }
+
   <T> T guarded(Supplier<T> code) {
     long cpuMillis = Math.min(supervisor.cpuLimit(type), MAX_LANE_MILLIS - usedMillis());
     long maxBytes = guard.isHeapLow() ? SMALL_BYTES : supervisor.isolation.maxBytes();
@@ -125,11 +136,13 @@ public final class Supervision {
             ? "Look for a collection that only grows, or raise --sandbox-heap."
             : "Look for an endless or quadratic computation, or raise --sandbox-cpu.";
     var location = overrun.getLocation().equals(Overrun.NOWHERE) ? "" : overrun.getLocation();
+    slowLine = overrun.getMemory() ? "" : location;
     return runaway(location, "the code used more than " + overrun.getLimit() + ". " + advice);
   }
 
   RuntimeException crashedSandbox(String why) {
     LOG.warn("{}: its sandbox failed: {}", usage.workflow(), why);
+    slowLine = "";
     return ++crashes < MAX_CRASHES
         ? new ExecutionHandle.Lost()
         : runaway("", "its sandbox failed " + crashes + " times: " + why + ".");

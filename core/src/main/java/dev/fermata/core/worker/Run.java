@@ -69,7 +69,9 @@ final class Run {
     COMMITTING
   }
 
-  /** Claims that were true together at one position. Each was also true at some time after its read. */
+  /**
+   * Claims that were true together at one position. Each was also true at some time after its read.
+   */
   private record TrueView(Position position, long checkedAtMillis, Set<Claim> claims) {}
 
   /** Whether the run can take a step. */
@@ -891,7 +893,10 @@ final class Run {
         giveUpUnlessStale(Endings.TOO_COSTLY);
       } else {
         unlessStale(
-            () -> pause(Append.newBuilder(), "runaway", String.valueOf(runaway.getMessage())));
+            () -> {
+              supervision.pausedAsRunaway();
+              pause(Append.newBuilder(), "runaway", String.valueOf(runaway.getMessage()));
+            });
       }
     } catch (RuntimeException e) {
       LOG.error("{}: the interpreter failed", id, e);

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.sandbox.Sandbox;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
@@ -46,7 +45,7 @@ public final class SandboxPool implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final List<SandboxProcess> processes = new ArrayList<>();
 
-  /** The source lines at which workflows recently ran out of CPU time, and when they did. */
+  /** The source lines at which workflows were recently paused for their CPU time, and when. */
   private final Map<String, Long> runawayLines = new ConcurrentHashMap<>();
 
   /**
@@ -64,7 +63,17 @@ public final class SandboxPool implements AutoCloseable {
 
   /** Returns a sandbox that delivers its responses on the given lane. */
   public Sandbox forLane(Executor lane) {
-    return urgent -> new Session(lane, urgent);
+    return new Sandbox() {
+      @Override
+      public Sandbox.Session open(boolean urgent) {
+        return new SandboxPool.Session(lane, urgent);
+      }
+
+      @Override
+      public void ranAwayAt(String location) {
+        runawayLines.put(location, System.nanoTime());
+      }
+    };
   }
 
   /** How many sessions wait for a process. */
@@ -103,12 +112,6 @@ public final class SandboxPool implements AutoCloseable {
     }
     for (Question question; (question = session.nextQuestion()) != null; ) {
       var response = process.ask(withRunawayLines(question.request));
-      var overrun = response.getOverrun();
-      if (response.hasOverrun()
-          && !overrun.getMemory()
-          && !overrun.getLocation().equals(Overrun.NOWHERE)) {
-        runawayLines.put(overrun.getLocation(), System.nanoTime());
-      }
       if (question.request.getLoadOnly() && waiting.isEmpty()) {
         process.stop(); // Nothing follows the check of a JAR, so the process has no more work.
       }

@@ -19,6 +19,7 @@ import dev.fermata.core.schema.sandbox.SandboxResponse;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -45,11 +46,12 @@ class TornViewTest {
       };
 
   private final ScriptedCluster cluster =
-      new ScriptedCluster(
-          2, Budgets.DEFAULT, new Isolation(guard, _ -> new Session(), Long.MAX_VALUE));
+      new ScriptedCluster(2, Budgets.DEFAULT, new Isolation(guard, new Pool(), Long.MAX_VALUE));
 
   /** Whether a sandbox is killed at an overrun, and so reports nothing else. */
   private boolean killsSandboxes;
+
+  private final List<String> runawayLines = new ArrayList<>();
 
   TornViewTest() {
     var services = Map.of("bank", "http://bank");
@@ -80,6 +82,7 @@ class TornViewTest {
   void noWorkflowIsPausedAsARunaway(boolean killed) {
     killsSandboxes = killed;
     assertThat(resultAfterATear("runsAway")).isEqualTo("done");
+    assertThat(runawayLines).isEmpty();
   }
 
   @Test
@@ -87,6 +90,7 @@ class TornViewTest {
     tear("runsAway", "always");
     cluster.pass(Duration.ofSeconds(30));
     assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("runaway");
+    assertThat(runawayLines).containsExactly("Tearing.java:1");
   }
 
   @Test
@@ -145,6 +149,18 @@ class TornViewTest {
 
   private static String putAt(String key) {
     return "[{\"channel\":\"notes\",\"key\":\"" + key + "\",\"tuple\":{\"text\":\"permit\"}}]";
+  }
+
+  private final class Pool implements Sandbox {
+    @Override
+    public Sandbox.Session open(boolean urgent) {
+      return new TornViewTest.Session();
+    }
+
+    @Override
+    public void ranAwayAt(String location) {
+      runawayLines.add(location);
+    }
   }
 
   private final class Session implements Sandbox.Session {
