@@ -38,7 +38,9 @@ since it would cost the shards the very time that the limit saves. Nothing is co
 One more check for a workflow that reads and then sleeps, waits with a timeout, or cancels. Its timer starts that much later, and only once the shards that it has read from answer. A rewind that used to come
 at the commit may now come earlier, and more than once. No format or protocol changed.
 
-## A bug that the fix caused
+## Two bugs that the fix caused
+
+### A loop was rewound at each timer
 
 A tester who attacked the fix counted a busy channel once, and then read 200 quiet keys with a short sleep after each. That took 20 s and 566 rewinds, where it had taken 2 s and 2.
 With 1,000 keys it had not ended after 75 s. Each timer checked all claims, and the count was stale again every time.
@@ -50,3 +52,13 @@ Calls, cancellations and the commit are checked as before. Checking only the new
 `TornViewTest.aViewThatWasTrueIsNotRewoundAtEachTimer` failed before. `butItStartsNoTimerOnceItIsTorn` guards the other side.
 
 The cost is a position and up to two checks for each such timer. A position serves for 10 s, since a shard must undo all changes above it. So such a loop is still rewound a few times every 10 s.
+
+### Healthy workflows stalled while a shard was down
+
+The same tester let 81 workflows of 10 MB each reach a sleep after a shard that they had read from had died. 50 new workflows that did not need it had not committed after 25 s. Before, they took a second.
+The sleepers used to park. Now they waited for their checks as active runs, a few at a time and for 2 s each, and everybody else queued for room behind them.
+
+A run whose check needs a shard without a leader now gives way at once if others wait for room (`Worker.holdsUpOthersInVain`). Its home wakes it again. Skipping the check would have brought the wrong results back.
+
+`MemoryBudgetTest.thoseWhoseCheckNeedsItGiveWayAtOnce` failed before. The cost: on a node that is short of memory, even a brief election can make such a run wait for its home's reminder, 5 s at first.
+A run that waits to read from such a shard still keeps its room for 2 s, as it always did.

@@ -101,6 +101,11 @@ final class ActiveRuns {
     return mustGiveWay(run) && memory.isOverdrawnWithout(charges.getOrDefault(run, 0L));
   }
 
+  /** Whether the run is one of those {@link #thatMayGiveWay}. */
+  boolean mayGiveWay(Run run) {
+    return contains(run) && charges.firstEntry().getKey() != run;
+  }
+
   /** All runs but the oldest, youngest first. */
   List<Run> thatMayGiveWay() {
     return charges.sequencedKeySet().stream().skip(1).toList().reversed();

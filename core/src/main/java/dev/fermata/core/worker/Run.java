@@ -6,6 +6,7 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.rpc.Callback;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
 import dev.fermata.core.schema.Append;
@@ -163,6 +164,9 @@ final class Run {
   /** Whether a watch has fired since the last check, so that a claim may be false. */
   private boolean mustRecheck;
 
+  /** The claims whose check it waits for, if any. */
+  private List<Claim> claimsInCheck = List.of();
+
   /** How often it has been rewound in place of being stopped. */
   private int rewindsAtALimit;
 
@@ -206,6 +210,13 @@ final class Run {
   /** Whether it has waited since this time for an answer from a shard or from the control group. */
   boolean isStalledSince(long millis) {
     return activity == Activity.AWAITING && awaitingSince <= millis && !permit.isQueuedAsLarge();
+  }
+
+  /** Whether it waits for a check that needs a shard without a leader. */
+  boolean isCheckingLeaderlessShard() {
+    return claimsInCheck.stream()
+        .map(claim -> worker.router.shardOf(claim.getPattern().getChannel().getKey()))
+        .anyMatch(shard -> worker.router.isLeaderless(Groups.ofShard(shard)));
   }
 
   /** Whether it waits in a shard's queue of contenders, or has its turn there. */
@@ -525,10 +536,11 @@ final class Run {
    * may have turned false, if the newer ones are true both now and at the position of that check.
    */
   private void checkForTimers(ExecutionHandle execution, Runnable ifTrue) {
-    Consumer<Runnable> resume = then(Runnable::run);
+    var claims = execution.claims();
+    var resume = afterCheckOf(claims);
     cancelRequest =
         worker.snapshots.check(
-            execution.claims(),
+            claims,
             (position, stale) ->
                 resume.accept(() -> judgeForTimers(execution, position, stale, ifTrue)),
             () -> resume.accept(() -> giveUpUnlessStale(Endings.TOO_COSTLY)));
@@ -565,23 +577,35 @@ final class Run {
 
   /** Checks every claim against one snapshot, and rewinds if any is false. */
   private void verify(ExecutionHandle execution, Runnable ifTrue) {
-    Consumer<Runnable> resume = then(Runnable::run);
+    var claims = execution.claims();
+    var resume = afterCheckOf(claims);
     cancelRequest =
         worker.snapshots.verify(
-            execution.claims(),
+            claims,
             stale -> resume.accept(() -> judge(execution, stale, ifTrue)),
             () -> resume.accept(() -> giveUpUnlessStale(Endings.TOO_COSTLY)));
   }
 
   /** Like {@link #verify}, for an ending that needs the snapshot's position. */
   private void check(ExecutionHandle execution, Consumer<Position> ifTrue) {
-    Consumer<Runnable> resume = then(Runnable::run);
+    var claims = execution.claims();
+    var resume = afterCheckOf(claims);
     cancelRequest =
         worker.snapshots.check(
-            execution.claims(),
+            claims,
             (position, stale) ->
                 resume.accept(() -> judge(execution, stale, () -> ifTrue.accept(position))),
             () -> resume.accept(() -> giveUpUnlessStale(Endings.TOO_COSTLY)));
+  }
+
+  /** Like {@link #then}, for the answer to a check. */
+  private Consumer<Runnable> afterCheckOf(List<Claim> claims) {
+    claimsInCheck = claims;
+    return then(
+        next -> {
+          claimsInCheck = List.of();
+          next.run();
+        });
   }
 
   private void judge(ExecutionHandle execution, List<Claim> stale, Runnable ifTrue) {
@@ -932,7 +956,7 @@ final class Run {
     var few = firstFew(claims);
     Runnable ifTooCostly =
         few.size() < claims.size() ? () -> unlessStale(stopped, few, stop) : stop;
-    Consumer<Runnable> resume = then(Runnable::run);
+    var resume = afterCheckOf(claims);
     cancelRequest =
         worker.snapshots.verify(
             claims,

@@ -139,7 +139,20 @@ public final class Worker {
         && active.mustGiveWay(run)
         && !run.isWorthKeeping()) {
       requeue(run);
+    } else if (holdsUpOthersInVain(run)) {
+      forget(run);
     }
+  }
+
+  /**
+   * Whether a run keeps others waiting for room, while it waits for a shard that is down. If each
+   * such run stayed until it counted as stuck, a few dozen would stall the whole queue.
+   */
+  private boolean holdsUpOthersInVain(Run run) {
+    return active.hasWaiting()
+        && active.mayGiveWay(run)
+        && !run.isContending()
+        && run.isCheckingLeaderlessShard();
   }
 
   /**
@@ -176,7 +189,7 @@ public final class Worker {
       }
       if (run.isStalledSince(longAgo) && run.isContending()) {
         requeue(run);
-      } else if (run.isStalledSince(longAgo)) {
+      } else if (run.isStalledSince(longAgo) || holdsUpOthersInVain(run)) {
         forget(run);
       } else if (run.hasProgressed && run.activeSince <= longAgo && active.hasWaiting()) {
         requeue(run);

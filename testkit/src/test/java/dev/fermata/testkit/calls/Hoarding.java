@@ -76,6 +76,16 @@ public final class Hoarding {
     return flow.count(DOCS.at(report.text()));
   }
 
+  /** Counts the documents at a key, and once it is due, reads at its own id and sleeps again. */
+  @Workflow
+  public static long earlyAudit(Flow flow, Report report) {
+    long count = flow.count(DOCS.at(report.text()));
+    flow.sleep(Duration.between(flow.now(), Instant.ofEpochMilli(report.dueMillis())));
+    count += flow.count(DOCS.at(flow.id()));
+    flow.sleep(Duration.ofSeconds(1));
+    return count;
+  }
+
   /** Sends five requests side by side. */
   @Workflow
   public static String upload(Flow flow, Filing filing) {

@@ -278,6 +278,29 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void thoseWhoseCheckNeedsItGiveWayAtOnce() {
+    allocatedInAStep = BYTES;
+    var names = namesOn(0).limit(101).toList();
+    var stuck = names.subList(0, 100);
+    long due = wallMillis() + 20_000;
+    var input = report(due, namesOn(1).findFirst().orElseThrow());
+    for (var id : stuck) {
+      start(id, "earlyAudit", input);
+      cluster.pass(Duration.ofMillis(50));
+    }
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    cluster.pass(Duration.ofMillis(due + 1_000 - wallMillis()));
+
+    var healthy = names.getLast();
+    start(healthy, "file", filing(healthy, 1));
+    cluster.pass(Duration.ofSeconds(2));
+    assertThat(cluster.status(healthy).getEnding().getCommitted()).isTrue();
+
+    cluster.failOver();
+    assertThat(results(stuck)).containsOnly("0");
+  }
+
+  @Test
   void aHomeLeavesRunnableWorkflowsInTheStoreWhenEvenTheirIdsDoNotFit() {
     var ids = startAudits(600);
     var healthy = namesOn(0).skip(600).findFirst().orElseThrow();
