@@ -9,6 +9,7 @@ import { CROWDS, FLOODS } from './crowds.mjs';
 import { PROGRAMS } from './programs.mjs';
 import { SPRING } from './spring.mjs';
 import { Stage } from './stage.mjs';
+import { ODDITIES, PEAK, THAWS, TURNS } from './turns.mjs';
 import { LINKS, LONE_VOTERS, LOSSES, MEMBERS, VOTERS, WANDERINGS } from './voters.mjs';
 
 const SCENE_MILLIS = 300_000;
@@ -26,6 +27,10 @@ export const SCENES = {
   'idle-backups': BACKUPS,
   clients: CLIENTS,
   spring: SPRING,
+  turns: TURNS,
+  oddities: ODDITIES,
+  thaws: THAWS,
+  peak: PEAK,
 };
 
 export async function playScenes(name, dir, seed, deadline) {
