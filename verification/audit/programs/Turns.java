@@ -253,7 +253,7 @@ public final class Turns {
   @Workflow
   public static String fetches(Flow flow, Job job) {
     try {
-      return flow.call(Operation.of("desk", "text", Text.class), new Ask("latin", "")).text();
+      return flow.call(Operation.of("desk", "text", Text.class), new Ask("latin", job.mode())).text();
     } catch (CallFailed e) {
       return e.kind().name();
     }

@@ -49,7 +49,7 @@ async function keepDoor({ host, port }) {
     open.delete(number);
     if (!status) return response?.destroy();
     response?.writeHead(status, { 'content-type': 'application/json', ...headers });
-    response?.end(typeof body === 'string' ? body : JSON.stringify(body));
+    response?.end(typeof body === 'string' || body instanceof Uint8Array ? body : JSON.stringify(body));
   });
 }
 

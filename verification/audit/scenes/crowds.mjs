@@ -34,6 +34,8 @@ async function crowd(stage, type, key, meanwhile) {
   await inPool(ids, WIDTH, (id, index) => Promise.all([stage.open(id), index === CROWD / 2 && strike()]));
   const statuses = await inPool(ids, WIDTH, (id) => stage.end(id));
   stage.note(`${key}: ${committed(statuses).length} of ${CROWD} committed in ${seconds(from)} s, with at most ${Math.max(...statuses.map(({ rewinds }) => rewinds))} rewinds`);
+  const places = committed(statuses).sort(byPosition).flatMap(({ rewinds }, place) => (rewinds > 0 ? [place + 1] : []));
+  if (places.length > 0) stage.note(`${key}: ${places.length} of those were rewound, from place ${places[0]} to ${places.at(-1)} of the order`);
   await stage.untilReady();
   await stage.expectNoHolds();
   return statuses;
@@ -164,6 +166,20 @@ export const CROWDS = {
     await stage.up(3, 3);
     await sale(stage, 'ample', CROWD);
     await sale(stage, 'scarce', CROWD / 5);
+  },
+  async 'W9: with a hundred times the stock, and no fault, nobody is rewound'(stage) {
+    await stage.up(3, 3);
+    for (const key of ['first', 'second']) {
+      await stage.transact({ put: [putOf('stock', key, {}, 100 * CROWD)] });
+      const ids = range(CROWD).map((index) => `${key}-${index}`);
+      const rewound = (statuses) => statuses.filter(({ rewinds }) => rewinds > 0).map(({ id }) => id);
+      await inPool(ids, WIDTH, (id, index) => stage.start(id, 'buy', key, `${key}${index % 50}`));
+      await stage.untilAtGates(ids);
+      const early = rewound(await inPool(ids, WIDTH, (id) => stage.ask('GET', `/v1/workflows/${id}`)));
+      await inPool(ids, WIDTH, stage.open);
+      const all = rewound(await inPool(ids, WIDTH, (id) => stage.end(id)));
+      stage.expect(all.length === 0, `W9: ${all.length} were rewound, ${early.length} of them before their gate: ${all.slice(0, 10)}`);
+    }
   },
   async 'B8, W9: 5,000 wait to change one counter'(stage) {
     await stage.up(3, 3);

@@ -71,7 +71,7 @@ export class Stage {
       if (!this.gates.has(call.workflow)) this.gates.set(call.workflow, call);
       respond(202, '');
     } else if (what === 'hold') respond(202, '');
-    else if (what === 'latin') respond(200, 'ü', { 'content-type': 'text/plain; charset=ISO-8859-1' });
+    else if (what === 'latin') respond(200, Buffer.from(text, 'latin1'), { 'content-type': 'text/plain; charset=ISO-8859-1' });
     else if (isSlow) sleep(8000).then(() => respond(200, { text: what }));
     else respond(200, { text: what === 'large' ? LARGE_ANSWER : what });
   }

@@ -199,6 +199,11 @@ function oddities(stage) {
   const define = (name, spec) => stage.ask('PUT', `/v1/admin/triggers/${name}`, spec);
   const schedule = (name, cron) => define(name, { kind: 'schedule', type: 'idle', cron, input: { key: '', mode: '' } });
   const nextOf = async (name) => (await stage.ask('GET', '/v1/triggers')).triggers.find((trigger) => trigger.name === name).next;
+  const fetch = async (id, text) => {
+    await stage.start(id, 'fetches', id, text);
+    const { result } = await endOf(stage, id);
+    assert.ok([text, 'UNREADABLE'].includes(result), `C11: "${text}" in ISO-8859-1 was read as "${result}"`);
+  };
   return {
     async 'short-month'(name) {
       await schedule(name, '0 0 9 30W 2,3 *');
@@ -231,12 +236,8 @@ function oddities(stage) {
       await sleep(12_000);
       assert.ok((await stage.rows('signs', 'accepted')).length === 0, 'G2: a changed consumer gave a tuple of its old key to its new type');
     },
-    async latin(id) {
-      await stage.start(id, 'fetches', id);
-      const { result } = await endOf(stage, id);
-      // The service sends the two bytes that UTF-8 has for one letter.
-      assert.ok(['\u00c3\u00bc', 'UNREADABLE'].includes(result), `C11: an answer in ISO-8859-1 was read as "${result}"`);
-    },
+    latin: (id) => fetch(id, 'M\u00fcller'),
+    'latin-that-is-also-utf-8': (id) => fetch(id, '\u00c3\u00bc'),
     async 'repeated-reply'(id) {
       await park(stage, id, 'mended', '');
       await stage.open(id);
