@@ -198,4 +198,4 @@ Someone who wrote none of them read every change to an existing test, up to eae9
 that is expected to fail, and two other cases let the leases end before they ask for a place. Nobody else has reviewed this.
 
 `ChangedOrdersTest.soDoesOneThatReplacesTheOnlyItemOfAFork` demanded a fix that [paid twice and was undone](bugs/24-early-timer-after-a-rewind.md#attempts-that-failed). The same demand is now a test of
-`KnownRewindBugsTest` that is expected to fail. Nobody else has reviewed this.
+`KnownRewindBugsTest` that is expected to fail. A second reader found that **right**: it still demands that the new item waits its hour.

@@ -26,5 +26,15 @@ So were `ed741bd2` and `a20cca8a`, which has the fixes of format 8 too:
 | Written to disk, in kB | 20.5 (20.1 to 20.7) | 28.7 (28.2 to 29.5) | 40% more |
 | Sent between nodes, in kB | 29.6 (29.5 to 29.8) | 34.9 (34.9 to 35.0) | 18% more |
 
+And `ed741bd2` and `a5460106`, which has most fixes of what the testers found:
+
+| For each purchase: median, and range | `ed741bd2` | `a5460106` | Change |
+| --- | --- | --- | --- |
+| CPU, in ms | 3.29 (3.17 to 3.35) | 3.37 (3.27 to 3.40) | 2% more, but the ranges overlap |
+| From the last answer to the ack, p50 in ms | 10.7 (8.0 to 11.4) | 10.6 (9.1 to 10.7) | Within the earlier range |
+| The same, p99 | 19.3 (15.6 to 35.9) | 19.2 (16.3 to 20.4) | Within the earlier range |
+| Written to disk, in kB | 19.7 (18.9 to 20.8) | 27.9 (27.8 to 28.2) | 41% more |
+| Sent between nodes, in kB | 29.7 (29.6 to 29.7) | 35.1 (35.0 to 35.3) | 18% more |
+
 No run refused a purchase or broke a promise. Which fix costs what was not measured. The notes that [rewinds](bugs/01-rewind-repeats-a-call.md) now store
 for each call and fork probably explain most of the bytes. The highest sustained rate was not measured again.

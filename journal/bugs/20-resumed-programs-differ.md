@@ -59,7 +59,7 @@ A tester of the fixes broke two attempts, which were undone:
   That has to walk the program's collection, which halted on one with a cycle and threw on one that cannot be listed. It also changed the replay of old workflows, which share the program's constant tables. That was worse than the bug.
 - `==` on the parts of a `URI`, and on `getCanonicalName()`. Those may be null, and with a call inserted behind them, the JVM's message for that null named our call. Workflows that had put the message into a request diverged at the upgrade.
 
-The same tester found that old workflows got the root locale from `DateTimeFormatter`'s constants, and diverged. They now keep the JDK's. `ExactnessTest` has all three cases, which failed before. Also left:
+The same tester found that old workflows got the root locale from `DateTimeFormatter`'s constants, and diverged. They now get the machine's. A first repair gave them the JDK's constants, which a node has already set to the root locale; only the tester's script on real nodes tells the two apart. `ExactnessTest` has all three cases, which failed before. Also left:
 
 - Workflows from before the fourth encoding still get the JDK's cached strings and digits, since their replay must not change.
 - Workflows from before the third encoding keep the old cursor, and their forks copy as they did.

@@ -19,3 +19,7 @@ Such an answer is `UNREADABLE`. Its charset cannot be used, since a success's he
 ## Cost
 
 It holds for workflows that start under format 8. A program that could live with the mangled text now gets a failure.
+
+## What is left
+
+The independent check declared ISO-8859-1 for bytes that are also UTF-8, and the program got other letters (known issue 108). Left to try: record the charset of a text answer.

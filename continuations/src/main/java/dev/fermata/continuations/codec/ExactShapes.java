@@ -226,9 +226,9 @@ final class ExactShapes {
       String name = type.getSimpleName() + "." + field.getName();
       CONSTANTS.put(name, value);
       CONSTANT_NAMES.putIfAbsent(value, name);
-      if (value != held) { // Workflows of an earlier edition have the JDK's own.
-        CONSTANTS.put("Jdk" + name, held);
-        CONSTANT_NAMES.putIfAbsent(held, "Jdk" + name);
+      if (held instanceof DateTimeFormatter it) { // As workflows of an earlier edition have it.
+        CONSTANTS.put("Jdk" + name, Portable.copyInMachineLocale(it));
+        CONSTANT_NAMES.putIfAbsent(Portable.copyInMachineLocale(it), "Jdk" + name);
       }
     }
   }

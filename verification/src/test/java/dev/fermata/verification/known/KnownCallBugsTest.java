@@ -1,9 +1,11 @@
 package dev.fermata.verification.known;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.api.Operation;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.port.CallTransport;
@@ -16,6 +18,7 @@ import dev.fermata.memory.SoloCluster;
 import dev.fermata.node.calls.HttpCallTransport;
 import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.loop.Threads;
+import dev.fermata.testkit.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -63,6 +66,23 @@ class KnownCallBugsTest {
     assertThat(repeats.getFirst())
         .as("the repeat of an acknowledged post")
         .isInstanceOf(Outcome.Done.class);
+  }
+
+  @Test
+  @KnownBug(number = 108, failsWith = "the text that was sent")
+  void aTextAnswerIsReadInItsDeclaredCharset() {
+    var cluster = TestCluster.of(Asking.class);
+    var sent = "ü".getBytes(UTF_8);
+    var latin = Map.of("Content-Type", "text/plain; charset=ISO-8859-1");
+    cluster
+        .stub(
+            Operation.<Asking.None, Asking.Page>of("desk", "read", Asking.Page.class),
+            Asking.None.class)
+        .failWith(200, latin, "ü", 1);
+
+    assertThat(cluster.start("read", new Asking.None()).result(String.class))
+        .as("the text that was sent")
+        .isEqualTo(new String(sent, ISO_8859_1));
   }
 
   /** It shows only if handshakes overlap while the queue fills. */
