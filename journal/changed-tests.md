@@ -195,7 +195,6 @@ Someone who wrote none of them read every change to an existing test, up to eae9
 | `ReproductionsIT`, `KnownBugsTest`, `KnownClusterBugsTest`, `NewcomerTest`, `StuckCommitsTest` and `FullChannelTest` | Cases of bugs 20, 22, 66, 71, 84, 95 and 96 lost their marks, and some steps moved into shared methods. | **Stricter.** They must pass now, with the same steps and limits. |
 | `PlacementTest`, `MemoryBudgetTest` and `ShopIT` | Helpers are more general. | **The same** for the older cases. |
 | The planted `migration-ignores-open-calls`, `new-leader-forgets-timers` and `scrub-is-ignored` | They were made again on the new code. | **The same mistakes.** All patches apply. They were not run. |
-that is expected to fail, and two other cases let the leases end before they ask for a place. Nobody else has reviewed this.
 
 `ChangedOrdersTest.soDoesOneThatReplacesTheOnlyItemOfAFork` demanded a fix that [paid twice and was undone](bugs/24-early-timer-after-a-rewind.md#attempts-that-failed). The same demand is now a test of
 `KnownRewindBugsTest` that is expected to fail. A second reader found that **right**: it still demands that the new item waits its hour.
