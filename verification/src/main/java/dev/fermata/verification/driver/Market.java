@@ -113,11 +113,11 @@ public final class Market {
   /**
    * Trades in the background, at Poisson arrivals that wait for nothing. Each request is recorded
    * as begun when it was due, so a driver that falls behind shows as latency, and hides none.
-   * Completing the future ends the trading early.
+   * Completing the future ends the trading early: once that has returned, nothing more begins.
    */
   public CompletableFuture<Void> trade(
       double rate, Window time, int retries, UnaryOperator<Purchase> vary) {
-    var done = new CompletableFuture<Void>();
+    var done = new Trading();
     double meanGapMicros = 1e6 / (rate * (1 + traffic.reads()));
     return done.completeAsync(
         () -> {
@@ -125,7 +125,8 @@ public final class Market {
           while (at < time.endedAt() && !done.isDone()) {
             driver.clock().sleepUntil((long) at);
             Await.require("the cluster to finish what it has", () -> !driver.isFull());
-            arrive((long) at, retries, vary);
+            long due = (long) at;
+            done.unlessEnded(() -> arrive(due, retries, vary));
             at += random.nextExponential() * meanGapMicros;
           }
           return null;
@@ -160,5 +161,19 @@ public final class Market {
   /** The buyer of this rank; 0 is the busiest. */
   public String buyer(int rank) {
     return name + "-b" + rank;
+  }
+
+  /** Its end never overlaps an arrival, so whoever ends it can then wait for all that has begun. */
+  private static final class Trading extends CompletableFuture<Void> {
+    @Override
+    public synchronized boolean complete(Void nothing) {
+      return super.complete(null);
+    }
+
+    synchronized void unlessEnded(Runnable arrival) {
+      if (!isDone()) {
+        arrival.run();
+      }
+    }
   }
 }
