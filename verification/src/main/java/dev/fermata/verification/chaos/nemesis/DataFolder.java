@@ -67,7 +67,11 @@ public record DataFolder(String data) {
 
   /** Whether the small disk has less room than one segment of the log needs. */
   boolean isNearlyFull() {
-    return Path.of(data).toFile().getUsableSpace() < SMALL_DISK_SLACK_BYTES / 2;
+    return freeBytes() < SMALL_DISK_SLACK_BYTES / 2;
+  }
+
+  long freeBytes() {
+    return Path.of(data).toFile().getUsableSpace();
   }
 
   /** Moves the data back as it is, with whatever was half written. */

@@ -134,7 +134,11 @@ final class Testbed {
           Await.sleep(POLL_INTERVAL);
           return look.get();
         };
-    return Await.poll(what, withPause, Optional::isPresent).orElseThrow();
+    try {
+      return Await.poll(what, withPause, Optional::isPresent).orElseThrow();
+    } catch (IllegalStateException e) {
+      throw new IllegalStateException(e.getMessage() + "\n" + Diagnosis.of(this), e);
+    }
   }
 
   boolean isLive(String node) {
@@ -155,6 +159,13 @@ final class Testbed {
   }
 
   Optional<String> ask(String node, String method, String path, String body) {
+    return send(node, method, path, body)
+        .filter(answer -> answer.statusCode() == 200)
+        .map(HttpResponse::body);
+  }
+
+  /** One node's answer, if it gives any. */
+  Optional<HttpResponse<String>> send(String node, String method, String path, String body) {
     var request =
         HttpRequest.newBuilder(URI.create(cluster.member(node).http() + path))
             .method(
@@ -168,7 +179,7 @@ final class Testbed {
       request.header("Authorization", "Bearer " + token);
     }
     return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-        .thenApply(answer -> Optional.of(answer.body()).filter(_ -> answer.statusCode() == 200))
+        .thenApply(Optional::of)
         .exceptionally(_ -> Optional.empty())
         .join();
   }
