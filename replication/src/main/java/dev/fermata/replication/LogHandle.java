@@ -158,6 +158,11 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public boolean lacksRoom() {
+    return replica != null && !retired && replica.lacksRoom();
+  }
+
+  @Override
   public @Nullable LastEntry lastEntry() {
     return replica == null || retired ? null : replica.lastEntry();
   }

@@ -585,16 +585,23 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     return stopped ? null : guard.lastEntry();
   }
 
+  boolean lacksRoom() {
+    return !stopped
+        && admission.lacksRoom()
+        && (needsCopyAt == committed.index() || applier.store.isUnreadable());
+  }
+
   private String waitingFor() {
     boolean unreadable = applier.store.isUnreadable();
     if (receiver != null
         && (unreadable || !repair.isNeeded() || (repair.hasReopened() && batcher == null))) {
       return "copying the state from " + receiver.source;
     }
-    if (!stopped && (needsCopyAt == committed.index() || (unreadable && admission.lacksRoom()))) {
-      return admission.lacksRoom()
-          ? "it needs a copy of the state, and its disk has no room for one"
-          : "waiting for its turn to copy the state";
+    if (lacksRoom()) {
+      return "it needs a copy of the state, and its disk has no room for one";
+    }
+    if (!stopped && needsCopyAt == committed.index()) {
+      return "waiting for its turn to copy the state";
     }
     if (!stopped && !canLead()) {
       return unreadable

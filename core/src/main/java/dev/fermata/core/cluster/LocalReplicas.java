@@ -236,6 +236,8 @@ public final class LocalReplicas {
         .values()
         .forEach(localReplica -> localReplica.reconciler().tick(localReplica.log(), stopping));
     localReplicas.forEach((group, localReplica) -> explainIfLeaderless(group, localReplica.log()));
+    localReplicas.forEach(
+        (group, it) -> nodeState.noteRoom(group, it.log().lacksRoom(), loop.millis()));
     loneVoterChecks.values().removeIf(LoneVoterCheck::hasEnded);
     localReplicas.forEach(this::checkIfHeld);
   }

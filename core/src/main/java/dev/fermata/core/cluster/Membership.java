@@ -162,9 +162,13 @@ public final class Membership {
                 node ->
                     Views.node(newest, node).filter(it -> !it.getZone().equals(zone)).isPresent());
     nodeState.routing().monitor().measured(measurements);
+    var self = nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming());
+    if (Formats.isOn(Formats.GROUPS_WITHOUT_ROOM, nodeState.view())) {
+      self.addAllGroupsWithoutRoom(nodeState.groupsWithoutRoom(loop.millis()));
+    }
     var heartbeat =
         Heartbeat.newBuilder()
-            .setNode(nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming()))
+            .setNode(self)
             .addAllMeasurements(measurements)
             .putAllRequestRates(nodeState.routing().measurements().requestRates())
             .setSaving(saving)

@@ -6,6 +6,7 @@ import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.NodeRecords;
 import dev.fermata.core.port.Timings;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.CrashSuspects;
@@ -15,8 +16,10 @@ import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Slowness;
 import dev.fermata.core.schema.View;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +55,10 @@ public final class NodeState {
   private final ProgramCache programs;
   private final CrashSuspects suspects = new CrashSuspects();
   private final Router.Shared routing;
+
+  /** For each group whose copy has found no room on the disk, when that was last so. */
+  private final Map<Integer, Long> lackedRoomAtMillis = new ConcurrentSkipListMap<>();
+
   private volatile NodeRecord saved;
   private volatile View unsaved = View.getDefaultInstance();
   private volatile long viewLeaseEndMillis = Long.MIN_VALUE;
@@ -270,6 +277,26 @@ public final class NodeState {
    */
   public void setWarming(boolean warming) {
     this.warming = warming;
+  }
+
+  /** Notes whether the replica of this group waits for room on the disk. */
+  void noteRoom(int group, boolean lacksRoom, long nowMillis) {
+    if (lacksRoom) {
+      lackedRoomAtMillis.put(group, nowMillis);
+    } else {
+      lackedRoomAtMillis.remove(group);
+    }
+  }
+
+  /**
+   * The groups whose copies find no room here. One that has moved away stays listed for a while, or
+   * it would be sent straight back.
+   */
+  List<Integer> groupsWithoutRoom(long nowMillis) {
+    lackedRoomAtMillis
+        .values()
+        .removeIf(at -> nowMillis - at > ControlTimings.AVOID_FULL_DISK_MILLIS);
+    return List.copyOf(lackedRoomAtMillis.keySet());
   }
 
   boolean isStopping() {

@@ -156,6 +156,9 @@ public final class Formats {
   /** Operators' requests carry stamps, which the view, workflows and triggers record. */
   public static final int STAMPS = 8;
 
+  /** A node names the groups whose copies its disk has no room for. */
+  public static final int GROUPS_WITHOUT_ROOM = 8;
+
   public static final int NEWEST = 8;
 
   private Formats() {}

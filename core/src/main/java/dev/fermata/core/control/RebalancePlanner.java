@@ -7,11 +7,12 @@ import dev.fermata.core.schema.GroupInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * Plans moves of replicas: first off nodes that are lost or draining, then towards distinct zones
- * and an even load. The control group follows the shards: see {@link ControlPlacement}. Each move
- * copies a shard, so only a few run at a time.
+ * Plans moves of replicas: first off nodes that are lost, full or draining, then towards distinct
+ * zones and an even load. The control group follows the shards: see {@link ControlPlacement}. Each
+ * move copies a shard, so only a few run at a time.
  */
 final class RebalancePlanner {
   /** Tells which nodes have saved which versions of the view. */
@@ -71,15 +72,24 @@ final class RebalancePlanner {
   private void rebuildAll() {
     for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
       rebuild(group);
+      avoidFullDisks(group);
     }
   }
 
   /**
-   * Whether another move may start. A move that waits for a dead node copies nothing, and is not
-   * counted.
+   * Whether another move may start. A move that waits for a dead node, or for room on a disk,
+   * copies nothing, and is not counted.
    */
   private boolean mayMove() {
-    return draft.groups().stream().filter(this::isCopying).count() < maxMoves;
+    return IntStream.range(0, draft.groups().size())
+            .filter(group -> isCopying(draft.group(group)) && !waitsForRoom(group))
+            .count()
+        < maxMoves;
+  }
+
+  private boolean waitsForRoom(int group) {
+    return draft.group(group).getWantedList().stream()
+        .anyMatch(voter -> draft.lacksRoomFor(group, voter));
   }
 
   private boolean isCopying(GroupInfo group) {
@@ -112,6 +122,32 @@ final class RebalancePlanner {
         .anyMatch(voter -> draft.node(voter).getLost())) {
       shrunk(group).ifPresent(voters -> layout.want(group, voters));
     }
+  }
+
+  /**
+   * Replaces a voter that has no room for its copy. If it was to relieve another that can stay, the
+   * move is called off. If no other node has room, it stays, and keeps trying.
+   */
+  private void avoidFullDisks(int group) {
+    var info = draft.group(group);
+    if (!hasMajority(info) || draft.isPending(group)) {
+      return;
+    }
+    for (var voter : info.getWantedList()) {
+      if (draft.lacksRoomFor(group, voter)) {
+        leaverThatCanStay(group)
+            .or(() -> spareFor(group, voter).filter(draft::hasRoom))
+            .ifPresent(other -> layout.want(group, replaced(group, voter, other)));
+      }
+    }
+  }
+
+  private Optional<String> leaverThatCanStay(int group) {
+    var info = draft.group(group);
+    return info.getReplicasList().stream()
+        .filter(node -> !info.getWantedList().contains(node) && !draft.lacksRoomFor(group, node))
+        .filter(node -> draft.node(node).getUp() && ViewBuilder.takesReplicas(draft.node(node)))
+        .findFirst();
   }
 
   private Optional<List<String>> shrunk(int group) {
@@ -158,7 +194,10 @@ final class RebalancePlanner {
   }
 
   private boolean mayTakeControl(List<String> voters) {
-    return areUp(voters) && voters.stream().allMatch(node -> mayJoin(Groups.CONTROL, node));
+    var now = draft.group(Groups.CONTROL).getWantedList();
+    return areUp(voters)
+        && voters.stream().allMatch(node -> mayJoin(Groups.CONTROL, node))
+        && voters.stream().allMatch(node -> now.contains(node) || draft.hasRoom(node));
   }
 
   /**
@@ -218,7 +257,9 @@ final class RebalancePlanner {
         group != Groups.CONTROL
             && layout.improves(group, voter, spare)
             && !startsAChase(group, voter, spare);
-    return draft.node(voter).getUp() && (lessCrowded > 0 || (lessCrowded == 0 && improves));
+    return draft.node(voter).getUp()
+        && draft.hasRoom(spare)
+        && (lessCrowded > 0 || (lessCrowded == 0 && improves));
   }
 
   /**

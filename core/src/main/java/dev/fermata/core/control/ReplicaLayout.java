@@ -112,9 +112,14 @@ final class ReplicaLayout {
   /**
    * The best node to join the others in a group: distinct zones come first, then an even load on
    * nodes, and then on their lanes. To keep planning quick, it considers only each zone's lightest
-   * nodes.
+   * nodes. A node that is short of room is the last resort.
    */
   Optional<String> bestBeside(int group, List<String> others, Predicate<String> eligible) {
+    return bestOf(group, others, eligible.and(draft::hasRoom))
+        .or(() -> bestOf(group, others, eligible));
+  }
+
+  private Optional<String> bestOf(int group, List<String> others, Predicate<String> eligible) {
     return candidatesByZone.values().stream()
         .flatMap(zone -> cheapest(group, zone, eligible.and(not(others::contains))))
         .min(

@@ -88,6 +88,16 @@ final class ViewBuilder {
     return node.getStorage() && !node.getDraining();
   }
 
+  /** False if some copy has lately found no room on the node's disk. */
+  boolean hasRoom(String node) {
+    return node(node).getGroupsWithoutRoomCount() == 0;
+  }
+
+  /** Whether the node's replica of this group cannot get its copy, for lack of room. */
+  boolean lacksRoomFor(int group, String node) {
+    return node(node).getUp() && node(node).getGroupsWithoutRoomList().contains(group);
+  }
+
   int nodesThatTakeReplicas() {
     return (int) nodes.values().stream().filter(ViewBuilder::takesReplicas).count();
   }
@@ -106,6 +116,8 @@ final class ViewBuilder {
           .setZone(reported.getZone())
           .setLanes(reported.getLanes())
           .setWarming(reported.getWarming())
+          .clearGroupsWithoutRoom()
+          .addAllGroupsWithoutRoom(reported.getGroupsWithoutRoomList())
           .setStorage(reported.getStorage())
           .setWorker(reported.getWorker() && !known.getDraining());
     }

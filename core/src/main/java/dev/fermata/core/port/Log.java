@@ -94,6 +94,11 @@ public interface Log<C, R> {
 
   Report report();
 
+  /** Whether this replica needs a copy of the state, and its disk has no room for one. Cheap. */
+  default boolean lacksRoom() {
+    return false;
+  }
+
   /** Null unless this replica is proven, and a voter as of its last entry. Cheap. */
   @Nullable LastEntry lastEntry();
 

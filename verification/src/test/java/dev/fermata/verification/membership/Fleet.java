@@ -61,6 +61,7 @@ final class Fleet {
   final Map<String, Long> packetsSent = new LinkedHashMap<>();
   final Map<String, Long> extraDelayMillis = new HashMap<>();
   double loss;
+  dev.fermata.replication.host.Settings replication = dev.fermata.replication.host.Settings.DEFAULT;
   Consumer<Packet> observer = _ -> {};
 
   /** The outside services, as each lane reaches them. */
@@ -128,7 +129,7 @@ final class Fleet {
             network,
             Settings.of(machine.info, machine.seeds, LANES).withShard(shardSettings),
             machine.records,
-            loop -> new Replicas(id, loop, machine.disk.mount(loop)),
+            loop -> new Replicas(id, loop, machine.disk.mount(loop), replication),
             loop -> (post, then) -> services.apply(loop).send(post, then));
     machine.running = true;
   }

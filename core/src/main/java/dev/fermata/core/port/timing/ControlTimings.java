@@ -8,6 +8,9 @@ public final class ControlTimings extends TimingGroup {
   /** The step in which a node counts the control group's silence. */
   public static final long MEMBER_TICK_MILLIS = 250;
 
+  /** How long a node is avoided, once a replica that it had no room for has gone elsewhere. */
+  public static final long AVOID_FULL_DISK_MILLIS = 600_000;
+
   /** When a request for a position is sent again, with a fresh view. */
   public final long positionResendMillis = vary(200);
 
