@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class Connector {
   static final int CONNECT_MILLIS = 10_000;
 
+  /** TCP probes a quiet HTTP/2 connection, and so closes it 10 s after its server has vanished. */
+  private static final int PROBE_SECONDS = 2;
+
+  private static final int PROBES = 4;
+
   /** Receives the result of one connection attempt, on the lane's thread. */
   interface Listener {
     /** A secure server that was offered HTTP/2 may have chosen HTTP/1.1. */
@@ -125,6 +130,9 @@ final class Connector {
       channel.pipeline().remove(CloseOnFailure.class);
       if (channel instanceof EpollSocketChannel socket) {
         channel.pipeline().addFirst(new SendTimeout(socket));
+        if (multiplexed) {
+          socket.config().setTcpKeepIdle(PROBE_SECONDS).setTcpKeepIntvl(PROBE_SECONDS).setTcpKeepCnt(PROBES);
+        }
       }
       listener.connected(channel, multiplexed);
     } else {

@@ -26,6 +26,7 @@ final class Http2Connection extends ServiceConnection {
   private final StreamLimit streamLimit;
   private long answers;
   private int silentSweeps;
+  private long requestsAtLastPing;
 
   /** True if a call timed out with no response to any call meanwhile. The server may be gone. */
   private boolean silent;
@@ -51,10 +52,15 @@ final class Http2Connection extends ServiceConnection {
    * Pings a silent server, and closes the connection if it stays silent. After a partition the
    * server's TCP may back off for a minute while ours gets through. Calls then arrive but no
    * responses return, and only an unanswered ping reveals that.
+   *
+   * <p>Each request allows one ping, since servers such as Tomcat end a connection that has many
+   * more. After that, TCP's own probes find out whether the server's machine is still there.
    */
   private void checkLiveness() {
-    silentSweeps = isIdle() && silentSweeps < SWEEPS_UNTIL_PING ? 0 : silentSweeps + 1;
+    boolean mayPing = !isIdle() && session.requestCount() > requestsAtLastPing;
+    silentSweeps = mayPing || silentSweeps >= SWEEPS_UNTIL_PING ? silentSweeps + 1 : 0;
     if (silentSweeps == SWEEPS_UNTIL_PING) {
+      requestsAtLastPing = session.requestCount();
       session.ping();
     } else if (silentSweeps == SWEEPS_UNTIL_CLOSED) {
       hangUp();

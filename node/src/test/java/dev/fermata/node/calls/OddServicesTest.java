@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -347,6 +348,49 @@ class OddServicesTest {
 
     assertThat(later).anyMatch(call -> ECHO.equals(call.getNow(null)));
     assertThat(unanswered.join()).isInstanceOf(Broken.class);
+  }
+
+  /** Tomcat ends a connection whose pings outnumber its requests by far. */
+  @Test
+  void aSlowAnswerGetsThroughThoughItsServerLimitsPings() {
+    var pings = new AtomicInteger();
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              request.connection().pingHandler(_ -> pings.incrementAndGet());
+              var body = request.body();
+              service.timer(3_000).compose(_ -> body).onSuccess(request.response()::end);
+            });
+
+    assertThat(call(url, "echo", BODY).join()).isEqualTo(ECHO);
+    assertThat(pings).hasValueLessThan(2);
+  }
+
+  /** Its kernel drops every packet from some time after the one ping has been answered. */
+  @Test
+  void aServerThatVanishesWhileItOwesAnAnswerIsNoticed() throws InterruptedException {
+    assumeTrue(Netty.usesEpoll(loop.thread()));
+    var leastTimeToLive = new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
+    var vanishing =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel socket) {
+            socket.pipeline().addLast(Http2FrameCodecBuilder.forServer().build());
+            Runnable deaf = () -> socket.config().setOption(leastTimeToLive, 255);
+            var _ = socket.eventLoop().schedule(deaf, 2_500, MILLISECONDS);
+          }
+        };
+    var server =
+        new ServerBootstrap()
+            .group(loop.thread())
+            .channelFactory(Netty.listeners(loop.thread()))
+            .childHandler(vanishing)
+            .bind("127.0.0.1", 0)
+            .sync();
+    var url = "h2c://127.0.0.1:" + ((InetSocketAddress) server.channel().localAddress()).getPort();
+
+    assertThat(call(url, "echo", BODY).join()).isInstanceOf(Broken.class);
   }
 
   /** A proxy whose connections, once they have had to drop an answer, pass none ever again. */
