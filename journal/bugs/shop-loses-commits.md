@@ -20,3 +20,9 @@ The tester's script depends on timing. With H2 it failed in three of the tester'
 ## Cost
 
 A folder of the example's data from before is not read. HSQLDB's lock file is off, so nothing keeps two applications out of one folder.
+
+## HSQLDB was no better
+
+A second tester of the connectors filled the example's disk. HSQLDB confirmed commits that it could not write, and its next start dropped all that followed the first of them: 99 of 120 invoices.
+It also took `ann` and `ann ` for one name. The example now uses SQLite, with one connection and amounts as text. Two applications on one folder are safe again.
+`DurabilityIT.noCallIsConfirmedThatCannotBeWritten` and `ShopIT` fail with HSQLDB.

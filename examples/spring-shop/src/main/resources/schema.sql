@@ -1,16 +1,25 @@
-create table if not exists prices (item varchar(100) primary key, price decimal(12, 2) not null);
+-- Amounts are text, since SQLite would round a decimal to a binary fraction.
+
+-- An item's latest delivery gives its price.
+create table if not exists deliveries (
+  number integer primary key,
+  id text not null unique,
+  item text not null,
+  price text not null
+);
+create index if not exists deliveries_by_item on deliveries (item);
 
 create table if not exists approvals (
-  call_key varchar(100) primary key,
-  order_id varchar(256) not null,
-  reply_token varchar(1000) not null
+  call_key text primary key,
+  order_id text not null,
+  reply_token text not null
 );
 
 create table if not exists invoices (
-  call_key varchar(100) primary key,
-  order_id varchar(256) not null,
-  customer varchar(100) not null,
-  total decimal(14, 2) not null
+  call_key text primary key,
+  order_id text not null,
+  customer text not null,
+  total text not null
 );
 
-create table if not exists balances (customer varchar(100) primary key, owed decimal(14, 2) not null);
+create table if not exists balances (customer text primary key, owed text not null);

@@ -8,7 +8,6 @@ import dev.fermata.spring.FermataOperation;
 import dev.fermata.spring.FermataService;
 import dev.fermata.spring.ServiceCall;
 import java.math.BigDecimal;
-import org.springframework.dao.DuplicateKeyException;
 import org.springframework.jdbc.core.simple.JdbcClient;
 import org.springframework.transaction.annotation.Transactional;
 
@@ -23,7 +22,7 @@ class BackOffice {
 
   @FermataOperation
   Quote quote(Cart cart) {
-    return db.sql("select price from prices where item = ?")
+    return db.sql("select price from deliveries where item = ? order by number desc limit 1")
         .param(cart.item())
         .query(BigDecimal.class)
         .optional()
@@ -43,16 +42,17 @@ class BackOffice {
   @FermataOperation
   @Transactional
   void invoice(Order order, ServiceCall call) {
-    try {
-      db.sql("insert into invoices values (?, ?, ?, ?)")
-          .params(call.idempotencyKey(), order.id(), order.customer(), order.total())
-          .update();
-    } catch (DuplicateKeyException repeat) {
+    int added =
+        db.sql("insert into invoices values (?, ?, ?, ?) on conflict do nothing")
+            .params(call.idempotencyKey(), order.id(), order.customer(), order.total())
+            .update();
+    if (added == 0) {
       return;
     }
-    var sql = "update balances set owed = owed + ? where customer = ?";
-    if (db.sql(sql).params(order.total(), order.customer()).update() == 0) {
-      db.sql("insert into balances values (?, ?)").params(order.customer(), order.total()).update();
-    }
+    var balance = db.sql("select owed from balances where customer = ?").param(order.customer());
+    var owed = balance.query(BigDecimal.class).optional().orElse(BigDecimal.ZERO);
+    db.sql("replace into balances values (?, ?)")
+        .params(order.customer(), owed.add(order.total()))
+        .update();
   }
 }

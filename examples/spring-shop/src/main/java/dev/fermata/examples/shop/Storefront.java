@@ -27,7 +27,14 @@ import org.springframework.web.server.ResponseStatusException;
 /** The application's own HTTP API, which uses the client. Every PUT is safe to repeat. */
 @RestController
 class Storefront {
-  record Delivery(String item, BigDecimal price, int units) {}
+  record Delivery(String item, BigDecimal price, int units) {
+    Delivery {
+      if (price.scale() > 2 || price.precision() - price.scale() > 10) {
+        throw new IllegalArgumentException("a price has at most 10 digits and 2 decimals");
+      }
+      price = price.setScale(2);
+    }
+  }
 
   record Account(List<Order> orders, BigDecimal owed) {}
 
@@ -39,11 +46,17 @@ class Storefront {
     this.db = db;
   }
 
+  /** The price comes last and only once, so that a refused or repeated delivery sets none. */
   @PutMapping("/deliveries/{id}")
   void receive(@PathVariable String id, @RequestBody Delivery delivery) {
-    db.sql("replace into prices values (?, ?)").params(delivery.item(), delivery.price()).update();
     var stock = Checkout.STOCK.at(delivery.item());
     fermata.transact(id, new Transaction().put(stock, new Unit(), delivery.units()));
+    var row = List.of(id, delivery.item(), delivery.price());
+    db.sql("insert into deliveries (id, item, price) values (?, ?, ?) on conflict do nothing").params(row).update();
+    var same = db.sql("select id from deliveries where id = ? and item = ? and price = ?");
+    if (same.params(row).query().listOfRows().isEmpty()) {
+      throw new ResponseStatusException(HttpStatus.CONFLICT);
+    }
   }
 
   /** No thread waits for the workflow. If the request times out, send it again. */

@@ -1,5 +1,7 @@
 package dev.fermata.examples.shop;
 
+import java.util.List;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -29,6 +31,7 @@ class DurabilityIT {
   private static final int KILLS = 10;
   private static final int CLIENTS = 12;
   private static final int CALLS_BETWEEN_KILLS = 500;
+  private static final int CALLS_TO_OVERFLOW = 3_000;
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -63,16 +66,35 @@ class DurabilityIT {
     assertThat(confirmed).as("the calls that were lost").isEmpty();
   }
 
-  private Process start(int port) throws IOException {
-    var java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    var shop =
-        new ProcessBuilder(
-            java,
-            "-Xmx400m",
-            "-XX:TieredStopAtLevel=1",
-            "-jar",
-            "target/shop-app.jar",
-            "--server.port=" + port);
+  /** A limit on the size of its files stands in for a full disk. */
+  @Test
+  @Timeout(900)
+  void noCallIsConfirmedThatCannotBeWritten() throws Exception {
+    int port = ShopIT.freePorts();
+    var shop = start(port, "bash", "-c", "ulimit -f 2048 && exec \"$@\"", "-");
+    try {
+      while (!call(port, "invoice", "ann", "t")) {
+        assertThat(shop.isAlive()).as("the shop runs; see %s", scratch).isTrue();
+        Thread.sleep(50);
+      }
+      for (int n = 0; n < CALLS_TO_OVERFLOW; n++) {
+        call(port, n % 10 == 0 ? "invoice" : "approve", "ann", "t".repeat(1000));
+      }
+    } finally {
+      shop.destroyForcibly().waitFor();
+    }
+
+    assertThat(confirmed.size()).isLessThan(CALLS_TO_OVERFLOW);
+    confirmed.removeAll(stored());
+    assertThat(confirmed).as("the calls that were lost").isEmpty();
+  }
+
+  private Process start(int port, String... wrapper) throws IOException {
+    var command = new ArrayList<>(List.of(wrapper));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx400m", "-XX:TieredStopAtLevel=1", "-jar", "target/shop-app.jar"));
+    command.add("--server.port=" + port);
+    var shop = new ProcessBuilder(command);
     shop.environment().put("SHOP_DATA", scratch.toString());
     shop.environment().put("SHOP_SECRET", SECRET);
     return shop.redirectErrorStream(true).redirectOutput(scratch.resolve("log").toFile()).start();
@@ -80,23 +102,25 @@ class DurabilityIT {
 
   private void call(Process shop, int port) {
     for (int n = 0; shop.isAlive(); n++) {
-      var key = UUID.randomUUID().toString();
-      var operation = n % 2 == 0 ? "approve" : "invoice";
-      var body = "{\"id\": \"w\", \"customer\": \"c" + n % 5 + "\", \"total\": 1}";
-      var request =
-          HttpRequest.newBuilder(
-                  URI.create("http://127.0.0.1:" + port + "/fermata/shop/" + operation))
-              .headers("Authorization", "Bearer " + SECRET, "Content-Type", "application/json")
-              .headers("Idempotency-Key", key, "Fermata-Workflow", "w", "Fermata-Reply-Token", "t")
-              .timeout(Duration.ofSeconds(30))
-              .POST(HttpRequest.BodyPublishers.ofString(body));
-      var response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
-      if (response.handle((it, failure) -> failure == null && it.statusCode() < 300).join()) {
-        confirmed.add(key);
-      } else {
+      if (!call(port, n % 2 == 0 ? "approve" : "invoice", "c" + n % 5, "t")) {
         LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
       }
     }
+  }
+
+  /** Returns whether the shop confirmed the call. */
+  private boolean call(int port, String operation, String customer, String token) {
+    var key = UUID.randomUUID().toString();
+    var body = "{\"id\": \"w\", \"customer\": \"" + customer + "\", \"total\": 1}";
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/fermata/shop/" + operation))
+            .headers("Authorization", "Bearer " + SECRET, "Content-Type", "application/json")
+            .headers("Idempotency-Key", key, "Fermata-Workflow", "w", "Fermata-Reply-Token", token)
+            .timeout(Duration.ofSeconds(30))
+            .POST(HttpRequest.BodyPublishers.ofString(body));
+    var response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
+    return response.handle((it, failure) -> failure == null && it.statusCode() < 300).join()
+        && confirmed.add(key);
   }
 
   private Set<String> stored() throws Exception {
@@ -109,7 +133,7 @@ class DurabilityIT {
     var sql = "select call_key from approvals union select call_key from invoices";
     try (var db =
             DriverManager.getConnection(
-                url.replace("${SHOP_DATA:./shop-data}", scratch.toString()));
+                url.replace("${SHOP_DATA:.}", scratch.toString()));
         var statement = db.createStatement();
         var rows = statement.executeQuery(sql)) {
       while (rows.next()) {

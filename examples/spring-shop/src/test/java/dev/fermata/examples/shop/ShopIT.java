@@ -39,7 +39,7 @@ class ShopIT {
       trap 'kill -9 $(jobs -p) 2>/dev/null || true; ./fermata down --dir ../shop/cluster' EXIT
       """;
 
-  /** Sends one invoice eight times at once, and commits an order while the application is down. */
+  /** Sends one invoice eight times at once, and commits an order while the application is down. No repeated or refused delivery may change that order's price, nor one of a similar name. */
   private static final String MORE_TROUBLE =
       """
       owes() {
@@ -56,7 +56,12 @@ class ShopIT {
         -H 'Fermata-Reply-Token: t' --json '{"id": "w", "customer": "cy", "total": 7.50}'
       owes cy 7.50
 
+      put deliveries/d0 '{"item": "harp", "price": 1500.00, "units": 1}'
       put deliveries/d2 '{"item": "harp", "price": 2000.00, "units": 1}'
+      put deliveries/d0 '{"item": "harp", "price": 1500.00, "units": 1}'
+      put deliveries/d2 '{"item": "harp", "price": 1200.00, "units": 7}' || true
+      put deliveries/d2 '{"item": "harp", "price": 1300.00, "units": 1}' || true
+      put deliveries/d3 '{"item": "harp ", "price": 1400.00, "units": 1}'
       ./fermata start checkout '{"customer": "di", "item": "harp", "quantity": 1}' --id o5 \\
         --cluster http://127.0.0.1:7100
       kill -9 $(grep -om1 '"pid" *: *[0-9]*' ../shop/cluster/cluster.json | grep -o '[0-9]*$' | head -1)
