@@ -1,5 +1,6 @@
 package dev.fermata.cli.workflows;
 
+import static java.util.stream.Collectors.groupingBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
@@ -150,14 +151,17 @@ public final class CallsCommand implements Callable<Integer> {
                 it -> calls.add(new Listed(it.path("workflow").asText(), it.path("key").asText())));
             return true;
           });
+      var byWorkflow = calls.stream().collect(groupingBy(Listed::workflow)).values();
       long resolved =
-          calls.stream()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      AT_ONCE, call -> resolveIfStillThere(client, call.workflow, call.key)))
-              .filter(done -> done)
-              .count();
+          byWorkflow.stream()
+              .gather(Gatherers.mapConcurrent(AT_ONCE, some -> resolveInTurn(client, some)))
+              .reduce(0L, Long::sum);
       System.out.printf("%s %,d calls.%n", verb(), resolved);
+    }
+
+    /** Requests about one workflow must not overlap, since its home refuses one that is overtaken. */
+    private long resolveInTurn(Client client, List<Listed> calls) {
+      return calls.stream().filter(it -> resolveIfStillThere(client, it.workflow, it.key)).count();
     }
 
     private boolean resolveIfStillThere(Client client, String id, String callKey) {
