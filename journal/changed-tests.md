@@ -198,3 +198,5 @@ Someone who wrote none of them read every change to an existing test, up to eae9
 
 `ChangedOrdersTest.soDoesOneThatReplacesTheOnlyItemOfAFork` demanded a fix that [paid twice and was undone](bugs/24-early-timer-after-a-rewind.md#attempts-that-failed). The same demand is now a test of
 `KnownRewindBugsTest` that is expected to fail. A second reader found that **right**: it still demands that the new item waits its hour.
+
+`ExactnessTest.anOldWorkflowKeepsTheLocaleOfTheFormattersConstants` demanded the machine's locale for the second edition, which [was the bug](bugs/20-resumed-programs-differ.md). It now demands that for the first edition, and the root locale for the second.

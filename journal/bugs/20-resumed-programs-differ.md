@@ -72,3 +72,6 @@ The cursor of enums was not attacked.
 A further review of the later fixes found that a restore ran a program's own `initCause` again, and that an old workflow's fork copied a view of a `SortedSet` in the new way, which changed its replay.
 Both are fixed, with cases in `ExactnessTest`. Cycles of causes, views of views, 30,000 nested maps, cached numbers and the formatters' constants held.
 Workflows that the two previous versions had parked committed after a rolling upgrade and a kill of each node.
+
+A tester of upgrades then found that the machine's locale was wrong for workflows of format 7, which had only known the root locale, and that a program's own constants got the root locale under every edition.
+Now only the first edition gets the machine's, also in its constants: such a program is loaded a second time for it. `OldConstantsTest.eachWorkflowSeesTheJdksFormattersAsItDidBefore` failed before.

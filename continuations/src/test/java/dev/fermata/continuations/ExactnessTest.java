@@ -148,6 +148,8 @@ class ExactnessTest {
     var program = Source.load(MEMBERS, body);
 
     assertThat(Edition.SECOND.run(() -> Run.straight(program, "run")))
+        .isEqualTo(new Step.Returned(""));
+    assertThat(Edition.FIRST.run(() -> Run.straight(program, "run")))
         .isEqualTo(
             new Step.Returned(java.time.format.DateTimeFormatter.ISO_DATE.getLocale().toString()));
   }

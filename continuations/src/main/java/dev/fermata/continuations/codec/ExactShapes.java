@@ -226,7 +226,7 @@ final class ExactShapes {
       String name = type.getSimpleName() + "." + field.getName();
       CONSTANTS.put(name, value);
       CONSTANT_NAMES.putIfAbsent(value, name);
-      if (held instanceof DateTimeFormatter it) { // As workflows of an earlier edition have it.
+      if (held instanceof DateTimeFormatter it) { // As workflows of the first edition have it.
         CONSTANTS.put("Jdk" + name, Portable.copyInMachineLocale(it));
         CONSTANT_NAMES.putIfAbsent(Portable.copyInMachineLocale(it), "Jdk" + name);
       }

@@ -47,7 +47,8 @@ public final class Portable {
 
   /** The loader passes each of {@code DateTimeFormatter}'s constants through this. */
   public static DateTimeFormatter inRootLocale(DateTimeFormatter constant) {
-    return Edition.current().isBefore(Edition.THIRD)
+    Text.reportDifference();
+    return Edition.current() == Edition.FIRST
         ? copyInMachineLocale(constant)
         : copyInRootLocale(constant);
   }

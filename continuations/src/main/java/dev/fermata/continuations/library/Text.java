@@ -24,9 +24,15 @@ public final class Text {
 
   private Text() {}
 
-  /** Runs code, and reports whenever it makes text that the first edition would have changed. */
+  /** Runs code, and reports whenever it gets text or a formatter that the first edition would have changed. */
   public static <T> T noticingLookalikes(Runnable report, Supplier<T> code) {
     return ScopedValue.where(ON_LOOKALIKE, report).call(code::get);
+  }
+
+  static void reportDifference() {
+    if (ON_LOOKALIKE.isBound()) {
+      ON_LOOKALIKE.get().run();
+    }
   }
 
   /**

@@ -17,13 +17,28 @@ class OldConstantsTest {
     assertThat(lengthUnder(Encoding.V1)).isEqualTo("[B]".length());
   }
 
+  /** Nodes have set the root locale since format 7. */
+  @Test
+  void eachWorkflowSeesTheJdksFormattersAsItDidBefore() {
+    var formatters = ExecutionHarness.load(Formatters.class);
+
+    assertThat(resultOf(formatters, "localeOfAFormatter", Encoding.V1))
+        .isEqualTo('"' + System.getProperty("user.language") + '"');
+    assertThat(resultOf(formatters, "localeOfAFormatter", Encoding.V2)).isEqualTo("\"\"");
+    assertThat(resultOf(formatters, "localeOfAFormatter", Encoding.LATEST)).isEqualTo("\"\"");
+  }
+
   private int lengthUnder(Encoding encoding) {
+    return Integer.parseInt(resultOf(program, "lengthOfALot", encoding));
+  }
+
+  private static String resultOf(Program program, String type, Encoding encoding) {
     var start =
         Start.newBuilder()
-            .setType("lengthOfALot")
+            .setType(type)
             .setEncoding(encoding.number())
             .setInput(ByteString.copyFromUtf8("{}"));
     var history = History.newBuilder().setStart(start).build();
-    return Integer.parseInt(new ExecutionHarness(program, history, new FakeSpace()).result());
+    return new ExecutionHarness(program, history, new FakeSpace()).result();
   }
 }
