@@ -63,3 +63,12 @@ A last reviewer ran 1,500 random histories of three nodes: a disk was copied at 
 No old disk led a group that was on another node. In 14 it led a shard that had moved away and back. Those are the two cases above, of which the second was new.
 
 `arrival_index` was added for them. In the same 1,500 histories no old disk now leads. In 100 more, with power cuts during moves and just as they ended, no sound disk was refused. Two reviewers read this last change and found no hole, and one found its edit of `LoneVoterTest` as strict. Nobody but its author has run new cases against it.
+
+## A disk from before a split
+
+A tester of the core copied a node's folder, doubled the shards, replaced every tuple, and rebooted the node on the copy. It led its shard again, and showed the old tuples. Only moves had set `arrival_index`.
+
+The report that ends a split now sets it too, for the shard that has split. After a resharding under an earlier format, each leader supplies it once format 8 is on.
+A report that supplies or lowers the index names the one that it replaces, so a late one cannot undo a split's. `LoneVoterTest.norIfItsShardsHaveSplit` failed before the fix.
+A gap remains if the node dies in the instant between activating the new shard and sending its report, and comes back on an old disk.
+The cost is two more fields in requests of format 8, and one more view for each shard after a first resharding, with one replica a shard only.

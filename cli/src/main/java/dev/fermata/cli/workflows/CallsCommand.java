@@ -1,6 +1,7 @@
 package dev.fermata.cli.workflows;
 
 import static java.util.stream.Collectors.groupingBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
@@ -159,7 +160,9 @@ public final class CallsCommand implements Callable<Integer> {
       System.out.printf("%s %,d calls.%n", verb(), resolved);
     }
 
-    /** Requests about one workflow must not overlap, since its home refuses one that is overtaken. */
+    /**
+     * Requests about one workflow must not overlap, since its home refuses one that is overtaken.
+     */
     private long resolveInTurn(Client client, List<Listed> calls) {
       return calls.stream().filter(it -> resolveIfStillThere(client, it.workflow, it.key)).count();
     }

@@ -24,7 +24,10 @@ public final class Text {
 
   private Text() {}
 
-  /** Runs code, and reports whenever it gets text or a formatter that the first edition would have changed. */
+  /**
+   * Runs code, and reports whenever it gets text or a formatter that the first edition would have
+   * changed.
+   */
   public static <T> T noticingLookalikes(Runnable report, Supplier<T> code) {
     return ScopedValue.where(ON_LOOKALIKE, report).call(code::get);
   }

@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  *   <li>If that view has moved the group away, the replica is retired as usual.
  *   <li>If it lists other replicas, the group is moving, and each says how far it has come.
  *   <li>If it shows something that this disk would have taken part in, the disk is old.
- *   <li>So is a shard's disk whose log is shorter than the view says it was after its last move.
+ *   <li>So is a shard's disk whose log is shorter than the view says it was after its last move or
+ *       split.
  * </ol>
  */
 final class LoneVoterCheck {

@@ -197,7 +197,7 @@ final class ControlLeader implements Server {
       return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
     }
     if (request.hasServingShards()) {
-      draft.noteServingShards(request.getServingShards());
+      draft.noteServingShards(request.getServingShards(), request.getSplitIndex());
       return () -> asked.reply().accept(viewUnless(0));
     }
     if (draft.isOvertaken(request)) {

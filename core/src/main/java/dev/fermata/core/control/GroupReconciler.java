@@ -8,6 +8,7 @@ import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
@@ -171,7 +172,7 @@ public final class GroupReconciler {
     }
     var moved = Moved.newBuilder().setGroup(group).setSince(info.getSince());
     if (hasArrivalIndex(info)) {
-      moved.setArrivalIndex(log.report().appliedIndex());
+      moved.setArrivalIndex(log.report().appliedIndex()).setReplacedIndex(info.getArrivalIndex());
     }
     now.pending =
         ControlRequests.control(router, ControlRequest.newBuilder().setMoved(moved), _ -> {});
@@ -180,13 +181,18 @@ public final class GroupReconciler {
   private boolean hasArrivalIndex(GroupInfo info) {
     return group != Groups.CONTROL
         && info.getWantedCount() == 1
-        && Views.hasEverMoved(info)
+        && (Views.hasEverMoved(info) || hasBeenResharded())
         && Formats.isOn(Formats.ARRIVAL_INDEX, router.view());
   }
 
+  private boolean hasBeenResharded() {
+    var map = ShardMap.of(router.view());
+    return map.count() > map.initial() && Groups.shardOfGroup(group) < map.count();
+  }
+
   /**
-   * The index is missing if the move ended under an earlier format. It is too high if an operator
-   * has trusted an old disk, which would then be refused again after each reboot.
+   * The index is missing if the move or split ended under an earlier format. It is too high if an
+   * operator has trusted an old disk, which would then be refused again after each reboot.
    */
   private boolean isArrivalIndexWrong(Log<?, ?> log, GroupInfo info) {
     return hasArrivalIndex(info)

@@ -3,6 +3,7 @@ package dev.fermata.core.control;
 import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ControlRequest;
@@ -294,7 +295,14 @@ final class ViewBuilder {
     return group >= groups().size() - next.getPendingShards();
   }
 
-  void noteServingShards(int shards) {
+  /** Either half may report a split first, but only the one that has split has an index. */
+  void noteServingShards(int shards, long splitIndex) {
+    if (splitIndex > 0) {
+      int parent = Groups.ofShard(ShardMap.of(before).parentOf(shards - 1));
+      if (group(parent).getReplicasCount() == 1 && splitIndex > group(parent).getArrivalIndex()) {
+        next.setGroups(parent, group(parent).toBuilder().setArrivalIndex(splitIndex));
+      }
+    }
     next.setPendingShards(Math.clamp(groups().size() - 1L - shards, 0, next.getPendingShards()));
   }
 
@@ -341,7 +349,7 @@ final class ViewBuilder {
               .setMoving(false)
               .setArrivalIndex(moved.getArrivalIndex())
               .setSince(version));
-    } else if (group.getArrivalIndex() == 0 || moved.getArrivalIndex() < group.getArrivalIndex()) {
+    } else if (moved.getArrivalIndex() > 0 && moved.getReplacedIndex() == group.getArrivalIndex()) {
       next.setGroups(moved.getGroup(), group.toBuilder().setArrivalIndex(moved.getArrivalIndex()));
     }
   }

@@ -316,6 +316,9 @@ final class Splitter implements Server {
    */
   private void report() {
     var request = ControlRequest.newBuilder().setServingShards(target.count());
+    if (child() != shard.number && Formats.isOn(Formats.ARRIVAL_INDEX, shard.router.view())) {
+      request.setSplitIndex(shard.log.report().appliedIndex());
+    }
     pending = ControlRequests.control(shard.router, request, _ -> phase = Phase.SERVING);
   }
 

@@ -131,7 +131,11 @@ final class Connector {
       if (channel instanceof EpollSocketChannel socket) {
         channel.pipeline().addFirst(new SendTimeout(socket));
         if (multiplexed) {
-          socket.config().setTcpKeepIdle(PROBE_SECONDS).setTcpKeepIntvl(PROBE_SECONDS).setTcpKeepCnt(PROBES);
+          socket
+              .config()
+              .setTcpKeepIdle(PROBE_SECONDS)
+              .setTcpKeepIntvl(PROBE_SECONDS)
+              .setTcpKeepCnt(PROBES);
         }
       }
       listener.connected(channel, multiplexed);

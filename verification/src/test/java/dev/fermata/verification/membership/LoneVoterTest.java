@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
@@ -132,16 +133,39 @@ class LoneVoterTest {
     var old = copyOf(node);
     moveAwayAndBack(node);
     assertThat(fleet.view().getGroupsList()).allMatch(group -> group.getArrivalIndex() == 0);
-    for (String name : List.of("n1", "n2")) {
-      fleet.kill(name);
-      fleet.machines.get(name).info = MemoryNode.info(name);
-      fleet.start(name);
-    }
-    fleet.awaitThat("it is upgraded", () -> Formats.isOn(Formats.ARRIVAL_INDEX, fleet.view()));
-    fleet.awaitRest();
+    upgrade();
 
     rebootTwiceOn(node, old);
     expectNoLeadAt(node);
+  }
+
+  /** It would take back the keys that it has given away, with their old tuples. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfItsShardsHaveSplit(boolean beforeAnUpgrade) {
+    String node = beforeAnUpgrade ? foundUnderFormat7() : foundAndPickANodeWithOnlyShards();
+    var held = Views.groupsOn(fleet.view(), node);
+    var old = copyOf(node);
+    fleet.<Outcome<Integer>>await(then -> fleet.admin(node).reshard(8, then));
+    fleet.awaitThat("all have split", () -> Groups.shardCount(fleet.view()) == 8);
+    if (beforeAnUpgrade) {
+      upgrade();
+    }
+    assertThat(Views.groupsOn(fleet.view(), node)).containsAnyElementsOf(held);
+
+    rebootOn(node, old);
+    expectNoLeadAt(node);
+  }
+
+  @Test
+  void aSoundDiskRebootsUnattendedAfterASplit() {
+    String node = foundAndPickANodeWithOnlyShards();
+    fleet.<Outcome<Integer>>await(then -> fleet.admin(node).reshard(8, then));
+    fleet.awaitThat("all have split", () -> Groups.shardCount(fleet.view()) == 8);
+
+    rebootOn(node, copyOf(node));
+    fleet.scheduler.runFor(60_000);
+    assertThat(groupsAt(node)).extracting(ClusterOverview.Group::leader).doesNotContainNull();
   }
 
   @Test
@@ -347,6 +371,16 @@ class LoneVoterTest {
       fleet.add(MemoryNode.info(name).toBuilder().setMaxFormat(7).build(), Fleet.peers("n1", "n2"));
     }
     return foundAndPickTheNodeWithOnlyShards();
+  }
+
+  private void upgrade() {
+    for (String name : List.of("n1", "n2")) {
+      fleet.kill(name);
+      fleet.machines.get(name).info = MemoryNode.info(name);
+      fleet.start(name);
+    }
+    fleet.awaitThat("it is upgraded", () -> Formats.isOn(Formats.ARRIVAL_INDEX, fleet.view()));
+    fleet.awaitRest();
   }
 
   private void moveAwayAndBack(String node) {

@@ -52,7 +52,9 @@ class Storefront {
     var stock = Checkout.STOCK.at(delivery.item());
     fermata.transact(id, new Transaction().put(stock, new Unit(), delivery.units()));
     var row = List.of(id, delivery.item(), delivery.price());
-    db.sql("insert into deliveries (id, item, price) values (?, ?, ?) on conflict do nothing").params(row).update();
+    db.sql("insert into deliveries (id, item, price) values (?, ?, ?) on conflict do nothing")
+        .params(row)
+        .update();
     var same = db.sql("select id from deliveries where id = ? and item = ? and price = ?");
     if (same.params(row).query().listOfRows().isEmpty()) {
       throw new ResponseStatusException(HttpStatus.CONFLICT);

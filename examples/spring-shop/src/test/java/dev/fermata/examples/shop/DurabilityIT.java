@@ -1,7 +1,5 @@
 package dev.fermata.examples.shop;
 
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
@@ -113,7 +113,8 @@ class DurabilityIT {
     var key = UUID.randomUUID().toString();
     var body = "{\"id\": \"w\", \"customer\": \"" + customer + "\", \"total\": 1}";
     var request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/fermata/shop/" + operation))
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + port + "/fermata/shop/" + operation))
             .headers("Authorization", "Bearer " + SECRET, "Content-Type", "application/json")
             .headers("Idempotency-Key", key, "Fermata-Workflow", "w", "Fermata-Reply-Token", token)
             .timeout(Duration.ofSeconds(30))
@@ -131,9 +132,7 @@ class DurabilityIT {
     var url = settings.getProperty("spring.datasource.url");
     var keys = new HashSet<String>();
     var sql = "select call_key from approvals union select call_key from invoices";
-    try (var db =
-            DriverManager.getConnection(
-                url.replace("${SHOP_DATA:.}", scratch.toString()));
+    try (var db = DriverManager.getConnection(url.replace("${SHOP_DATA:.}", scratch.toString()));
         var statement = db.createStatement();
         var rows = statement.executeQuery(sql)) {
       while (rows.next()) {

@@ -39,7 +39,10 @@ class ShopIT {
       trap 'kill -9 $(jobs -p) 2>/dev/null || true; ./fermata down --dir ../shop/cluster' EXIT
       """;
 
-  /** Sends one invoice eight times at once, and commits an order while the application is down. No repeated or refused delivery may change that order's price, nor one of a similar name. */
+  /**
+   * Sends one invoice eight times at once, and commits an order while the application is down. No
+   * repeated or refused delivery may change that order's price, nor one of a similar name.
+   */
   private static final String MORE_TROUBLE =
       """
       owes() {
