@@ -22,5 +22,8 @@ Eight bytes in the outcome for each posted answer, from format 8 on.
 
 ## Review
 
-A second tester found the receipts kept after a purge, a restart and a restore. But a post that only repeats the call's own response leaves none (known issue 103).
-The workflow is usually archived by then, and an archived record is never written again. Left to try: a receipt under a key of its own.
+A second tester found the receipts kept after a purge, a restart and a restore. But a post that only repeated the call's own response left none (bug 103).
+Such a post now leaves one too. If the workflow is archived by then, the receipt is added to its stored outcome. An after-commit call that is closed acknowledges any post, so it gets one receipt for all.
+A post also counts as a repeat if the response had recorded headers, which no post has. Before, it got 410 as soon as the workflow had ended.
+
+`RetryTest.aPostThatEqualsTheResponseIsAcknowledgedAfterTheJournalHasGone` failed before that. It costs one more write of the outcome, whose eight new bytes the retention's size does not count.

@@ -10,7 +10,7 @@ The body was always read as UTF-8.
 
 ## Fix
 
-Such an answer is `UNREADABLE`. Its charset cannot be used, since a success's headers are not recorded.
+Such an answer is `UNREADABLE`. That was the first fix, when no charset was recorded.
 
 ## Test
 
@@ -20,6 +20,14 @@ Such an answer is `UNREADABLE`. Its charset cannot be used, since a success's he
 
 It holds for workflows that start under format 8. A program that could live with the mangled text now gets a failure.
 
-## What is left
+## The declared charset (108)
 
-The independent check declared ISO-8859-1 for bytes that are also UTF-8, and the program got other letters (known issue 108). Left to try: record the charset of a text answer.
+The independent check declared ISO-8859-1 for bytes that are also UTF-8, and the program got other letters. An answer now records the charset that its `Content-Type` declares,
+also when it is posted as text. A `String` body and `CallFailed.body()` are read in it. JSON stays UTF-8, as its standard says. So does text whose charset is ASCII, or unknown to Java.
+
+Converting the body at the sender would need no new field. It lost because the sender does not know whether the program reads text or JSON.
+
+`CharsetsTest` and `HttpCallTransportTest.aSuccessKeepsTheHeaderThatNamesItsCharset` failed before the fix.
+
+It costs a field in such answers, from format 8 on. Answers that were recorded earlier have none, so their workflows replay as before.
+A service that sends UTF-8 and declares another charset is now believed.

@@ -121,6 +121,9 @@ public final class Formats {
   /** An outcome keeps a receipt for each answer that a service has posted. */
   public static final int KEPT_RECEIPTS = 8;
 
+  /** An answer records the charset that its service declared. */
+  public static final int ANSWER_CHARSETS = 8;
+
   /** A workflow may be started with the fourth encoding. */
   public static final int FOURTH_ENCODING = 8;
 

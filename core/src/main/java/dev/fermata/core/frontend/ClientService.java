@@ -1,5 +1,6 @@
 package dev.fermata.core.frontend;
 
+import dev.fermata.core.service.DeclaredCharsets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -299,23 +300,33 @@ public final class ClientService {
 
   /** Records a service's answer to a call. A status of 2xx makes it a value. */
   public void reply(String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
-    reply(token, status, body, false, then);
+    reply(token, status, body, "", then);
+  }
+
+  /** The same for text in a charset that {@link DeclaredCharsets} has named. */
+  public void reply(
+      String token, int status, ByteString body, String charset, Consumer<Outcome<Receipt>> then) {
+    reply(token, status, body, charset, false, then);
   }
 
   /** The same for an operator, for whom a repeat counts as recorded if it is the same answer. */
   public void answerByHand(
       String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
-    reply(token, status, body, Formats.isOn(Formats.STAMPS, router.view()), then);
+    reply(token, status, body, "", Formats.isOn(Formats.STAMPS, router.view()), then);
   }
 
   private void reply(
-      String token, int status, ByteString body, boolean byHand, Consumer<Outcome<Receipt>> then) {
+      String token, int status, ByteString body, String charset, boolean byHand, Consumer<Outcome<Receipt>> then) {
     var parsed = ReplyToken.parse(token);
     if (parsed.isEmpty()) {
       then.accept(new Outcome.Refused<>(Why.NOT_FOUND, "That is not a reply token."));
       return;
     }
     var id = parsed.get().workflow();
+    var answer = Caller.answer(parsed.get().call(), status, body);
+    if (!charset.isEmpty() && Formats.isOn(Formats.ANSWER_CHARSETS, router.view())) {
+      answer = answer.toBuilder().setCharset(charset).build();
+    }
     var input =
         Input.newBuilder()
             .setWorkflow(id)
@@ -323,7 +334,7 @@ public final class ClientService {
             .setByHand(byHand)
             .setPosted(Formats.isOn(Formats.STABLE_REWINDS, router.view()))
             .setKeepsReceipt(Formats.isOn(Formats.KEPT_RECEIPTS, router.view()))
-            .addAnswers(Caller.answer(parsed.get().call(), status, body));
+            .addAnswers(answer);
     begin(
         id,
         timings.timeoutMillis,

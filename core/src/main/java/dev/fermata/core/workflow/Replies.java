@@ -64,7 +64,7 @@ final class Replies {
     answer
         .getHeadersList()
         .forEach(it -> headers.merge(it.getName(), it.getValue(), (a, b) -> a + ", " + b));
-    var failed = new CallFailed(kind, status, message, headers, answer.getBody().toStringUtf8());
+    var failed = new CallFailed(kind, status, message, headers, HttpAnswers.text(answer));
     return new Reply.Failure(failed, where.toString());
   }
 

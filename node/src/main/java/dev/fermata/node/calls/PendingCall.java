@@ -1,5 +1,7 @@
 package dev.fermata.node.calls;
 
+import io.netty.util.AsciiString;
+import dev.fermata.core.service.DeclaredCharsets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.port.CallTransport.Broken;
@@ -147,6 +149,7 @@ final class PendingCall {
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
     this.status = status;
     if (Retries.isSuccess(status) && !post.http().getReadsHeaders()) {
+      headers = typeWithCharset(all);
       return;
     }
     var kept = new ArrayList<HttpHeader>();
@@ -165,6 +168,20 @@ final class PendingCall {
       }
     }
     headers = kept;
+  }
+
+  private static List<HttpHeader> typeWithCharset(
+      Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
+    for (var header : all) {
+      if (AsciiString.contentEqualsIgnoreCase(header.getKey(), DeclaredCharsets.CONTENT_TYPE)) {
+        var charset = DeclaredCharsets.of(header.getValue());
+        if (!charset.isEmpty()) {
+          var type = HttpHeader.newBuilder().setName(DeclaredCharsets.CONTENT_TYPE);
+          return List.of(type.setValue(header.getValue().toString()).build());
+        }
+      }
+    }
+    return List.of();
   }
 
   void answered() {

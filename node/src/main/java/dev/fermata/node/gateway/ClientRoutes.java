@@ -1,5 +1,7 @@
 package dev.fermata.node.gateway;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import dev.fermata.core.service.DeclaredCharsets;
 import static dev.fermata.node.security.Role.ANYONE;
 import static dev.fermata.node.security.Role.READ;
 import static dev.fermata.node.security.Role.SUBMIT;
@@ -121,11 +123,13 @@ final class ClientRoutes {
       throw new IllegalArgumentException("'format' must be text, or be left out for JSON.");
     }
     boolean empty = status == 204 && exchange.body().isEmpty();
-    if (Retries.isSuccess(status) && format == null && !empty) {
+    boolean isJson = Retries.isSuccess(status) && format == null;
+    if (isJson && !empty) {
       // Only the first answer is recorded, so malformed JSON is refused before it can become that.
       var _ = Json.parse(exchange.body());
     }
-    clientService.reply(exchange.subject(), status, exchange.body(), withReceipt(exchange));
+    var charset = isJson ? "" : DeclaredCharsets.of(exchange.header(HttpHeaderNames.CONTENT_TYPE));
+    clientService.reply(exchange.subject(), status, exchange.body(), charset, withReceipt(exchange));
   }
 
   static Consumer<Outcome<Receipt>> withReceipt(Exchange exchange) {

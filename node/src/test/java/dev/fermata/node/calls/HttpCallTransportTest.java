@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.service.DeclaredCharsets;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +74,7 @@ class HttpCallTransportTest {
       case "echo" -> response.end(body);
       case "sized" ->
           response.putHeader("content-length", "100").putHeader("set-cookie", "a=b").end();
+      case "latin" -> response.putHeader("Content-Type", "text/csv; charset=latin1").end(body);
       case "last" -> response.putHeader("connection", "close").end(body);
       case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
       case "huge" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES + 1]));
@@ -352,6 +354,13 @@ class HttpCallTransportTest {
     }
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
     assertThat(seen).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void aSuccessKeepsTheHeaderThatNamesItsCharset(String scheme) {
+    assertThat(DeclaredCharsets.of(((Responded) call(scheme, "latin")).headers()))
+        .isEqualTo("ISO-8859-1");
   }
 
   @Test

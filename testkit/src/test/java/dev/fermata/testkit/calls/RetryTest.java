@@ -1,5 +1,6 @@
 package dev.fermata.testkit.calls;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.fermata.testkit.calls.ScriptedCluster.status;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -182,6 +183,23 @@ class RetryTest {
             cluster.<Receipt>ask(
                 then -> cluster.lane().clientService().reply(token, 200, other, then)))
         .isInstanceOf(Outcome.Refused.class);
+  }
+
+  /** The workflows are archived, running, and done with an after-commit call. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ship", "askAndRest", "order"})
+  void aPostThatEqualsTheResponseIsAcknowledgedAfterTheJournalHasGone(String type) {
+    var latin = HttpHeader.newBuilder().setName("content-type").setValue("a/b; charset=latin1");
+    var body = ByteString.copyFromUtf8("{}");
+    cluster.service = _ -> new CallTransport.Responded(200, body, List.of(latin.build()));
+    cluster.start("w", type, 5);
+    cluster.pass(ofSeconds(1));
+    reply(200);
+    cluster.pass(ofSeconds(16));
+    reply(200);
+    cluster.failOver();
+
+    reply(200);
   }
 
   @Test

@@ -60,6 +60,22 @@ public final class Shipping {
     return outcome(flow, Operation.of("shipper", "label", Label.class).keyed(), parcel);
   }
 
+  @Workflow
+  public static String read(Flow flow, Parcel parcel) {
+    try {
+      return flow.call(Operation.<Parcel, Label>of("shipper", "label", Label.class), parcel).text();
+    } catch (CallFailed e) {
+      return e.kind() + " " + e.body();
+    }
+  }
+
+  @Workflow
+  public static String askAndRest(Flow flow, Parcel parcel) {
+    var outcome = outcome(flow, ASK, parcel);
+    flow.sleep(Duration.ofSeconds(2));
+    return outcome;
+  }
+
   private static String outcome(Flow flow, Operation<Parcel, ?> operation, Parcel parcel) {
     try {
       flow.call(operation, parcel);

@@ -34,57 +34,6 @@ import org.junit.jupiter.api.Test;
 class KnownCallBugsTest {
   private static final ByteString EMPTY = ByteString.copyFrom("{}", UTF_8);
 
-  @Test
-  @KnownBug(number = 103, failsWith = "the repeat of an acknowledged post")
-  void aPostThatEqualsTheResponseIsAcknowledgedAfterTheJournalHasGone() {
-    var tokens = new ArrayList<String>();
-    var brief = new HomePolicy(Duration.ofSeconds(10), Duration.ofMinutes(10), false);
-    var cluster =
-        new SoloCluster(
-            1,
-            1,
-            new Shard.Settings(brief),
-            loop ->
-                (post, then) -> {
-                  tokens.add(post.replyToken());
-                  loop.soon(() -> then.accept(new CallTransport.Responded(200, EMPTY)));
-                });
-    var jar = Program.pack(List.of(Asking.class));
-    var clients = cluster.lane().clientService();
-    cluster.<Admin.Deployed>done(
-        then -> cluster.lane().admin().deploy(jar, Map.of("desk", "http://desk"), then));
-    cluster.<Status>done(then -> clients.start("w", "ask", EMPTY, "", then));
-    cluster.scheduler().runFor(1_000);
-    Consumer<Consumer<Outcome<Receipt>>> post =
-        then -> clients.reply(tokens.getFirst(), 200, EMPTY, then);
-    cluster.done(post::accept);
-    cluster.scheduler().runFor(30_000);
-
-    var repeats = new ArrayList<Outcome<Receipt>>();
-    post.accept(repeats::add);
-    cluster.scheduler().runFor(1_000);
-    assertThat(repeats.getFirst())
-        .as("the repeat of an acknowledged post")
-        .isInstanceOf(Outcome.Done.class);
-  }
-
-  @Test
-  @KnownBug(number = 108, failsWith = "the text that was sent")
-  void aTextAnswerIsReadInItsDeclaredCharset() {
-    var cluster = TestCluster.of(Asking.class);
-    var sent = "ü".getBytes(UTF_8);
-    var latin = Map.of("Content-Type", "text/plain; charset=ISO-8859-1");
-    cluster
-        .stub(
-            Operation.<Asking.None, Asking.Page>of("desk", "read", Asking.Page.class),
-            Asking.None.class)
-        .failWith(200, latin, "ü", 1);
-
-    assertThat(cluster.start("read", new Asking.None()).result(String.class))
-        .as("the text that was sent")
-        .isEqualTo(new String(sent, ISO_8859_1));
-  }
-
   /** It shows only if handshakes overlap while the queue fills. */
   @Test
   @KnownBug(number = 104, failsWith = "calls that were lost", always = false)

@@ -348,6 +348,8 @@ public final class Home {
         if (input.getKeepsReceipt()) {
           workflow.keepReceipt(answer);
         }
+      } else if (response.getReceipt() == Receipt.REPEATED && input.getKeepsReceipt()) {
+        workflows.keepReceiptOfRepeat(workflow, answer);
       }
     }
     return response.build();

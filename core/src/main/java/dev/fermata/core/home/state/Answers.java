@@ -32,10 +32,22 @@ public final class Answers {
     return Seen.newBuilder().setCall(answer.getCall()).setChecksum(checksum(answer)).build();
   }
 
+  /** Whether a service has said the same twice, be it in a response or in a post. */
+  static boolean areAlike(Answer one, Answer other) {
+    return one.getKind() == other.getKind()
+        && one.getStatus() == other.getStatus()
+        && one.getBody().equals(other.getBody())
+        && one.getTruncated() == other.getTruncated();
+  }
+
   /** Stands for this answer to this call. */
   static long receipt(Answer answer) {
-    var call = Digests.sha256(answer.getCall()).asReadOnlyByteBuffer();
-    return call.getLong() ^ checksum(answer);
+    return receipt(answer.getCall()) ^ checksum(answer.toBuilder().clearCharset().build());
+  }
+
+  /** Stands for any answer to this call. */
+  static long receipt(ByteString call) {
+    return Digests.sha256(call).asReadOnlyByteBuffer().getLong();
   }
 
   static int checksum(Answer answer) {
@@ -45,6 +57,7 @@ public final class Answers {
     crc.update(answer.getStatus() >>> 8);
     crc.update(answer.getBody().toByteArray());
     answer.getHeadersList().forEach(header -> crc.update(header.toByteArray()));
+    crc.update(answer.getCharsetBytes().toByteArray());
     return (int) crc.getValue();
   }
 }

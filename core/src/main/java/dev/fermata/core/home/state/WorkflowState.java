@@ -1,5 +1,6 @@
 package dev.fermata.core.home.state;
 
+import java.util.OptionalLong;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -465,15 +466,35 @@ public final class WorkflowState {
 
   /** Lets a repeat of this answer be acknowledged for as long as the outcome is kept. */
   public void keepReceipt(Answer answer) {
-    long receipt = Answers.receipt(answer);
+    keepReceipt(Answers.receipt(answer));
+  }
+
+  void keepReceipt(long receipt) {
     if (!record.getReceiptsList().contains(receipt)) {
       record.addReceipts(receipt);
     }
   }
 
+  /**
+   * The receipt that is still missing for a post which has repeated its call's response. A detached
+   * call that is closed acknowledges any post, so one receipt stands for them all.
+   */
+  OptionalLong missingReceipt(Answer repeat) {
+    if (isPurged() || !calls.isRecorded(repeat) || hasReceipt(repeat)) {
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(
+        calls.hasAnswer(repeat) ? Answers.receipt(repeat) : Answers.receipt(repeat.getCall()));
+  }
+
+  private boolean hasReceipt(Answer answer) {
+    var receipts = record.getReceiptsList();
+    return receipts.contains(Answers.receipt(answer))
+        || receipts.contains(Answers.receipt(answer.getCall()));
+  }
+
   public Receipt receiptAfterPurge(Answer answer) {
-    boolean repeated = record.getReceiptsList().contains(Answers.receipt(answer));
-    return repeated ? Receipt.REPEATED : Receipt.TOO_LATE;
+    return hasReceipt(answer) ? Receipt.REPEATED : Receipt.TOO_LATE;
   }
 
   public Receipt record(Answer answer, long time) {

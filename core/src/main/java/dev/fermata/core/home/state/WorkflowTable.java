@@ -1,5 +1,6 @@
 package dev.fermata.core.home.state;
 
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
@@ -318,6 +319,24 @@ public final class WorkflowTable {
     }
     store.put(Table.RECORDS.key(workflow.id()), record.toByteArray());
     return history.getSerializedSize() + separateBytes;
+  }
+
+  /** Lets a post that has repeated its call's response be acknowledged after the purge too. */
+  public void keepReceiptOfRepeat(WorkflowState workflow, Answer repeat) {
+    var missing = workflow.missingReceipt(repeat);
+    if (missing.isEmpty()) {
+      return;
+    }
+    if (!workflow.archived) {
+      workflow.keepReceipt(missing.getAsLong());
+      return;
+    }
+    // The cached workflow stays as its history has it. The purge evicts it.
+    var key = Table.RECORDS.key(workflow.id());
+    var outcome = Stored.parse(WorkflowRecord.parser(), Objects.requireNonNull(store.get(key)));
+    if (!outcome.getReceiptsList().contains(missing.getAsLong())) {
+      store.put(key, outcome.toBuilder().addReceipts(missing.getAsLong()).build().toByteArray());
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.fermata.core.worker.calls;
 
+import dev.fermata.core.service.DeclaredCharsets;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.control.Formats;
@@ -376,7 +377,13 @@ public final class Caller {
       return answer(call, BAD_GATEWAY, ByteString.copyFromUtf8("the answer was too large"));
     }
     var body = response.body();
-    var answer = answer(call, status, body).toBuilder().addAllHeaders(response.headers());
+    var answer = answer(call, status, body).toBuilder();
+    if (!Retries.isSuccess(status) || grant.intent.getHttp().getReadsHeaders()) {
+      answer.addAllHeaders(response.headers());
+    }
+    if (Formats.isOn(Formats.ANSWER_CHARSETS, router.view())) {
+      answer.setCharset(DeclaredCharsets.of(response.headers()));
+    }
     boolean retried = Retries.retries(grant.intent, status);
     boolean tokenRejected =
         response.tokenRejected()

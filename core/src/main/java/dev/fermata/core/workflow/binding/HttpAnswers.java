@@ -1,5 +1,8 @@
 package dev.fermata.core.workflow.binding;
 
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.HttpHeader;
@@ -25,11 +28,38 @@ public final class HttpAnswers {
     if (answer.getTruncated() && (hasFields || shape.has(Place.BODY))) {
       throw new TypeMismatch("is larger than 1 MiB");
     }
-    if (encoding.isAtLeast(Encoding.V3)
-        && shape.parts().stream().anyMatch(it -> it.place() == Place.BODY && it.isText())
-        && !answer.getBody().isValidUtf8()) {
-      throw new TypeMismatch("is not text in UTF-8");
+    if (shape.parts().stream().anyMatch(it -> it.place() == Place.BODY && it.isText())) {
+      return decode(inUtf8(answer, encoding), type, shape, hasFields, encoding);
     }
+    return decode(answer, type, shape, hasFields, encoding);
+  }
+
+  /** The body as text, with replacement characters for bytes that are none. */
+  public static String text(Answer answer) {
+    return answer.getBody().toString(charsetOf(answer));
+  }
+
+  private static Charset charsetOf(Answer answer) {
+    return answer.getCharset().isEmpty() ? UTF_8 : Charset.forName(answer.getCharset(), UTF_8);
+  }
+
+  private static Answer inUtf8(Answer answer, Encoding encoding) {
+    if (answer.getCharset().isEmpty()) {
+      if (encoding.isAtLeast(Encoding.V3) && !answer.getBody().isValidUtf8()) {
+        throw new TypeMismatch("is not text in UTF-8");
+      }
+      return answer;
+    }
+    try {
+      var text = charsetOf(answer).newDecoder().decode(answer.getBody().asReadOnlyByteBuffer());
+      return answer.toBuilder().setBody(ByteString.copyFromUtf8(text.toString())).build();
+    } catch (CharacterCodingException _) {
+      throw new TypeMismatch("is not text in " + answer.getCharset());
+    }
+  }
+
+  private static Object decode(
+      Answer answer, Class<?> type, HttpShape shape, boolean hasFields, Encoding encoding) {
     // With encoding V0 an empty 200 was unreadable, and such workflows must replay the same way.
     boolean strict = encoding == Encoding.V0 && answer.getStatus() == 0;
     if (shape.parts().isEmpty() && (strict || (hasFields && !answer.getBody().isEmpty()))) {
