@@ -1,6 +1,5 @@
 package dev.fermata.core.frontend;
 
-import dev.fermata.core.service.DeclaredCharsets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -32,6 +31,7 @@ import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
@@ -316,7 +316,12 @@ public final class ClientService {
   }
 
   private void reply(
-      String token, int status, ByteString body, String charset, boolean byHand, Consumer<Outcome<Receipt>> then) {
+      String token,
+      int status,
+      ByteString body,
+      String charset,
+      boolean byHand,
+      Consumer<Outcome<Receipt>> then) {
     var parsed = ReplyToken.parse(token);
     if (parsed.isEmpty()) {
       then.accept(new Outcome.Refused<>(Why.NOT_FOUND, "That is not a reply token."));

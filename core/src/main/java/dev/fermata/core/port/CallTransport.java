@@ -15,6 +15,7 @@ public interface CallTransport {
    * @param timeoutMillis when to give up on the connection; 0 for never
    * @param perishable whether it ends as {@link Broken#STALE} if it waits long for a connection,
    *     since another process may have taken the call over by then
+   * @param once whether the call is lost if this request is, since it is never sent again
    */
   record Post(
       String service,
@@ -27,7 +28,8 @@ public interface CallTransport {
       ByteString body,
       long timeoutMillis,
       HttpOptions http,
-      boolean perishable) {
+      boolean perishable,
+      boolean once) {
 
     /** A request that waits for a connection until its timeout. */
     public Post(
@@ -52,6 +54,7 @@ public interface CallTransport {
           body,
           timeoutMillis,
           http,
+          false,
           false);
     }
 
@@ -91,7 +94,8 @@ public interface CallTransport {
           body,
           timeoutMillis,
           http,
-          perishable);
+          perishable,
+          once);
     }
 
     public String method() {
@@ -110,7 +114,8 @@ public interface CallTransport {
   /**
    * The service's response.
    *
-   * @param headers those of a success may be left out unless the request's options ask for them, but not a {@code Content-Type} that names another charset than UTF-8
+   * @param headers those of a success may be left out unless the request's options ask for them,
+   *     but not a {@code Content-Type} that names another charset than UTF-8
    * @param truncated the body was too large, and this is only its beginning
    * @param tokenRejected it is a 401 to an access token, and the next request will have a new one
    */

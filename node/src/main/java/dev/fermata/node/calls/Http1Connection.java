@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +29,16 @@ final class Http1Connection extends ServiceConnection {
   private int status;
   private long idleMillis = -1;
   private boolean spent;
+  private final @Nullable SendTimeout sendTimeout;
+
+  /** Whether the server has shown, by a TLS handshake or a response, that it has accepted. */
+  private boolean accepted;
 
   Http1Connection(Channel channel, LaneLoop loop, Owner owner) {
     super(channel, loop, owner);
     this.channel = channel;
+    this.sendTimeout = channel.pipeline().get(SendTimeout.class);
+    this.accepted = channel.pipeline().get(SslHandler.class) != null;
   }
 
   @Override
@@ -70,6 +77,10 @@ final class Http1Connection extends ServiceConnection {
   void send(PendingCall next) {
     var head = next.requestHeaders.text(next);
     pendingCall = next;
+    if (sendTimeout != null) {
+      // Any other call is better sent afresh, since it must not arrive after its repeat.
+      sendTimeout.awaitAcceptance(!accepted && next.post.once());
+    }
     writeBuffer.buffer().writeBytes(head);
     writeBuffer.add(next.post.body());
   }
@@ -91,6 +102,7 @@ final class Http1Connection extends ServiceConnection {
 
   private void read(PendingCall current, HttpObject part) {
     if (part instanceof HttpResponse response) {
+      accepted = true;
       status = response.status().code();
       current.begin(status, response.headers());
       readKeepAlive(response);

@@ -1,7 +1,5 @@
 package dev.fermata.node.calls;
 
-import io.netty.util.AsciiString;
-import dev.fermata.core.service.DeclaredCharsets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.port.CallTransport.Broken;
@@ -9,10 +7,12 @@ import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.Retries;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

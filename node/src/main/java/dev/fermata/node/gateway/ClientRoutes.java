@@ -1,7 +1,5 @@
 package dev.fermata.node.gateway;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import dev.fermata.core.service.DeclaredCharsets;
 import static dev.fermata.node.security.Role.ANYONE;
 import static dev.fermata.node.security.Role.READ;
 import static dev.fermata.node.security.Role.SUBMIT;
@@ -17,11 +15,13 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.trigger.Triggers;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.function.Consumer;
@@ -129,7 +129,8 @@ final class ClientRoutes {
       var _ = Json.parse(exchange.body());
     }
     var charset = isJson ? "" : DeclaredCharsets.of(exchange.header(HttpHeaderNames.CONTENT_TYPE));
-    clientService.reply(exchange.subject(), status, exchange.body(), charset, withReceipt(exchange));
+    clientService.reply(
+        exchange.subject(), status, exchange.body(), charset, withReceipt(exchange));
   }
 
   static Consumer<Outcome<Receipt>> withReceipt(Exchange exchange) {

@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.service.DeclaredCharsets;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.HttpOptions;
+import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.vertx.core.Vertx;

@@ -254,7 +254,7 @@ class OddServicesTest {
   void aPerishableFirstSendThatWaitsLongIsDroppedUnsent() {
     var url = slowToOpen(serve(new Http2Settings(), request -> echo(request)));
     var http = HttpOptions.getDefaultInstance();
-    var post = new Post("odd", url, "echo", "po-1", "key", "token", "", BODY, 0, http, true);
+    var post = new Post("odd", url, "echo", "po-1", "key", "token", "", BODY, 0, http, true, false);
     var result = new CompletableFuture<Result>();
     loop.execute(() -> outside.send(post, result::complete));
 

@@ -1,6 +1,5 @@
 package dev.fermata.testkit.calls;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.fermata.testkit.calls.ScriptedCluster.status;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -16,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The calls that a branch waits for, against a service that fails. */
 class RetryTest {

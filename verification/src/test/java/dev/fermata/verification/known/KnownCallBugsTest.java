@@ -1,33 +1,18 @@
 package dev.fermata.verification.known;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.api.Operation;
-import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.port.CallTransport;
-import dev.fermata.core.rpc.Outcome;
-import dev.fermata.core.schema.Receipt;
-import dev.fermata.core.schema.Status;
-import dev.fermata.core.shard.Shard;
-import dev.fermata.core.workflow.Program;
-import dev.fermata.memory.SoloCluster;
+import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.calls.HttpCallTransport;
 import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.loop.Threads;
-import dev.fermata.testkit.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The README's known issues of calls to services. */
@@ -37,14 +22,18 @@ class KnownCallBugsTest {
   /** It shows only if handshakes overlap while the queue fills. */
   @Test
   @KnownBug(number = 104, failsWith = "calls that were lost", always = false)
-  void noCallIsLostToAServiceWhoseListenQueueIsFull() throws IOException, InterruptedException {
+  void noCallIsLostToAnImpatientServiceWhoseListenQueueIsFull()
+      throws IOException, InterruptedException {
     var results = new CopyOnWriteArrayList<CallTransport.Result>();
     try (var threads = new Threads(1, _ -> {});
         var busy = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
       var loop = threads.loops().getFirst();
       var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 100);
       var url = "http://127.0.0.1:" + busy.getLocalPort();
-      var post = new CallTransport.Post("desk", url, "ask", "w", "key", "token", "", EMPTY, 0);
+      var http = HttpOptions.getDefaultInstance();
+      var post =
+          new CallTransport.Post(
+              "desk", url, "ask", "w", "key", "token", "", EMPTY, 0, http, false, true);
       for (int i = 0; i < 80; i++) {
         loop.execute(() -> transport.send(post, results::add));
       }
@@ -62,7 +51,7 @@ class KnownCallBugsTest {
 
   private static void answerOne(ServerSocket service) {
     try (var socket = service.accept()) {
-      socket.setSoTimeout(5_000);
+      socket.setSoTimeout(50);
       if (socket.getInputStream().read(new byte[4_096]) > 0) {
         socket.getOutputStream().write("HTTP/1.0 200 OK\r\n\r\n{}".getBytes(UTF_8));
       }

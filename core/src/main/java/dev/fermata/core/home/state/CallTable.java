@@ -487,7 +487,8 @@ public final class CallTable {
   boolean isRecorded(Answer answer) {
     var entry = entries.get(answer.getCall());
     return entry != null
-        && (entry.isDetached() || (entry.answer != null && Answers.areAlike(answer, answerOf(entry))));
+        && (entry.isDetached()
+            || (entry.answer != null && Answers.areAlike(answer, answerOf(entry))));
   }
 
   /** Whether the call has this very answer. That of a detached call is not kept. */

@@ -1,6 +1,5 @@
 package dev.fermata.core.home.state;
 
-import java.util.OptionalLong;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -32,6 +31,7 @@ import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Json;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package dev.fermata.core.home.state;
 
-import dev.fermata.core.schema.Answer;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Start;

@@ -1,6 +1,5 @@
 package dev.fermata.core.worker.calls;
 
-import dev.fermata.core.service.DeclaredCharsets;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.control.Formats;
@@ -19,6 +18,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
 import java.util.ArrayList;
@@ -295,7 +295,8 @@ public final class Caller {
             intent.getRequest(),
             timeoutMillis(intent),
             intent.getHttp(),
-            true);
+            true,
+            intent.getKind() == Intent.Kind.ONCE);
     inFlight++;
     Consumer<CallTransport.Result> then =
         result -> {

@@ -1,13 +1,14 @@
 package dev.fermata.core.workflow.binding;
 
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.binding.HttpShape.Place;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;

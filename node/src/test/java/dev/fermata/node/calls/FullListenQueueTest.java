@@ -1,0 +1,137 @@
+package dev.fermata.node.calls;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.port.CallTransport.Broken;
+import dev.fermata.core.port.CallTransport.Post;
+import dev.fermata.core.port.CallTransport.Responded;
+import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.schema.HttpOptions;
+import dev.fermata.http.Netty;
+import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.loop.Threads;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A service's listen queue fills between the node's handshakes and their requests. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FullListenQueueTest {
+  @ChannelHandler.Sharable
+  private static final class Answering extends SimpleChannelInboundHandler<Object> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object request) {
+      var _ = context.writeAndFlush(Unpooled.copiedBuffer("HTTP/1.1 204 OK\r\n\r\n", ISO_8859_1));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable reset) {}
+  }
+
+  private final Threads threads = new Threads(1, Throwable::printStackTrace);
+  private final LaneLoop loop = threads.loops().getFirst();
+
+  @AfterEach
+  void close() {
+    threads.close();
+  }
+
+  @Test
+  void aOnceCallWaitsForRoomAndAKeyedOneIsGivenUp() throws Exception {
+    assumeTrue(Netty.usesEpoll(loop.thread()));
+    var listener = listen();
+    int port = ((InetSocketAddress) listener.localAddress()).getPort();
+    var target = Target.parse("http://127.0.0.1:" + port);
+    var forOnce = dial(target);
+    var forKeyed = dial(target);
+    try (var first = new Socket("127.0.0.1", port);
+        var second = new Socket("127.0.0.1", port)) {
+      enqueue(first);
+      enqueue(second);
+      Thread.sleep(1_000); // The kernel may put off delivering those bytes.
+
+      var once = call(target, forOnce, true);
+      var keyed = call(target, forKeyed, false);
+      assertThat(keyed.join()).isInstanceOf(Broken.class);
+      assertThatThrownBy(() -> once.get(1, SECONDS))
+          .as("the once call still waits")
+          .isInstanceOf(TimeoutException.class);
+
+      listener.config().setAutoRead(true);
+      assertThat(once.join()).isEqualTo(new Responded(204, ByteString.EMPTY));
+    }
+  }
+
+  /** Its queue holds two connections. Each enters it only with its first bytes. */
+  private Channel listen() {
+    return new ServerBootstrap()
+        .group(loop.thread())
+        .channel(EpollServerSocketChannel.class)
+        .option(ChannelOption.SO_BACKLOG, 1)
+        .option(ChannelOption.AUTO_READ, false)
+        .option(EpollChannelOption.TCP_DEFER_ACCEPT, 120)
+        .childHandler(new Answering())
+        .bind("127.0.0.1", 0)
+        .syncUninterruptibly()
+        .channel();
+  }
+
+  private static void enqueue(Socket socket) throws IOException {
+    socket.getOutputStream().write('?');
+  }
+
+  private Channel dial(Target target) {
+    var connected = new CompletableFuture<Channel>();
+    var listener =
+        new Connector.Listener() {
+          @Override
+          public void connected(Channel channel, boolean multiplexed) {
+            connected.complete(channel);
+          }
+
+          @Override
+          public void refused(String why) {
+            connected.completeExceptionally(new IOException(why));
+          }
+        };
+    loop.execute(() -> new Connector(loop).dial(target, listener));
+    return connected.join();
+  }
+
+  private CompletableFuture<Result> call(Target target, Channel channel, boolean once) {
+    var http = HttpOptions.getDefaultInstance();
+    var post =
+        new Post("desk", "", "ask", "w", "k", "t", "", ByteString.EMPTY, 0, http, false, once);
+    var headers = new RequestHeaders(target, List.of());
+    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE));
+    var result = new CompletableFuture<Result>();
+    loop.execute(
+        () -> {
+          var pool = new ConnectionPool(target, new Connector(loop), loop, () -> -1);
+          pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete));
+          pool.connected(channel, false);
+        });
+    return result;
+  }
+}
