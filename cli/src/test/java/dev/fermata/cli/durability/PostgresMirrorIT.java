@@ -1,5 +1,7 @@
 package dev.fermata.cli.durability;
 
+import static org.assertj.core.api.Assertions.contentOf;
+import java.sql.DriverManager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,6 +117,20 @@ class PostgresMirrorIT {
       CHANNELS.forEach(channel -> awaitPosition(postgres, channel, "a"));
     } finally {
       node.stop(0);
+    }
+  }
+
+  /** A lock stands in for a machine that has lost its power: either way, nothing comes back. */
+  @Test
+  void aStatementThatGetsNoAnswerIsGivenUp() throws IOException, SQLException {
+    try (var postgres = new Postgres(database);
+        var connection = DriverManager.getConnection(postgres.url());
+        var statement = connection.createStatement()) {
+      statement.execute("SELECT pg_advisory_lock(hashtext('fermata_tuples'))");
+      startMirrors(postgres, List.of("http://127.0.0.1:1"));
+
+      Await.require("the mirror to give its statement up", () -> contentOf(log().toFile()).contains("PostgreSQL does not answer"));
+      assertThat(mirrors).allMatch(Process::isAlive);
     }
   }
 

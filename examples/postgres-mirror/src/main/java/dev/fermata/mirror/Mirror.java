@@ -1,5 +1,7 @@
 package dev.fermata.mirror;
 
+import java.net.SocketTimeoutException;
+import java.util.Properties;
 import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import dev.fermata.client.Query;
@@ -20,6 +22,12 @@ public final class Mirror {
   private static final Duration LONG_POLL = Duration.ofSeconds(20);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
   private static final int GONE = 410;
+
+  /**
+   * How long PostgreSQL may be silent, since a machine that loses its power closes no connection. It
+   * doubles each time that it runs out, so that a long statement gets through in the end.
+   */
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(20);
 
   /** The classes of SQL states for a lost connection, a rollback, no resources and a shutdown. */
   private static final List<String> TRANSIENT_STATES = List.of("08", "40", "53", "57");
@@ -47,11 +55,15 @@ public final class Mirror {
    * After a failure nobody knows whether the last transaction committed. The table's position says.
    */
   private void run(String jdbcUrl) throws SQLException, InterruptedException {
+    var patience = FIRST_PATIENCE;
     while (true) {
-      try (var connection = DriverManager.getConnection(jdbcUrl)) {
+      var settings = new Properties();
+      settings.setProperty("socketTimeout", Long.toString(patience.toSeconds()));
+      try (var connection = DriverManager.getConnection(jdbcUrl, settings)) {
         var table = MirrorTable.open(connection, channel);
         while (true) {
           advance(table);
+          patience = FIRST_PATIENCE;
         }
       } catch (UnknownOutcomeException e) {
         System.err.println("Fermata does not answer: " + e.getMessage());
@@ -66,9 +78,17 @@ public final class Mirror {
           throw e;
         }
         System.err.println("PostgreSQL does not answer: " + e.getMessage());
+        if (isTimeout(e)) {
+          patience = patience.multipliedBy(2);
+        }
       }
       Thread.sleep(RETRY_PAUSE);
     }
+  }
+
+  private static boolean isTimeout(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(SocketTimeoutException.class::isInstance);
   }
 
   private void advance(MirrorTable table) throws SQLException {
