@@ -7,13 +7,14 @@ import static io.netty.handler.codec.http2.Http2Exception.streamError;
 
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http2.Http2Exception;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * HTTP/2 flow control: sends bodies round-robin, a frame at a time, as the windows and socket
- * allow.
+ * HTTP/2 flow control: sends bodies as the windows and socket allow, the oldest first. A server may
+ * read only its oldest requests, so parts of later ones must not use up the window that those need.
  */
 final class FlowController {
   private final WriteBuffer writeBuffer;
@@ -21,7 +22,8 @@ final class FlowController {
   private final Consumer<Stream> sentAll;
 
   /** The streams with an open window that wait for the connection's window or for the socket. */
-  private final SequencedSet<Stream> waiting = new LinkedHashSet<>();
+  private final SequencedSet<Stream> waiting =
+      new TreeSet<>(Comparator.comparingInt(stream -> stream.id));
 
   private long window = DEFAULT_WINDOW_SIZE;
   private int initialWindow = DEFAULT_WINDOW_SIZE;

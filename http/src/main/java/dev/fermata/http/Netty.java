@@ -19,9 +19,11 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.resolver.AddressResolver;
 import io.netty.resolver.dns.DnsAddressResolverGroup;
 import io.netty.resolver.dns.DnsNameResolverBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 
 /** Netty's event loops and the sockets that fit them: epoll where there is one, and else NIO. */
 public final class Netty {
@@ -57,6 +59,11 @@ public final class Netty {
   /** For connecting from one of the {@link #eventLoops}. It resolves names without blocking. */
   public static Bootstrap client(EventLoop loop) {
     return new Bootstrap().group(loop).channelFactory(SOCKETS).resolver(RESOLVERS);
+  }
+
+  /** Resolves names as {@link #client} does. */
+  public static AddressResolver<InetSocketAddress> resolver(EventLoop loop) {
+    return RESOLVERS.getResolver(loop);
   }
 
   /** Closes a socket, bypassing any handler that would first wait for a write. */

@@ -1,9 +1,8 @@
 package dev.fermata.cli.durability;
 
-import static org.assertj.core.api.Assertions.contentOf;
-import java.sql.DriverManager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,7 +129,9 @@ class PostgresMirrorIT {
       statement.execute("SELECT pg_advisory_lock(hashtext('fermata_tuples'))");
       startMirrors(postgres, List.of("http://127.0.0.1:1"));
 
-      Await.require("the mirror to give its statement up", () -> contentOf(log().toFile()).contains("PostgreSQL does not answer"));
+      Await.require(
+          "the mirror to give its statement up",
+          () -> contentOf(log().toFile()).contains("PostgreSQL does not answer"));
       assertThat(mirrors).allMatch(Process::isAlive);
     }
   }

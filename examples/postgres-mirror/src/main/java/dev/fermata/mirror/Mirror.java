@@ -1,17 +1,17 @@
 package dev.fermata.mirror;
 
-import java.net.SocketTimeoutException;
-import java.util.Properties;
 import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import dev.fermata.client.Query;
 import dev.fermata.client.RefusedException;
 import dev.fermata.client.UnknownOutcomeException;
+import java.net.SocketTimeoutException;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.stream.Stream;
 
 /**
@@ -24,8 +24,8 @@ public final class Mirror {
   private static final int GONE = 410;
 
   /**
-   * How long PostgreSQL may be silent, since a machine that loses its power closes no connection. It
-   * doubles each time that it runs out, so that a long statement gets through in the end.
+   * How long PostgreSQL may be silent, since a machine that loses its power closes no connection.
+   * It doubles each time that it runs out, so that a long statement gets through in the end.
    */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(20);
 

@@ -20,6 +20,7 @@ import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.resolver.AddressResolver;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,11 +56,17 @@ final class Connector {
   }
 
   private final LaneLoop loop;
+  private final AddressResolver<InetSocketAddress> resolver;
   private final Bootstrap bootstrap;
   private @Nullable CompletableFuture<Trust> trust;
 
   Connector(LaneLoop loop) {
+    this(loop, Netty.resolver(loop.thread()));
+  }
+
+  Connector(LaneLoop loop, AddressResolver<InetSocketAddress> resolver) {
     this.loop = loop;
+    this.resolver = resolver;
     this.bootstrap =
         Netty.client(loop.thread())
             .option(ChannelOption.TCP_NODELAY, true)
@@ -94,13 +101,34 @@ final class Connector {
   }
 
   private void connect(Target target, @Nullable SslContext tls, Listener listener) {
-    var attempt =
-        bootstrap.connect(InetSocketAddress.createUnresolved(target.host(), target.port()));
+    var lookup =
+        resolver.resolveAll(InetSocketAddress.createUnresolved(target.host(), target.port()));
+    var _ =
+        lookup.addListener(
+            done -> {
+              if (done.isSuccess()) {
+                connect(lookup.getNow(), target, tls, listener);
+              } else {
+                loop.execute(() -> listener.refused(String.valueOf(done.cause().getMessage())));
+              }
+            });
+  }
+
+  /** Tries the addresses of the service's name in turn. */
+  private void connect(
+      List<InetSocketAddress> addresses,
+      Target target,
+      @Nullable SslContext tls,
+      Listener listener) {
+    var attempt = bootstrap.connect(addresses.getFirst());
     var _ =
         attempt.addListener(
             done -> {
-              if (!done.isSuccess()) {
-                // A failure to create the socket is reported on another thread.
+              // A failure to create the socket is reported on another thread.
+              if (!done.isSuccess() && addresses.size() > 1) {
+                var others = addresses.subList(1, addresses.size());
+                loop.execute(() -> connect(others, target, tls, listener));
+              } else if (!done.isSuccess()) {
                 loop.execute(() -> listener.refused(String.valueOf(done.cause().getMessage())));
               } else if (tls == null) {
                 loop.run(() -> handOver(attempt.channel(), target.multiplexed(), listener));

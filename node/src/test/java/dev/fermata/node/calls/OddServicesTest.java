@@ -23,6 +23,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.resolver.InetNameResolver;
+import io.netty.util.concurrent.Promise;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -348,6 +350,62 @@ class OddServicesTest {
 
     assertThat(later).anyMatch(call -> ECHO.equals(call.getNow(null)));
     assertThat(unanswered.join()).isInstanceOf(Broken.class);
+  }
+
+  /**
+   * Tomcat reads only 20 requests at a time. Parts of later ones would fill the connection's
+   * window, and those 20 would never get their ends.
+   */
+  @Test
+  void eachBodyIsSentToItsEndBeforeTheNext() {
+    var parts = new CopyOnWriteArrayList<Long>();
+    var url =
+        serve(
+            new Http2Settings(),
+            request ->
+                request
+                    .handler(_ -> parts.add((long) request.streamId()))
+                    .endHandler(_ -> request.response().end("{}")));
+    var body = ByteString.copyFrom(new byte[40_000]);
+
+    var calls = IntStream.range(0, 50).mapToObj(_ -> call(url, "any", body)).toList();
+    assertThat(calls).allMatch(call -> call.join().equals(ECHO));
+    assertThat(parts).isSorted();
+  }
+
+  @Test
+  void aNameWhoseFirstAddressIsDownIsReachedAtItsSecond() throws IOException {
+    var addresses = List.of(InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.1"));
+    var names =
+        new InetNameResolver(loop.thread()) {
+          @Override
+          protected void doResolve(String name, Promise<InetAddress> first) {
+            first.setSuccess(addresses.getFirst());
+          }
+
+          @Override
+          protected void doResolveAll(String name, Promise<List<InetAddress>> all) {
+            all.setSuccess(addresses);
+          }
+        };
+    var url = serve(new Http2Settings(), OddServicesTest::echo).replace("127.0.0.1", "bank.test");
+    var outcome = new CompletableFuture<String>();
+    var listener =
+        new Connector.Listener() {
+          @Override
+          public void connected(Channel channel, boolean multiplexed) {
+            outcome.complete("connected");
+          }
+
+          @Override
+          public void refused(String why) {
+            outcome.complete(why);
+          }
+        };
+
+    var connector = new Connector(loop, names.asAddressResolver());
+    loop.execute(() -> connector.dial(Target.parse(url), listener));
+    assertThat(outcome.join()).isEqualTo("connected");
   }
 
   /** Tomcat ends a connection whose pings outnumber its requests by far. */
