@@ -1,5 +1,8 @@
 package dev.fermata.spring;
 
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.tomcat.servlet.TomcatServletWebServerFactory;
+import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import dev.fermata.client.AsyncClient;
 import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
@@ -72,6 +75,16 @@ public final class FermataAutoConfiguration {
       }
       var servlet = new ServiceServlet(Operations.in(beans), settings);
       return new ServletRegistrationBean<>(servlet, settings.path() + "/*");
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(TomcatServletWebServerFactory.class)
+  @ConditionalOnBean(annotation = FermataService.class)
+  static class OnTomcat {
+    @Bean
+    WebServerFactoryCustomizer<TomcatServletWebServerFactory> fermataStoppingValve() {
+      return tomcat -> tomcat.addEngineValves(new StoppingValve());
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.fermata.spring;
 
+import org.springframework.boot.tomcat.servlet.TomcatServletWebServerFactory;
+import org.springframework.boot.web.server.WebServerFactoryCustomizer;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.coyote.http11.Http11NioProtocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -169,6 +173,40 @@ class StarterTest {
     assertRefused("TakesAQuery.run has a record with @Http", TakesAQuery.class, SECRETS);
     assertRefused("second operation at /bad/run", Overloaded.class, SECRETS);
     assertRefused("Give the URL", Application.class, "fermata.urls=localhost:7100");
+  }
+
+  /** Its connector is paused just as the first request's first line has been read. */
+  public static final class StopsInARequest extends Http11NioProtocol {
+    private final AtomicInteger looks = new AtomicInteger();
+
+    @Override
+    public boolean isPaused() {
+      boolean inARequest =
+          StackWalker.getInstance().walk(frames -> frames.anyMatch(it -> it.getMethodName().equals("service")));
+      return inARequest && looks.incrementAndGet() > 1;
+    }
+  }
+
+  @FermataService(name = "billing")
+  static class Stopping implements WebServerFactoryCustomizer<TomcatServletWebServerFactory> {
+    @FermataOperation
+    void bill(Trouble trouble) {}
+
+    @Override
+    public void customize(TomcatServletWebServerFactory factory) {
+      factory.setProtocol(StopsInARequest.class.getName());
+    }
+  }
+
+  @Test
+  void aCallThatCrossesAStopIsNotRefusedForGood() throws Exception {
+    try (var stopping = start(Stopping.class, SECRETS)) {
+      var port = stopping.getEnvironment().getProperty("local.server.port");
+      var url = URI.create("http://127.0.0.1:" + port + "/fermata/billing/bill");
+      var request = HttpRequest.newBuilder(url).POST(BodyPublishers.noBody()).build();
+
+      assertThat(HTTP.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(503);
+    }
   }
 
   private static void assertRefused(String why, Class<?> bean, String... properties) {
