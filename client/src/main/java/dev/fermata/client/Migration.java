@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param outcome {@code migrated}; {@code current} if it ran the latest deploy already; {@code
  *     refused} if the new code does not follow its journal; {@code ended}; {@code not-found}; or
  *     {@code unknown}, in which case ask again
- * @param detail where the new code differs, on which deploy it ended, or why the outcome is unknown
+ * @param detail where the new code differs, on which deploy it ended, that a current one is still
+ *     paused by hand, or why the outcome is unknown
  */
 public record Migration(String id, String outcome, @Nullable String detail) {
   /** The most workflows in one request. */

@@ -9,8 +9,8 @@ import org.apache.catalina.valves.ValveBase;
 import org.apache.coyote.AbstractProtocol;
 
 /**
- * A Tomcat that begins to stop just after a request's first line skips the headers, and then answers
- * 400 because they are missing. A node would take that as final, so this makes it a 503.
+ * A Tomcat that begins to stop just after a request's first line skips the headers, and then
+ * answers 400 because they are missing. A node would take that as final, so this makes it a 503.
  */
 final class StoppingValve extends ValveBase {
   StoppingValve() {

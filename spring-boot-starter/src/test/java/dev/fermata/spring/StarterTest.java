@@ -1,9 +1,5 @@
 package dev.fermata.spring;
 
-import org.springframework.boot.tomcat.servlet.TomcatServletWebServerFactory;
-import org.springframework.boot.web.server.WebServerFactoryCustomizer;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.coyote.http11.Http11NioProtocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +16,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.coyote.http11.Http11NioProtocol;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -27,6 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.tomcat.servlet.TomcatServletWebServerFactory;
+import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.http.HttpStatus;
 import org.springframework.web.bind.annotation.ResponseStatus;
@@ -182,7 +182,8 @@ class StarterTest {
     @Override
     public boolean isPaused() {
       boolean inARequest =
-          StackWalker.getInstance().walk(frames -> frames.anyMatch(it -> it.getMethodName().equals("service")));
+          StackWalker.getInstance()
+              .walk(frames -> frames.anyMatch(it -> it.getMethodName().equals("service")));
       return inARequest && looks.incrementAndGet() > 1;
     }
   }

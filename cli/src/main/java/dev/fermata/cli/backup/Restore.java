@@ -4,12 +4,12 @@ import dev.fermata.client.Client;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.Manifest;
+import dev.fermata.node.calls.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -23,10 +23,12 @@ public record Restore(Path file, Manifest manifest) {
   }
 
   /**
-   * Refuses unknown service names. With a misspelt override, a drill would call the real service.
+   * Refuses bad URLs, and unknown service names. With a misspelt override, a drill would call the
+   * real service.
    */
-  void requireKnown(Set<String> services) {
-    for (var name : services) {
+  void requireSound(Map<String, String> services) {
+    for (var name : services.keySet()) {
+      var _ = Target.parse(services.get(name));
       if (!manifest.containsServices(name)) {
         throw new IllegalArgumentException(
             "The backup has no service '%s'. It has %s. Nothing was restored."

@@ -88,7 +88,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     Output.tell("Checking %s...", file);
     var restore = Restore.of(file);
-    restore.requireKnown(services.keySet());
+    restore.requireSound(services);
     if (shards != null && shards < restore.manifest().getShards()) {
       throw new IllegalArgumentException(
           "This backup has %d shards, and their number can only be raised."

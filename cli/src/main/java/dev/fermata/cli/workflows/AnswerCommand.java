@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.Table;
+import dev.fermata.client.Client;
+import dev.fermata.client.UnknownOutcomeException;
 import dev.fermata.core.workflow.WorkflowSummary;
 import java.util.List;
 import java.util.Map;
@@ -59,12 +61,24 @@ public final class AnswerCommand implements Callable<Integer> {
     try (var client = cluster.connect()) {
       var chosen = choose(client.inspect(id));
       var key = chosen.path("call").asText();
-      boolean first = client.admin().answer(id, key, status, answer);
+      boolean first = send(client, key);
       var name = Table.text(chosen.path("subject"));
       output.print(
           Map.of("call", name, "key", key, "repeat", !first),
           _ -> first ? "Answered " + name + ".\n" : name + " had an answer already.\n");
       return first ? 0 : 1;
+    }
+  }
+
+  private boolean send(Client client, String key) {
+    try {
+      return client.admin().answer(id, key, status, answer);
+    } catch (UnknownOutcomeException e) {
+      throw new IllegalStateException(
+          ("No node confirmed the answer, which may or may not have been recorded. Run this again with --call %s,"
+                  + " or it could answer a later call. If that call is no longer open, it needs no answer.")
+              .formatted(key),
+          e);
     }
   }
 

@@ -107,7 +107,8 @@ public final class MigrateCommand implements Callable<Integer> {
       // In a bulk migration, a listed workflow may end before it is migrated.
       boolean fine =
           switch (result.outcome()) {
-            case "migrated", "current" -> true;
+            case "migrated" -> true;
+            case "current" -> result.detail() == null;
             case "ended", "not-found" -> selection.isBulk();
             default -> false;
           };

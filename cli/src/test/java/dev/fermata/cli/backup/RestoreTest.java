@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,5 +111,14 @@ class RestoreTest {
             "--service=bnak=http://stub");
 
     assertThatThrownBy(command::call).hasMessageContainingAll("no service 'bnak'", "[bank]");
+  }
+
+  @Test
+  void soIsAUrlThatADeployWouldRefuse(@TempDir Path dir) {
+    var manifest = Manifest.newBuilder().putServices("bank", "https://bank").build();
+    var restore = new Restore(dir, manifest);
+
+    assertThatThrownBy(() -> restore.requireSound(Map.of("bank", "127.0.0.1:8080")))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 }

@@ -45,6 +45,12 @@ class DrainCommandTest {
         .hasMessageContaining("not draining");
   }
 
+  @Test
+  void itSaysThatTheDrainGoesOnIfTheNodeIsTooOldToTell() {
+    assertThatThrownBy(() -> drain(replicas(2), new Answer(405, "{}")))
+        .hasMessageContaining("The drain goes on");
+  }
+
   private static Answer replicas(int count) {
     return new Answer(200, "{\"replicas\": " + count + "}");
   }

@@ -64,6 +64,7 @@ class RepairIT {
     assertThat(run("migrate", "refund-nobody").fails()).contains("not-found");
 
     run("pause", "refund-parked").succeeds();
+    assertThat(run("migrate", "refund-parked").fails()).contains("still paused");
     rig.http.post(rig.services.approvalPath("refund-parked"), APPROVED).is(200);
     assertThat(run("resume", "--all", "--type", "refund").succeeds()).contains("Resumed 1.");
     for (var id : List.of("refund-paused", "refund-parked")) {

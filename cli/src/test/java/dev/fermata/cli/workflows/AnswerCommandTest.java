@@ -1,10 +1,15 @@
 package dev.fermata.cli.workflows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
@@ -22,6 +27,32 @@ class AnswerCommandTest {
     assertThatThrownBy(() -> choose(400, "w")).hasMessageContaining("Idempotency-Key");
     assertThatThrownBy(() -> choose(400, "w", "--call", "till/price"))
         .hasMessageContaining("Idempotency-Key");
+  }
+
+  /** Without the key, a repeat would answer whichever call is open by then. */
+  @Test
+  void ifTheOutcomeIsUnknownItSaysWhichCallARepeatMustName() throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            boolean answers = exchange.getRequestURI().getPath().contains("/answers/");
+            exchange.sendResponseHeaders(answers ? 503 : 200, 0);
+            exchange.getResponseBody().write(inspection(300).toString().getBytes(UTF_8));
+          }
+        });
+    node.start();
+    try {
+      var cluster = "--cluster=http://localhost:" + node.getAddress().getPort();
+      var command = new AnswerCommand();
+      new CommandLine(command).parseArgs("w", cluster, "--patience=1");
+      assertThatThrownBy(command::call)
+          .hasMessageContaining("--call shown-call")
+          .hasMessageNotContaining("same id");
+    } finally {
+      node.stop(0);
+    }
   }
 
   private static String choose(int forked, String... arguments) {

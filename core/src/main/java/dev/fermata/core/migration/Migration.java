@@ -116,7 +116,9 @@ final class Migration {
     } else if (status.hasEnding()) {
       reportEnded(current, latest);
     } else if (latest == null || current.isEmpty() || latest.equals(current)) {
-      release(found, () -> end(Kind.CURRENT, ""));
+      boolean byHand = status.getPaused().getReason().equals("operator");
+      var detail = byHand ? "It needs no migration, and is still paused. Resume it." : "";
+      release(found, () -> end(Kind.CURRENT, detail));
     } else if (Stamps.isDeployedAfter(migrator.router.view(), status.getType(), options.stamp())) {
       release(found, () -> end(Kind.UNKNOWN, "Its type was deployed after this request began."));
     } else if (found.getCommitting() && !options.dryRun()) {

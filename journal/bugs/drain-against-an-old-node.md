@@ -1,0 +1,21 @@
+# `drain` failed with a puzzling error during an upgrade
+
+## How it showed
+
+A tester of the operator's tools ran the new command against a node of ed741bd2, and got "This path takes only PUT, DELETE". The drain went on.
+
+## Cause
+
+The command polls a path that old nodes lack.
+
+## Fix
+
+It says that the drain goes on, and how to follow it. It still cannot wait there: an old node's overview can show no replica too early, and repeating the request could overrule an `--undo`.
+
+## Test
+
+`DrainCommandTest.itSaysThatTheDrainGoesOnIfTheNodeIsTooOldToTell`, which failed before the fix.
+
+## Cost
+
+None.
