@@ -1,0 +1,56 @@
+package dev.fermata.cli.durability;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.api.Channels;
+import dev.fermata.client.Client;
+import dev.fermata.client.Transaction;
+import dev.fermata.node.local.LocalCluster;
+import dev.fermata.node.local.Plan;
+import dev.fermata.verification.driver.Await;
+import dev.fermata.verification.known.KnownBug;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How much of the disk the states take once a resharding has ended. */
+class ReshardingSpaceIT {
+  record Blob(String text) {}
+
+  /** Enough for the sweeps, and for a few flushes. */
+  private static final Duration SETTLING = Duration.ofSeconds(12);
+
+  @Test
+  @KnownBug(number = 150, failsWith = "bytes of state after the resharding", always = false)
+  void theSpaceThatASplitTakesIsGivenBack(@TempDir Path dir) {
+    try (var cluster = LocalCluster.up(Plan.of(dir).nodes(1).shards(1).replicas(1).port(0));
+        var client = Client.of(cluster.urls())) {
+      var random = new Random(1);
+      var bytes = new byte[150_000];
+      for (int i = 0; i < 100; i++) {
+        random.nextBytes(bytes);
+        var blob = new Blob(Base64.getEncoder().encodeToString(bytes));
+        var channel = Channels.named("blobs", Blob.class).at("k" + i);
+        client.transact("put-" + i, new Transaction().put(channel, blob, 1));
+      }
+      var states = new File(cluster.members().getFirst().data(), "state");
+      Await.sleep(SETTLING);
+      long before = sizeOf(states);
+
+      Await.require("eight shards", () -> client.admin().reshard(8) == 8);
+      Await.sleep(SETTLING);
+
+      assertThat(sizeOf(states)).as("bytes of state after the resharding").isLessThan(2 * before);
+    }
+  }
+
+  private static long sizeOf(File file) {
+    var inside = file.listFiles();
+    return inside == null ? file.length() : Stream.of(inside).mapToLong(it -> sizeOf(it)).sum();
+  }
+}
