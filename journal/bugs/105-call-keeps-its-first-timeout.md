@@ -1,4 +1,6 @@
-# 105. A call keeps its first timeout after a rewind
+# 105. A call kept its first timeout after a rewind
+
+Fixed in part.
 
 ## How it showed
 
@@ -7,13 +9,32 @@ A timeout is promised not to be early.
 
 ## Cause
 
-A call's key and note leave out its timeout. That keeps the call from being sent again, but it also keeps its deadline.
+A call's key and note leave out its timeout. That keeps the call from being sent again, but it also kept its deadline.
+
+## Fix
+
+A history has the timeouts of the open calls, and a `TIMED_OUT` says after how long it came. If the program now asks for another, the worker hands the call to the home again (`KnownCalls`), which decides (`CallTable.retime`):
+
+| The call | What happens |
+| --- | --- |
+| Is open | It gets the new timeout, from when it was recorded. If it had none, from now, since that time is not stored. |
+| Has timed out, and the longer timeout has passed too | Its answer stays, in its old place among the answers, so a race keeps its winner. |
+| Has timed out, after a 202 | It waits for its reply again. Nothing is sent. |
+| Has timed out, is keyed, and had no 202 | It is sent again under its key. |
+| Has timed out, and its service was told so; or is a once call that had no 202 | It is `LOST`. No answer can come, and a new call could repeat its effect. |
+
+Only the home's clock can tell whether the longer timeout has passed. So the worker delivers no later answer until the home has decided, and then loads the workflow anew.
 
 ## What is left
 
-All of it. No fix was tried: the guide was changed at first, and a second reader reopened it. A migration with `--allow-repeats` can already give an open call a new timeout, and a rewind could do the same.
-A call that has timed out before the rewind needs more, since its reply may have been refused.
+A once call without a 202 is `LOST` at its first timeout, since its sender then closes the connection. The sender would have to hear of the new timeout, and often nobody knows of it yet: a workflow finds out that its view is false only when it goes on.
+One that never got a connection could safely be sent, but is `LOST` too. A call that was recorded before format 8 was on keeps a `TIMED_OUT` that it has got.
 
 ## Test
 
-`KnownOrderBugsTest.aCallGetsTheLongerTimeoutThatARewindHasGivenIt` is expected to fail.
+`ChangedTimeoutsTest`, and `KnownOrderBugsTest.aCallGetsTheLongerTimeoutThatARewindHasGivenIt`. `soDoesAOnceCallThatItsServiceHadNotAccepted` shows what is left, and is expected to fail.
+
+## Cost
+
+Format 8: a flag in each call that has a timeout, two fields in its `TIMED_OUT`, and a number for each open call in a history. Undoing a timeout takes one more append and a load.
+The call then counts as new, so the sleeps after it start again. A keyed call can now be `LOST`.

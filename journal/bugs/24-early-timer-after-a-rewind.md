@@ -54,6 +54,6 @@ A `fork` that takes the place of one whose item is gone can keep its sleep. An e
 `KnownRewindBugsTest` shows the fork and the changed call, and is expected to fail.
 
 In a loop in one branch, an item that takes another's place keeps its sleep. That is the very history of a request that has changed after the same sleep, which must not be slept twice (`theSameSleepIsNotSleptTwice`).
-So it is if the old item's call had not been made yet. That is [bug 106](106-new-item-inherits-a-sleep.md). A call whose timeout alone has changed keeps its first timeout, which is [bug 105](105-call-keeps-its-first-timeout.md).
+So it is if the old item's call had not been made yet. That is [bug 106](106-new-item-inherits-a-sleep.md). A call whose timeout alone has changed is [bug 105](105-call-keeps-its-first-timeout.md).
 
 A workflow that took notes under format 7 keeps that format's hashes of items. With new ones, the upgrade itself would rename its forks and start its timers again. `KnownRewindBugsTest` shows it, and is expected to fail.

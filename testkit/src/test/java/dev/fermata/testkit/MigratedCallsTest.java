@@ -145,7 +145,9 @@ class MigratedCallsTest {
 
     cluster.redeploy(ChangedShop.class);
     run.migrate();
-    cluster.skip(Duration.ofHours(1));
+    cluster.skip(Duration.ofMinutes(118));
+    assertThat(approval.isCancelled()).isFalse();
+    cluster.skip(Duration.ofMinutes(2));
     assertThat(approval.isCancelled()).isTrue();
   }
 

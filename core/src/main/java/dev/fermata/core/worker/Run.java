@@ -29,6 +29,7 @@ import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.Timeouts;
 import dev.fermata.core.workflow.binding.Encoding;
 import java.util.HashSet;
 import java.util.List;
@@ -721,6 +722,10 @@ final class Run {
     } else {
       revision++;
       phase = phaseAfter(append);
+      if (phase == Phase.RUNNING
+          && append.getProgress().getIntentsList().stream().anyMatch(Timeouts::mayChange)) {
+        drop(); // A load shows whether the home has undone a timeout, or let it stand.
+      }
     }
   }
 

@@ -177,7 +177,9 @@ final class BranchScheduler {
     }
     var answered = calls.nextAnswered();
     if (answered != null && answersFirst) {
-      deliverAnswer(answered);
+      if (!calls.questionTimeout(answered)) {
+        deliverAnswer(answered);
+      }
     } else if (reader != null && reader.waitingFor instanceof Wait.Matching matching) {
       var finding = channels.match(matching.wants(), fitFor(matching));
       if (blocks(matching, finding)) {

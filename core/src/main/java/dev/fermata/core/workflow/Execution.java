@@ -149,6 +149,7 @@ public final class Execution {
     var calls = new KnownCalls(new Notes(history.getTakesNotes(), history.getTakesFullNotes()));
     history.getAnswersList().forEach(calls::answer);
     history.getOpenCallsList().forEach(calls::open);
+    calls.readTimeouts(history);
     calls.exempt(history.getCallsBeforeRewind());
     if (history.getRewound()) {
       calls.rewound();
@@ -589,6 +590,9 @@ public final class Execution {
         return new Pause.Yielded();
       }
       if (journal.expected() == null && (effort() >= sliceEnd || sliceMoves >= SLICE_MOVES)) {
+        return new Pause.Yielded();
+      }
+      if (calls.questionsTimeout()) {
         return new Pause.Yielded();
       }
       if (sliceMoves > first && shouldYield.getAsBoolean()) {

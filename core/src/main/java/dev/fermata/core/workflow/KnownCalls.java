@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Overtaking;
 import dev.fermata.core.tuple.Limits;
@@ -37,8 +38,11 @@ final class KnownCalls {
     /** The waiter may yet move to another key, so nothing is sent or delivered. */
     boolean held;
 
-    /** It is a cancelled keyed call, and its waiter needs its answer after all. */
+    /** It is a cancelled keyed call or timed out too soon, and its waiter needs its answer. */
     boolean wantedAgain;
+
+    /** The timeout that the home has for it, or -1 if that is unknown or cannot be changed. */
+    long timeoutMillis = -1;
 
     /** Runs when the waiter's intent is drained. */
     Runnable onDrain = () -> {};
@@ -58,7 +62,16 @@ final class KnownCalls {
     boolean needsIntent() {
       return waiter != null
           && !held
-          && (!recorded || (isCancelled() && (isTimer() || wantedAgain)));
+          && (!recorded || (isCancelled() && (isTimer() || wantedAgain)) || needsNewTimeout());
+    }
+
+    boolean needsNewTimeout() {
+      if (intent == null || isTimer()) {
+        return false;
+      }
+      return answer == null
+          ? timeoutMillis >= 0 && timeoutMillis != intent.getTimeoutMillis()
+          : wantedAgain && Timeouts.cameTooSoon(answer, intent);
     }
   }
 
@@ -82,6 +95,7 @@ final class KnownCalls {
   private int beforeRewind;
 
   private long awaitedBytes;
+  private boolean questionsTimeout;
 
   KnownCalls(Notes notes) {
     this.notes = notes;
@@ -99,6 +113,7 @@ final class KnownCalls {
       same.recorded = entry.recorded;
       same.answer = entry.answer;
       same.answeredAs = entry.answeredAs;
+      same.timeoutMillis = entry.timeoutMillis;
     }
     copy.memos.addAll(memos);
     copy.answers = answers;
@@ -137,6 +152,13 @@ final class KnownCalls {
 
   void open(ByteString key) {
     entry(key).recorded = true;
+  }
+
+  /** Notes the timeouts of the history's open calls, so that a rewind can change them. */
+  void readTimeouts(History history) {
+    for (int i = 0; notes.isFull() && i < history.getOpenTimeoutsMillisCount(); i++) {
+      entry(history.getOpenCalls(i)).timeoutMillis = history.getOpenTimeoutsMillis(i);
+    }
   }
 
   void answer(Answer answer) {
@@ -268,6 +290,25 @@ final class KnownCalls {
     enqueue(entry);
   }
 
+  /**
+   * If the branch's call has timed out sooner than it now asks, has the next drain ask the home
+   * about that, and returns true. Only the home can tell whether the longer timeout has passed too.
+   */
+  boolean questionTimeout(Branch branch) {
+    if (!(branch.waitingFor instanceof Wait.Calling(var intent, _))
+        || !Timeouts.cameTooSoon(Objects.requireNonNull(answerTo(intent.getCall())), intent)) {
+      return false;
+    }
+    reopen(intent.getCall());
+    questionsTimeout = true;
+    return true;
+  }
+
+  /** Whether the run must first be drained, and then be loaded anew with the home's decision. */
+  boolean questionsTimeout() {
+    return questionsTimeout;
+  }
+
   void detach(ByteString key) {
     var entry = entry(key);
     waiters--;
@@ -354,13 +395,22 @@ final class KnownCalls {
       if (entry.needsIntent()) {
         var intent = Objects.requireNonNull(entry.intent);
         boolean reopens = entry.recorded && notes.isEnabled();
+        if (notes.isFull() && !entry.isTimer()) {
+          if (intent.getTimeoutMillis() > 0 || entry.needsNewTimeout()) {
+            intent = intent.toBuilder().setKeepsTimeout(true).build();
+          }
+          entry.timeoutMillis = intent.getTimeoutMillis();
+        }
         intents.add(reopens ? intent.toBuilder().setReopen(true).build() : intent);
-        entry.onDrain.run();
+        if (!entry.recorded || entry.answer != null) {
+          entry.onDrain.run();
+        }
         entry.recorded = true;
         entry.answer = null;
       }
     }
     unrecorded.clear();
+    questionsTimeout = false;
     return intents;
   }
 

@@ -20,7 +20,6 @@ class KnownOrderBugsTest {
       cluster.stub(Orders.TELL, Order.class).answer(order -> order);
 
   @Test
-  @KnownBug(number = 105, failsWith = "a call with a timeout of a day")
   void aCallGetsTheLongerTimeoutThatARewindHasGivenIt() {
     var run = cluster.start("askInTime", SUMMARY);
     rewind(
@@ -31,6 +30,22 @@ class KnownOrderBugsTest {
         });
     assertThat(buyer.requests()).containsExactly(new Order("PT24H"));
     cluster.skip(ofMinutes(10));
+
+    assertThat(run.isRunning()).as("a call with a timeout of a day still waits").isTrue();
+  }
+
+  @Test
+  @KnownBug(number = 105, failsWith = "a call with a timeout of a day")
+  void soDoesAOnceCallThatItsServiceHadNotAccepted() {
+    shop.refuseConnections(1_000);
+    var run = cluster.start("askInTime", SUMMARY);
+    cluster.skip(ofMinutes(10));
+    rewind(
+        run,
+        () -> {
+          cluster.put(Orders.OPEN, new Order("a"));
+          cluster.put(Orders.WITHDRAWN, new Order("b"));
+        });
 
     assertThat(run.isRunning()).as("a call with a timeout of a day still waits").isTrue();
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.tuple.Digests;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Helpers for answers, such as their size and checksum, on which homes and workers must agree. */
@@ -58,6 +59,9 @@ public final class Answers {
     crc.update(answer.getBody().toByteArray());
     answer.getHeadersList().forEach(header -> crc.update(header.toByteArray()));
     crc.update(answer.getCharsetBytes().toByteArray());
+    if (answer.getTimeoutMillis() > 0) {
+      crc.update(ByteBuffer.allocate(Long.BYTES).putLong(answer.getTimeoutMillis()).array());
+    }
     return (int) crc.getValue();
   }
 }

@@ -20,6 +20,7 @@ import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.workflow.Notes;
+import dev.fermata.core.workflow.Timeouts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * not change it.
  *
  * <p>Invariant: the first answer recorded for a call is final. That keeps promise 4: a recorded
- * response is never fetched twice. A cancellation is no response, and a rewind may undo it.
+ * response is never fetched twice. A cancellation or a timeout is no response, and a rewind may undo it.
  */
 public final class CallTable {
   private static final class Entry {
@@ -79,6 +80,11 @@ public final class CallTable {
 
     boolean isCancelled() {
       return answer != null && answer.getKind() == Answer.Kind.CANCELLED;
+    }
+
+    /** Whether it is a call that has timed out, and whose answer says after how long. */
+    boolean hasTimedOut() {
+      return answer != null && answer.getTimeoutMillis() > 0;
     }
 
     Answer answer() {
@@ -396,7 +402,10 @@ public final class CallTable {
   private @Nullable Delivery enter(Intent intent, long time) {
     var entry = entries.get(intent.getCall());
     if (entry != null) {
-      return entry.isCancelled() ? reopen(entry, intent, time) : null;
+      if (entry.isCancelled()) {
+        return reopen(entry, intent, time);
+      }
+      return Timeouts.mayChange(intent) ? retime(entry, intent, time) : null;
     }
     entry = new Entry(numbered.size(), intent.getCall(), intent.getKind(), deadline(intent, time));
     numbered.add(entry);
@@ -531,10 +540,10 @@ public final class CallTable {
     }
   }
 
-  /** Marks a cancelled call as one whose service knows that. */
+  /** Marks a call that was cancelled or has timed out as one whose service knows that. */
   void withdraw(ByteString call) {
     var entry = entries.get(call);
-    if (entry != null && entry.isCancelled()) {
+    if (entry != null && (entry.isCancelled() || entry.hasTimedOut())) {
       entry.answer = entry.answer().toBuilder().setWithdrawn(true).build();
       changed(entry);
     }
@@ -565,7 +574,12 @@ public final class CallTable {
         .filter(entry -> entry.deadline != 0 && entry.deadline <= time)
         .sorted((a, b) -> Long.compare(a.deadline, b.deadline))
         .toList()
-        .forEach(entry -> close(entry, Answers.of(entry.call, Answer.Kind.TIMED_OUT), time));
+        .forEach(entry -> close(entry, timeoutOf(entry), time));
+  }
+
+  private static Answer timeoutOf(Entry entry) {
+    var answer = Answers.of(entry.call, Answer.Kind.TIMED_OUT);
+    return entry.delivery == null ? answer : entry.delivery.withDetails(answer);
   }
 
   /**
@@ -667,7 +681,10 @@ public final class CallTable {
   }
 
   void addOpenCalls(History.Builder history) {
-    open.forEach(entry -> history.addOpenCalls(entry.call));
+    for (var entry : open) {
+      history.addOpenCalls(entry.call);
+      history.addOpenTimeoutsMillis(entry.delivery == null ? 0 : entry.delivery.timeoutMillis());
+    }
   }
 
   void write(WorkflowRecord.Builder record) {
@@ -737,24 +754,86 @@ public final class CallTable {
       return null;
     }
     var cancellation = entry.answer();
-    answered.remove(entry);
-    unseen.remove(entry);
-    entry.answer = null;
-    entry.seen = false;
-    entry.dropped = false;
-    changed(entry);
-    if (cancellation.getWithdrawn() || entries.containsKey(Delivery.keyOfNotice(entry.call))) {
+    boolean withdrawn = isWithdrawn(entry);
+    removeAnswer(entry);
+    if (withdrawn) {
       addAnswer(entry, cancellation.toBuilder().setWithdrawn(true).build());
       return null;
     }
     if (intent.getReopen()) { // Before format 7, a timer kept its deadline.
       entry.deadline = deadline(intent, time);
     }
+    return openAgain(entry, intent);
+  }
+
+  /**
+   * Gives a call the timeout that a rewound program asks for. That runs from when the call was
+   * recorded, or from now if it had none. Returns the call's delivery if it must be sent again.
+   */
+  private @Nullable Delivery retime(Entry entry, Intent intent, long time) {
+    if (entry.hasTimedOut()) {
+      return undoTimeout(entry, intent, time);
+    }
+    if (isOpen(entry.call) && entry.delivery != null) {
+      long before = entry.delivery.timeoutMillis();
+      entry.deadline = deadline(intent, before == 0 ? time : Math.max(0, entry.deadline - before));
+      entry.delivery.setTimeout(intent.getTimeoutMillis());
+      changed(entry);
+    }
+    return null;
+  }
+
+  /**
+   * Lets a call that has timed out wait for the rest of a longer timeout. A keyed call that its
+   * service had not accepted is sent again. A call that can get no answer any more is lost.
+   */
+  private @Nullable Delivery undoTimeout(Entry entry, Intent intent, long time) {
+    var timeout = entry.answer();
+    if (!Timeouts.cameTooSoon(timeout, intent)) {
+      return null;
+    }
+    entry.deadline = deadline(intent, Math.max(0, entry.deadline - timeout.getTimeoutMillis()));
+    if (entry.deadline != 0 && entry.deadline <= time) {
+      // It keeps its place among the answers, so that races keep their winners.
+      entry.answer = timeout.toBuilder().setTimeoutMillis(intent.getTimeoutMillis()).build();
+      changed(entry);
+      return null;
+    }
+    boolean keyed = entry.kind == Intent.Kind.KEYED && intent.getKind() == Intent.Kind.KEYED;
+    boolean lost = isWithdrawn(entry) || !(keyed || timeout.getAccepted());
+    removeAnswer(entry);
+    if (lost) {
+      addAnswer(entry, Answers.of(entry.call, Answer.Kind.LOST));
+      return null;
+    }
+    var delivery = openAgain(entry, intent);
+    if (!timeout.getAccepted()) {
+      return delivery;
+    }
+    entry.delivery().accept();
+    return null;
+  }
+
+  /** Whether the service knows that nobody waits for this call, which has its answer. */
+  private boolean isWithdrawn(Entry entry) {
+    return entry.answer().getWithdrawn() || entries.containsKey(Delivery.keyOfNotice(entry.call));
+  }
+
+  private void removeAnswer(Entry entry) {
+    answered.remove(entry);
+    unseen.remove(entry);
+    entry.answer = null;
+    entry.seen = false;
+    entry.dropped = false;
+    changed(entry);
+  }
+
+  private @Nullable Delivery openAgain(Entry entry, Intent intent) {
     open.add(entry);
     // Keep the order that a load from the store gives, since calls that end together are answered
     // in this order.
     open.sort(Comparator.comparingInt(other -> other.number));
-    if (!timer) {
+    if (entry.kind != Intent.Kind.TIMER) {
       entry.kind = intent.getKind();
       entry.delivery = new Delivery(queue, workflow, intent.toBuilder().clearReopen().build());
       entry.delivery.startAtGeneration(entry.answeredAs * GENERATIONS_APART);

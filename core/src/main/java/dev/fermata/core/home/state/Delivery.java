@@ -165,6 +165,25 @@ final class Delivery {
     intent = changed.mergeFrom(terms).build();
   }
 
+  long timeoutMillis() {
+    return intent.getTimeoutMillis();
+  }
+
+  void setTimeout(long millis) {
+    intent = intent.toBuilder().setTimeoutMillis(millis).setKeepsTimeout(true).build();
+  }
+
+  /** Adds to this call's timeout what is needed to undo it, if a rewind asks for a longer one. */
+  Answer withDetails(Answer timeout) {
+    if (!intent.getKeepsTimeout()) {
+      return timeout;
+    }
+    return timeout.toBuilder()
+        .setTimeoutMillis(intent.getTimeoutMillis())
+        .setAccepted(stage == Stage.ACCEPTED)
+        .build();
+  }
+
   /** Whether these terms give a 202 another meaning, and that may already have been read. */
   boolean isTooLateFor(Intent terms) {
     return stage != Stage.WAITING
