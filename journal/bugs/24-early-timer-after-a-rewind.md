@@ -17,7 +17,7 @@ wait, and only if its branch has waited for nothing that was started later. Othe
 
 A tester of the workflows found three more. From format 8, one is fixed and one in part (`ChangedOrdersTest`):
 
-- **A `fork` for a new item** inherited a finished sleep. This is [open](#attempts-that-failed).
+- **A `fork` for a new item** inherited a finished sleep. The [first attempts](#attempts-that-failed) failed. It is now fixed for the forks of a `for` loop, with [bug 106](106-new-item-inherits-a-sleep.md).
 - **A new item in a loop** did too. If a rehearsal shows that the call which had followed a timer now comes after a later wait at that line, the timer starts again (`Foresight`).
 - **A timeout that had expired** ended its wait before a new call beneath it was even sent, and the workflow committed "nobody answered". Such a timer starts again if the call is made by a branch that had made none before the rewind,
   and if each other branch only joins, waits on a private channel with no timeout, or waits for a call that was cancelled when this timer ended. Then only what is new can overtake it.
@@ -50,10 +50,9 @@ A second reviewer then found that entries, joiners and exceptions still looked a
 
 ## What is left
 
-A `fork` that takes the place of one whose item is gone can keep its sleep. An expired timeout leaves no time for a changed call, nor for a new branch while an older one could overtake it.
-`KnownRewindBugsTest` shows the fork and the changed call, and is expected to fail.
+An expired timeout leaves no time for a changed call, nor for a new branch while an older one could overtake it.
+`KnownRewindBugsTest` shows the changed call, and is expected to fail.
 
-In a loop in one branch, an item that takes another's place keeps its sleep. That is the very history of a request that has changed after the same sleep, which must not be slept twice (`theSameSleepIsNotSleptTwice`).
-So it is if the old item's call had not been made yet. That is [bug 106](106-new-item-inherits-a-sleep.md). A call whose timeout alone has changed is [bug 105](105-call-keeps-its-first-timeout.md).
+The loops and forks in which a new item still keeps another's sleep are [bug 106](106-new-item-inherits-a-sleep.md#what-is-left). A call whose timeout alone has changed is [bug 105](105-call-keeps-its-first-timeout.md).
 
 A workflow that took notes under format 7 keeps that format's hashes of items. With new ones, the upgrade itself would rename its forks and start its timers again. `KnownRewindBugsTest` shows it, and is expected to fail.

@@ -1,5 +1,7 @@
 package dev.fermata.continuations.library;
 
+import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Loop;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
@@ -10,12 +12,13 @@ import org.jspecify.annotations.Nullable;
  * A savable iterator, whose state is a position in its collection. The JDK's iterator is only a
  * cache, which a checkpoint omits. So concurrent modification is detected by the size alone.
  */
-public final class Cursor<E> implements Iterator<E>, View {
+public final class Cursor<E> implements Iterator<E>, View, Loop {
   private final Collection<E> source;
   private int size;
   private int position;
   private boolean removable;
   private transient @Nullable Iterator<E> cached;
+  private transient @Nullable E last;
 
   Cursor(Collection<E> source) {
     this.source = source;
@@ -28,8 +31,22 @@ public final class Cursor<E> implements Iterator<E>, View {
   }
 
   @Override
+  public @Nullable Object item() {
+    if (!removable || !Ordered.isPlain(source) || source.size() != size) {
+      return null;
+    }
+    if (last == null) {
+      var elements = source.iterator();
+      for (int i = 0; i < position; i++) {
+        last = elements.next();
+      }
+    }
+    return last;
+  }
+
+  @Override
   public boolean hasNext() {
-    return position < size;
+    return Frames.current().turn(this, position < size);
   }
 
   @Override
@@ -46,6 +63,7 @@ public final class Cursor<E> implements Iterator<E>, View {
     }
     position++;
     removable = true;
+    last = element;
     return element;
   }
 

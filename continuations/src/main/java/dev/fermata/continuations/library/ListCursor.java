@@ -1,13 +1,16 @@
 package dev.fermata.continuations.library;
 
+import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Loop;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A list's iterator that is only an index, and so can be saved. */
-public final class ListCursor<E> implements ListIterator<E>, View {
+public final class ListCursor<E> implements ListIterator<E>, View, Loop {
   private static final int NONE = -1;
 
   private final List<E> list;
@@ -27,8 +30,13 @@ public final class ListCursor<E> implements ListIterator<E>, View {
   }
 
   @Override
+  public @Nullable Object item() {
+    return last == NONE || !Ordered.isPlain(list) || last >= list.size() ? null : list.get(last);
+  }
+
+  @Override
   public boolean hasNext() {
-    return next != list.size();
+    return Frames.current().turn(this, next != list.size());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.fermata.continuations.runtime;
 
 import java.lang.reflect.InvocationTargetException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,14 @@ public final class Continuation {
   /** The line at which this continuation waits. */
   public Location location() {
     return primitives == null ? Location.UNKNOWN : entry.site((int) primitives[0]);
+  }
+
+  /** The loops within which this continuation waits. */
+  public List<Loop> loops() {
+    if (primitives == null || references == null) {
+      return List.of();
+    }
+    return Arrays.stream(references).filter(Loop.class::isInstance).map(Loop.class::cast).toList();
   }
 
   public Entry entry() {

@@ -1,6 +1,8 @@
 package dev.fermata.continuations.runtime;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,8 @@ public final class Frames {
   static final String TOO_DEEP =
       "calls nest too deeply (the limit is " + MAX_DEPTH + "). End the recursion, or use a loop.";
 
+  private static final int MAX_LOOPS = 16;
+
   private static final ThreadLocal<Frames> CURRENT =
       ThreadLocal.withInitial(() -> new Frames(null));
 
@@ -38,6 +42,7 @@ public final class Frames {
   /** The run that this one is nested in; null for the state of a thread that is in no run. */
   private final @Nullable Frames outer;
 
+  private final List<Loop> loops = new ArrayList<>();
   private @Nullable Frames inner;
   private @Nullable BiConsumer<String, String> log;
   private Oversight oversight = new Oversight();
@@ -123,6 +128,7 @@ public final class Frames {
   void close() {
     Arrays.fill(references, 0, referenceCount, null);
     primitiveCount = referenceCount = 0;
+    loops.clear();
     unwinding = resuming = atWait = false;
     announcedReceiver = result = exception = null;
     announcedSignature = null;
@@ -130,6 +136,26 @@ public final class Frames {
       outer.spent += spent + FUEL - fuel;
     }
     CURRENT.set(outer);
+  }
+
+  /**
+   * Returns the loops that this run is in. One that it has left early counts until its next wait.
+   */
+  public List<Loop> loops() {
+    return List.copyOf(loops);
+  }
+
+  /** Notes whether a loop takes another turn, and returns that. */
+  public boolean turn(Loop loop, boolean goesOn) {
+    if (!goesOn) {
+      loops.remove(loop);
+    } else if (outer != null && loops.lastIndexOf(loop) < 0) {
+      if (loops.size() == MAX_LOOPS) {
+        loops.removeLast();
+      }
+      loops.add(loop);
+    }
+    return goesOn;
   }
 
   // The budget.
@@ -244,6 +270,9 @@ public final class Frames {
     }
     for (Object reference : savedReferences) {
       push(reference);
+      if (reference instanceof Loop loop) {
+        turn(loop, true);
+      }
     }
     this.result = result;
     this.exception = exception;

@@ -70,6 +70,9 @@ final class Branch implements OwnChannels.Observer {
   /** A hash of the item of the nearest such member: itself, or an ancestor. */
   int item;
 
+  /** From format 8, the {@link LoopItems} that it and its ancestors were forked for. */
+  int loopItems;
+
   /** A hash of the stack that asked for its latest timer. */
   int timerStack;
 

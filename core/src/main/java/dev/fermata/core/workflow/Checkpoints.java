@@ -101,6 +101,8 @@ final class Checkpoints implements HostObjects {
       case Interpreter _ -> List.of();
       case Retry retry when isStandard(retry) && !edition.isBefore(Edition.THIRD) ->
           List.of(STANDARD_RETRY);
+      case Branch branch when branch.loopItems != 0 ->
+          List.of(branch.save(), branch.recentDraws, branch.loopItems, branch.marks());
       case Branch branch when branch.recentDraws.keys().length > 0 ->
           List.of(branch.save(), branch.recentDraws, branch.marks());
       case Branch branch when interpreter.takesNotes() -> List.of(branch.save(), branch.marks());
@@ -138,6 +140,7 @@ final class Checkpoints implements HostObjects {
       case Branch.Saved saved when parts.getLast() instanceof Branch.Marks marks -> {
         var branch = Branch.restore(saved).with(marks);
         branch.recentDraws = parts.get(1) instanceof RecentDraws recent ? recent : RecentDraws.NONE;
+        branch.loopItems = parts.get(parts.size() - 2) instanceof Integer items ? items : 0;
         yield branch;
       }
       case Branch.Saved saved -> Branch.restore(saved);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  *       If the old one had won a race, the losers wait for the new one. A timer that has expired
  *       also starts again if it would leave a new branch no time, or if it was for another item of
  *       a loop.
+ *   <li>A sleep that was for other {@link LoopItems} starts again, unless it may be in a race.
  *   <li>A call that had lost a race waits while one of the {@link Winners} is on its way.
  * </ul>
  */
@@ -64,6 +66,11 @@ final class CutOffCalls {
   private final Map<Long, Deque<Held>> heldCalls = new LinkedHashMap<>();
   private final Deque<Held> heldTimers = new ArrayDeque<>();
 
+  /** Sleeps that have found the timer of another item. */
+  private final Deque<Held> inherited = new ArrayDeque<>();
+
+  private final BooleanSupplier hasPrivateChannels;
+
   /** Offers that are kept back for the branches that made those calls. */
   private final List<Offer> reserved = new ArrayList<>();
 
@@ -86,7 +93,9 @@ final class CutOffCalls {
 
   private int extraReads;
 
-  CutOffCalls(KnownCalls calls, Names names, ByteString secret) {
+  CutOffCalls(
+      KnownCalls calls, Names names, ByteString secret, BooleanSupplier hasPrivateChannels) {
+    this.hasPrivateChannels = hasPrivateChannels;
     this.calls = calls;
     this.notes = calls.notes();
     this.names = names;
@@ -120,6 +129,7 @@ final class CutOffCalls {
       if (names.isReplaying() && calls.wasAnsweredBeforeTheRewind(key)) {
         uncutTimers.add(key);
       }
+      held = held || (isOfOtherItems(key, note) && inherited.add(new Held(branch, wait, note)));
     } else {
       held = !calls.isRecorded(key) && hold(new Held(branch, wait, note));
     }
@@ -197,13 +207,17 @@ final class CutOffCalls {
   /** Notes that the branch has had the answer to this call or timer. */
   void answered(Branch branch, ByteString key) {
     var note = notes.call(key);
-    branch.follow(note == null ? 0 : note.getOrder());
+    // The later timers keep their deadlines after a new item's sleep, as they may be in races.
+    if (note != null
+        && (note.getLoopItems() == 0 || calls.answerTo(keyOfMemo("new item", key)) == null)) {
+      branch.follow(note.getOrder());
+    }
     names.lastAnswer = key;
   }
 
   /** Returns the place of the next answer that a branch can get, or the largest int if none can. */
   int nextAnswer() {
-    if (firstHeldTimer() != null) {
+    if (first(heldTimers) != null || first(inherited) != null) {
       return 0;
     }
     var offer = firstOffer();
@@ -215,9 +229,13 @@ final class CutOffCalls {
 
   /** Returns the move that must come before the next answer is delivered, if there is one. */
   @Nullable Move nextMove() {
-    var timer = firstHeldTimer();
+    var timer = first(heldTimers);
     if (timer != null) {
       return toSuccessor(timer.branch(), timer.note().getCall());
+    }
+    var restart = settleInheritedSleeps();
+    if (restart != null) {
+      return restart;
     }
     var offer = firstOffer();
     for (Branch branch; (branch = calls.nextAnswered()) != null; ) {
@@ -252,6 +270,46 @@ final class CutOffCalls {
     }
     var move = offer == null ? settleHeldCalls() : accept(offer);
     return move == null && releaseLosers() ? nextMove() : move;
+  }
+
+  /** Starts one such sleep again. Those that it passes keep their timers for good. */
+  private @Nullable Move settleInheritedSleeps() {
+    for (Held sleep; (sleep = first(inherited)) != null; ) {
+      inherited.remove();
+      var key = sleep.note().getCall();
+      if (!hasSlept(sleep.note()) && !mayRace(sleep.branch())) {
+        retire(key);
+        var move = toSuccessor(sleep.branch(), key);
+        var _ = calls.memo(keyOfMemo("new item", move.key()), ByteString.EMPTY);
+        return move;
+      }
+      int order = Objects.requireNonNull(notes.call(key)).getOrder();
+      notes.add(sleep.note().toBuilder().setOrder(order).build());
+      calls.release(key);
+    }
+    return null;
+  }
+
+  /** Whether an earlier run has waited out this sleep for the same items, under another key. */
+  private boolean hasSlept(CallNote sleep) {
+    return notes.sleepsLike(sleep).stream()
+        .anyMatch(key -> !names.isUsed(key) && calls.answerTo(key) != null && !isCancelled(key));
+  }
+
+  /** Whether it may matter that another branch overtakes this one. */
+  private boolean mayRace(Branch branch) {
+    boolean orderMatters = notes.hasLosers() || hasPrivateChannels.getAsBoolean();
+    var root = branch;
+    for (var above = branch.parent; above != null; above = above.parent) {
+      orderMatters |=
+          above.waitingFor instanceof Wait.Joining it && it.quorum() == Wait.Joining.Quorum.FIRST;
+      root = above;
+    }
+    return orderMatters && anyWithin(root, it -> it != branch && !onlyJoins(it));
+  }
+
+  private static boolean onlyJoins(Branch branch) {
+    return branch.waitingFor instanceof Wait.Joining || branch.waitingFor instanceof Wait.Closing;
   }
 
   /**
@@ -360,11 +418,11 @@ final class CutOffCalls {
     held.stream().filter(Held::stillWaits).forEach(it -> calls.release(it.note().getCall()));
   }
 
-  private @Nullable Held firstHeldTimer() {
-    while (!heldTimers.isEmpty() && !heldTimers.peek().stillWaits()) {
-      heldTimers.remove();
+  private static @Nullable Held first(Deque<Held> held) {
+    while (!held.isEmpty() && !held.peek().stillWaits()) {
+      held.remove();
     }
-    return heldTimers.peek();
+    return held.peek();
   }
 
   private static @Nullable Intent awaitedBy(@Nullable Branch branch) {
@@ -462,6 +520,16 @@ final class CutOffCalls {
             || (notes.isFull() && calls.answerTo(keyOfMemo("retired", key)) != null));
   }
 
+  private boolean isOfOtherItems(ByteString key, CallNote wanted) {
+    var known = notes.call(key);
+    return known != null
+        && known.getLoopItems() != 0
+        && wanted.getLoopItems() != 0
+        && known.getLoopItems() != wanted.getLoopItems()
+        && known.getProgram() == wanted.getProgram()
+        && !isCancelled(key);
+  }
+
   private static boolean isSameWait(CallNote known, CallNote wanted) {
     return known.getRequest() == wanted.getRequest()
         && (known.getProgram() != wanted.getProgram() || known.getLine() == wanted.getLine());
@@ -494,6 +562,9 @@ final class CutOffCalls {
       note.setOperation(notes.isFull() ? Requests.operation(intent) : 0);
       note.addAllDraws(branch.recentDraws.asList());
       return note.setRequest(Keys.request(secret, intent)).setPath(branch.path).build();
+    }
+    if (notes.isFull() && wait instanceof Wait.Sleeping) {
+      note.setLoopItems(LoopItems.of(branch));
     }
     int match = wait instanceof Wait.Matching ? wait.event().getDigest() : 0;
     return note.setRequest(Keys.mix(intent.getTimeoutMillis(), match))

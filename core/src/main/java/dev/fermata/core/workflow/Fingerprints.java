@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import dev.fermata.api.Flow;
 import dev.fermata.continuations.library.Messages;
 import dev.fermata.continuations.runtime.Frames;
+import dev.fermata.continuations.runtime.Location;
 import dev.fermata.continuations.runtime.Thrown;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -76,6 +77,18 @@ final class Fingerprints {
         }
       };
 
+  /** The field of a record's first component. */
+  private static final ClassValue<Optional<Field>> FIRST_FIELD =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Field> computeValue(Class<?> type) {
+          var components = type.getRecordComponents();
+          return FIELDS.get(type).stream()
+              .filter(field -> field.getName().equals(components[0].getName()))
+              .findFirst();
+        }
+      };
+
   private final @Nullable ClassLoader program;
   private Map<String, Long> longTexts = Map.of();
   private int values;
@@ -118,6 +131,47 @@ final class Fingerprints {
       // As above.
     }
     return all.hash;
+  }
+
+  /**
+   * Hashes a simple value, a record's first component or an entry's key, which is usually an id.
+   * Returns 0 for anything else, such as a collection.
+   */
+  static long ofFirstValue(@Nullable Object item) {
+    var value = item;
+    for (int depth = 0; depth < MAX_DEPTH; depth++) {
+      if (value instanceof Record) {
+        var field = FIRST_FIELD.get(value.getClass());
+        value = field.isEmpty() ? null : read(field.get(), value);
+      } else if (value instanceof Map.Entry<?, ?> entry && !isOfAProgram(value)) {
+        value = entry.getKey();
+      }
+    }
+    if (value == null
+        || value instanceof Collection
+        || value instanceof Map
+        || value instanceof Optional
+        || value.getClass().isArray()
+        || (isOfAProgram(value) && !(value instanceof Enum))) {
+      return 0;
+    }
+    var first = new Fingerprints(Fingerprints.class.getClassLoader());
+    if (!first.isReadByFields(value.getClass())) {
+      first.add(value, 0);
+    }
+    return first.hash;
+  }
+
+  /** Likewise hashes each value that a fork's code captures. */
+  static List<Long> ofFirstValuesIn(Object task) {
+    var hashes = new ArrayList<Long>();
+    forEachField(task, task.getClass(), value -> hashes.add(ofFirstValue(value)));
+    return hashes;
+  }
+
+  private static boolean isOfAProgram(Object value) {
+    var loader = value.getClass().getClassLoader();
+    return loader != null && Location.LOADER_NAME.equals(loader.getName());
   }
 
   /** Walks without recursion, since a program may nest its objects to any depth. */
@@ -323,10 +377,14 @@ final class Fingerprints {
   }
 
   private static void forEachField(Object value, Class<?> type, Consumer<@Nullable Object> action) {
+    for (var field : FIELDS.get(type)) {
+      action.accept(read(field, value));
+    }
+  }
+
+  private static @Nullable Object read(Field field, Object value) {
     try {
-      for (var field : FIELDS.get(type)) {
-        action.accept(field.get(value));
-      }
+      return field.get(value);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(e);
     }

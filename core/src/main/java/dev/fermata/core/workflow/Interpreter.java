@@ -77,7 +77,7 @@ final class Interpreter {
     malformed = new MalformedTuples(Encoding.of(start));
     notes = calls.notes();
     names = new Names(notes, journal, start.getSecret(), program.hash());
-    cutOffCalls = new CutOffCalls(calls, names, start.getSecret());
+    cutOffCalls = new CutOffCalls(calls, names, start.getSecret(), () -> privateChannels > 0);
     queues = new Queues(calls, cutOffCalls, new ReadOrder(calls, names, cutOffCalls));
     tree = new Tree(channels, queues, cutOffCalls.winners());
   }

@@ -182,6 +182,9 @@ final class Names {
       if (child.hasItem && notes.isFullFromTheStart()) {
         child.item = given instanceof Number ? child.item & ~NO_INDEX : child.item | NO_INDEX;
       }
+      if (notes.isFull()) {
+        child.loopItems = parent.loopItems + LoopItems.capturedBy(task);
+      }
       child.parts = Arrays.copyOf(fingerprint.parts(), fingerprint.parts().length + 1);
       child.parts[fingerprint.parts().length] = repeats;
       unstarted.add(identity(note(parent, child)));

@@ -47,6 +47,7 @@ public final class Notes {
   private final Map<ByteString, CallNote> calls = new HashMap<>();
   private final Map<Long, List<ByteString>> callsByRequest = new HashMap<>();
   private final Map<Long, List<ByteString>> callsByPath = new HashMap<>();
+  private final Map<Long, List<ByteString>> sleepsByItems = new HashMap<>(0);
   private final Map<Identity, List<ByteString>> namesByIdentity = new HashMap<>();
   private final Map<Place, List<ByteString>> namesByPart = new HashMap<>();
   private final Map<ByteString, List<NameNote>> usesByName = new HashMap<>();
@@ -68,6 +69,7 @@ public final class Notes {
   private boolean full;
   private boolean fullFromTheStart;
   private boolean frozen;
+  private boolean hasLosers;
 
   /**
    * @param enabled whether the cluster's format allows notes
@@ -154,6 +156,20 @@ public final class Notes {
 
   List<ByteString> callsAsking(long request) {
     return callsByRequest.getOrDefault(request, List.of());
+  }
+
+  /** Returns the sleeps that were the same wait as this one, for the same items of its loops. */
+  List<ByteString> sleepsLike(CallNote sleep) {
+    return sleepsByItems.getOrDefault(waitAndItems(sleep), List.of());
+  }
+
+  private static long waitAndItems(CallNote sleep) {
+    return Keys.mix(Keys.mix(sleep.getRequest(), sleep.getLine()), sleep.getLoopItems());
+  }
+
+  /** Whether any run has cancelled a branch that had not ended. */
+  boolean hasLosers() {
+    return hasLosers;
   }
 
   /** Notes that a call or a timer starts now, after all that have a note already. */
@@ -274,6 +290,7 @@ public final class Notes {
   private void index(MatchNote match) {
     count++;
     matches.put(match.getMatch(), match);
+    hasLosers |= match.getCancelled();
   }
 
   private void index(CallNote call) {
@@ -282,6 +299,11 @@ public final class Notes {
     var earlier = calls.put(call.getCall(), call);
     if (call.getOperation() != 0 && (earlier == null || !earlier.equals(call))) {
       callsByPath.computeIfAbsent(call.getPath(), _ -> new ArrayList<>(1)).add(call.getCall());
+    }
+    if (call.getLoopItems() != 0) {
+      sleepsByItems
+          .computeIfAbsent(waitAndItems(call), _ -> new ArrayList<>(1))
+          .add(call.getCall());
     }
     if (earlier == null) {
       callsByRequest

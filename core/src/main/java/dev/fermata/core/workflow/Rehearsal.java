@@ -171,7 +171,8 @@ final class Rehearsal {
         if (loan.isGuess()) {
           guessesOf(branch).add(call.operation());
         }
-        table.answer(loan.answer().toBuilder().clearTimeoutMillis().setCall(intent.getCall()).build());
+        table.answer(
+            loan.answer().toBuilder().clearTimeoutMillis().setCall(intent.getCall()).build());
         lent = true;
       }
     }

@@ -8,6 +8,8 @@ import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.known.Orders.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The README's known issues about timers and races after a rewind. */
 class KnownOrderBugsTest {
@@ -51,10 +53,27 @@ class KnownOrderBugsTest {
   }
 
   @Test
-  @KnownBug(number = 106, failsWith = "orders whose hour has passed")
   void anItemThatReplacesAnotherInALoopTakesItsWholeSleep() {
     cluster.put(Orders.OPEN, new Order("old"));
     var run = cluster.start("sleepForEach", SUMMARY);
+    rewind(
+        run,
+        () -> {
+          cluster.take(Orders.OPEN, new Order("old"), 1);
+          cluster.put(Orders.OPEN, new Order("new"));
+        });
+
+    assertThat(buyer.requests())
+        .as("orders whose hour has passed")
+        .containsExactly(new Order("old"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"here", "in a fork"})
+  @KnownBug(number = 106, failsWith = "orders whose hour has passed")
+  void soDoesOneInALoopThatCounts(String where) {
+    cluster.put(Orders.OPEN, new Order("old"));
+    var run = cluster.start("sleepByIndex", new Order(where));
     rewind(
         run,
         () -> {

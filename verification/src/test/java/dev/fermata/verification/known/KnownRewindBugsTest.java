@@ -75,7 +75,6 @@ class KnownRewindBugsTest {
   }
 
   @Test
-  @KnownBug(number = 24, failsWith = "the payments within the hour")
   void anItemThatReplacesTheOnlyItemOfAForkTakesItsWholeSleep() {
     var cluster = TestCluster.of(Invoices.class);
     var bank = cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);

@@ -39,6 +39,25 @@ final class Orders {
     flow.call(SIGN, summary);
   }
 
+  @Workflow
+  static void sleepByIndex(Flow flow, Order where) {
+    var orders = flow.readAll(OPEN);
+    for (int i = 0; i < orders.size(); i++) {
+      var order = orders.get(i).tuple();
+      if (where.name().equals("here")) {
+        sleepAndTell(flow, order);
+      } else {
+        flow.fork(branch -> sleepAndTell(branch, order)).join();
+      }
+    }
+    flow.call(SIGN, where);
+  }
+
+  private static Order sleepAndTell(Flow flow, Order order) {
+    flow.sleep(Duration.ofHours(1));
+    return flow.call(TELL, order);
+  }
+
   /** Ships, unless a withdrawal comes first. */
   @Workflow
   static void shipUnlessWithdrawn(Flow flow, Order summary) {

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * not change it.
  *
  * <p>Invariant: the first answer recorded for a call is final. That keeps promise 4: a recorded
- * response is never fetched twice. A cancellation or a timeout is no response, and a rewind may undo it.
+ * response is never fetched twice. A cancellation or a timeout is no response, and a rewind may
+ * undo it.
  */
 public final class CallTable {
   private static final class Entry {
