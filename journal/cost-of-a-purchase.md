@@ -70,7 +70,7 @@ interpreter take 12%, applying commands 17%, and no method more than 3%. The sam
 
 **Together they do not show in the CPU**, whose runs differ by more than they gain.
 
-A settle is not kept back if a reader, a watcher, a queued contender or a reader of the change feed waits at its shard. A find ignores holds,
+A settle is not kept back if a reader, a watcher, a queued contender or a reader of the change feed waits at its shard. A find ignored holds until [bug 109](bugs/109-rewound-just-after-an-ack.md),
 so on a channel that has one it first waits for the settles that were kept back. Otherwise a workflow that starts just after a commit would miss it, and rewind.
 
 **A mistake.** The scrubber compared each blob file's header with the compression of its own build. So after the change to LZ4, a node that

@@ -22,7 +22,7 @@ But a rewind does not undo a timer's start or a cancellation either, and the wor
   If it is killed, the first 32 claims as of its last read stand in. Only the first 32 are checked too where all would be too costly.
 - A run is rewound at most five times in place of the first three verdicts. On a busy channel every view is soon stale, and a true runaway would never be stopped.
 
-Reads still ignore holds. Waiting for them would hold up each reader of a busy channel, and would not prevent a view that is torn between two reads.
+Waiting for holds would not prevent a view that is torn between two reads. A match has since come to wait for some of them, for [bug 109](109-rewound-just-after-an-ack.md).
 
 ## What is left
 

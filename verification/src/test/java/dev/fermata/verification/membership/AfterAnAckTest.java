@@ -8,7 +8,6 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 
 class AfterAnAckTest {
   @Test
-  @KnownBug(number = 109, failsWith = "rewinds with ample stock")
   void aWorkflowThatStartsJustAfterAnAckIsNotRewound() {
     var fleet = new Fleet(1, 3, Shard.Settings.DEFAULT);
     assertThat(fleet.found("n1", 8, 3)).isInstanceOf(Outcome.Done.class);

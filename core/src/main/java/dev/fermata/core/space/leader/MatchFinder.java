@@ -71,6 +71,22 @@ final class MatchFinder {
     return page.found(false);
   }
 
+  /** Returns the page if it has enough copies whichever holds commit, or else null. */
+  @Nullable Found findDespiteHolds(Find find) {
+    if (find.getCountOnly() || find.getCopies() <= 0) {
+      return null;
+    }
+    var channel = find.getPattern().getChannel();
+    var escrow = space.holds.on(channel);
+    var found = find(find);
+    long missing = find.getCopies();
+    for (var row : found.getRowsList()) {
+      long held = -escrow.sums(Patterns.exactly(channel, row.getTuple())).swing().min();
+      missing -= Math.clamp(row.getCount() - held, 0, missing);
+    }
+    return missing == 0 ? found : null;
+  }
+
   /** Returns the budget of one page. The page ends when that is used up, even if it is empty. */
   private Slice slice() {
     return new Slice(budgets.sliceTuples(), budgets.sliceBytes());

@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.ReadChanges;
@@ -149,6 +150,23 @@ final class SnapshotReader {
             reply,
             CHANGES_REFUSED),
         heldUp);
+  }
+
+  /**
+   * Calls back once the present holds that change what the pattern matches have ended, or have taken
+   * too long.
+   */
+  void afterHolds(Pattern pattern, Runnable then) {
+    var query = Query.newBuilder().setPattern(pattern).build();
+    start(
+        mark -> {
+          long awaited = space.holds.youngestOverlapping(query, mark);
+          if (awaited == 0) {
+            then.run();
+          }
+          return awaited;
+        },
+        then);
   }
 
   boolean hasWaiting() {

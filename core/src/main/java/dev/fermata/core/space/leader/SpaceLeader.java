@@ -6,6 +6,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Settle;
@@ -111,7 +112,7 @@ public final class SpaceLeader {
                 () -> answer(request, timeoutMillis, reply),
                 () -> reply.accept(tooCostly(request)));
     if (request.hasFind() && isHeld(request.getFind().getPattern().getChannel())) {
-      // A find ignores holds, so it would miss a commit whose settle is still in the batch window.
+      // The settle of such a hold may still be in the batch window.
       host.afterBatch(serve);
       return;
     }
@@ -148,7 +149,7 @@ public final class SpaceLeader {
   private void answer(SpaceRequest request, long timeoutMillis, Consumer<SpaceResponse> reply) {
     var response = SpaceResponse.newBuilder();
     switch (request.getKindCase()) {
-      case FIND -> reply.accept(response.setFound(finder.find(request.getFind())).build());
+      case FIND -> find(request, reply);
       case CHECK ->
           host.confirm(
               () ->
@@ -189,6 +190,34 @@ public final class SpaceLeader {
       case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
       case KIND_NOT_SET -> reply.accept(response.build());
     }
+  }
+
+  /**
+   * A hold may be that of a commit that is already acknowledged. So a find waits for the holds that
+   * could make its answer false, or a workflow that starts after that ack would be rewound. The
+   * answer is only provisional, so it does not wait for a home that is down.
+   */
+  private void find(SpaceRequest request, Consumer<SpaceResponse> reply) {
+    var find = request.getFind();
+    Consumer<Found> answer = it -> reply.accept(SpaceResponse.newBuilder().setFound(it).build());
+    var channel = find.getPattern().getChannel();
+    if (!find.getAfter().isEmpty() || !isHeld(channel) || inDoubtResolver.isStuck(channel)) {
+      answer.accept(finder.find(find));
+      return;
+    }
+    var ample = finder.findDespiteHolds(find);
+    if (ample != null) {
+      answer.accept(ample);
+      return;
+    }
+    // The channel may grow during the wait, so the indexer is asked again.
+    snapshotReader.afterHolds(
+        find.getPattern(),
+        () ->
+            indexer.whenReadyFor(
+                request,
+                () -> answer.accept(finder.find(find)),
+                () -> reply.accept(tooCostly(request))));
   }
 
   /**
