@@ -54,7 +54,7 @@ Time spent loading classes is not charged, or a cold node would stop honest work
 | Danger | What is done |
 | --- | --- |
 | Many runaways at once, each costing the lane 80 ms | Each overrun halves the limit of that type, down to 5 ms, and its workflows then run between other work, with half of the lane at most. |
-| A queue of them for the sandboxes | While others wait, a workflow at the line where another has just run away gets a thirtieth of the time. |
+| A queue of them for the sandboxes | While others wait, a workflow at the line where another has just run away gets a thirtieth of the time. If that is too little, it gets [a second try](bugs/131-stopped-early-at-a-line.md), and those take only one sandbox. |
 | A slow leak | Allocation is summed until a checkpoint succeeds, and the execution is then rebuilt from that checkpoint. While the heap is over 70% full after a collection, 1 MiB is the limit. |
 | One huge array, which cannot be interrupted | Sizes that the code names are checked first. This is all that is left of the list of JDK calls, and nothing relies on it. |
 | `String.indexOf`, whose machine code has no safepoint and can be quadratic | Nodes run without that intrinsic. |

@@ -1,7 +1,5 @@
 # 131. Healthy workflows were paused at a line where another had run away
 
-Fixed in part.
-
 ## How it showed
 
 A tester who attacked the fix of [bug 130](130-acts-on-a-false-view.md) let four workflows loop for ever on a torn view. Each was rewound, and then needed 2 s of its 15.
@@ -15,15 +13,14 @@ While others wait for a sandbox, a workflow gets a thirtieth of its time at a li
 
 The line is noted only once the workflow is paused (`Supervision.pausedAsRunaway`).
 
-## What is left
-
-A true runaway still shortens the time of healthy workflows at its line, for a minute. That is by reading: the tester's one run of this case passed. Nothing is committed or lost.
-A second try with the whole time would mend it, but a thousand runaways would then fill the sandboxes for hours, so it needs a queue of its own. That was not tried.
+A true runaway still shortened the time of healthy workflows at its line, for a minute, and had them paused. Now a workflow that was stopped early is not paused. It gets a second try with its whole time (`Sandbox.openSecondTry`).
+Second tries have a queue of their own, and take one of a node's sandboxes at most, of which there are at least two. So a thousand runaways leave the others to other workflows.
 
 ## Test
 
-`TornViewTest` checks which lines the sandboxes are told of. The pool's own part was checked only with the tester's script, on real nodes. `KnownSandboxBugsTest` shows what is left.
+`TornViewTest` checks which lines the sandboxes are told of, and `aWorkflowHasItsWholeTimeWhereAnotherHasRunAway` the second try. `RunawayIT.healthyWorkflowsCommitAtALineWhereOthersRunAway` covers the pool, on real nodes.
 
 ## Cost
 
-The line is known one check later, so each sandbox may give one more runaway its whole time. No format or protocol changed.
+Each runaway now uses its whole time before it is paused. With the default of 15 s, a thousand on one node keep one sandbox busy for over four hours, unless they are cancelled or paused by hand.
+A healthy workflow that is slow at their line waits in the same queue. No stored format changed.

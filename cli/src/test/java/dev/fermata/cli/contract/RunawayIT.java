@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -144,6 +145,24 @@ class RunawayIT {
     assertThat(finalStatusOf("heavy").path("result").asInt()).isEqualTo((20 << 20) + 6);
     assertThat(http.read("{'channel': 'counts'}").at("/results/0").findValuesAsText("key"))
         .containsExactly("out");
+  }
+
+  @Test
+  void healthyWorkflowsCommitAtALineWhereOthersRunAway() {
+    for (var id : startHashing("endless", 6, Integer.MAX_VALUE)) {
+      assertThat(finalStatusOf(id).at("/paused/reason").asText()).isEqualTo("runaway");
+    }
+    for (var id : startHashing("healthy", 15, 1)) {
+      var status = finalStatusOf(id);
+      assertThat(status.path("state").asText()).as("%s", status).isEqualTo("committed");
+    }
+  }
+
+  private static List<String> startHashing(String name, int workflows, int fifths) {
+    var ids = IntStream.range(0, workflows).mapToObj(i -> name + i).toList();
+    var body = "{'type': 'hashes', 'input': {'n': %d}}".formatted(fifths);
+    ids.forEach(id -> http.put("/v1/workflows/" + id, body).is(202));
+    return ids;
   }
 
   @Test

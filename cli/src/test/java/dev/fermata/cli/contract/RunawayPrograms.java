@@ -172,6 +172,14 @@ final class RunawayPrograms {
     }
   }
 
+  /** Whether it is a runaway depends on its input. */
+  @Workflow
+  static void hashes(Flow flow, Count fifths) throws NoSuchAlgorithmException {
+    for (int i = 0; i < fifths.n(); i++) {
+      hashForAFifthOfASecond();
+    }
+  }
+
   @Workflow
   static int slowInput(Flow flow, SlowInput input) {
     return input.n();

@@ -58,7 +58,7 @@ final class RemoteExecution implements ExecutionHandle {
     var request = next.setWallMillis(wallMillis).setUsedMillis(usedMillis).build();
     next = SandboxRequest.newBuilder();
     if (session == null) {
-      session = sandbox.open(false);
+      session = supervision.needsSecondTry() ? sandbox.openSecondTry() : sandbox.open(false);
     }
     session.ask(
         request,
@@ -160,6 +160,7 @@ final class RemoteExecution implements ExecutionHandle {
    */
   @Override
   public Progress drain() {
+    supervision.progressed();
     var drained = undrained;
     long end = drained.getSegment().getFrom() + drained.getSegment().getCount();
     undrained = Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(end)).build();

@@ -20,6 +20,14 @@ public interface Sandbox {
   /** Opens a session, which queues for a process. An urgent session goes first. */
   Session open(boolean urgent);
 
+  /**
+   * Opens a session for a workflow that was stopped early, in which it has its whole time. Such
+   * sessions are served one at a time, so that a crowd of runaways does not fill all processes.
+   */
+  default Session openSecondTry() {
+    return open(false);
+  }
+
   /** A workflow is paused for its CPU time at this line, so others may be stopped there early. */
   default void ranAwayAt(String location) {}
 }

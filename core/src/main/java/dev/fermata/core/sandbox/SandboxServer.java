@@ -75,7 +75,9 @@ public final class SandboxServer {
           .getOverrunBuilder()
           .setMemory(overrun.isMemory())
           .setLocation(locationOf(overrun))
-          .setLimit(overrun.isMemory() ? overrun.limit() : cpuLimitInWords(request, usage));
+          .setLimit(overrun.isMemory() ? overrun.limit() : maxCpuMillis + " ms of CPU time")
+          .setEarly(
+              !overrun.isMemory() && request.getRunawayLinesList().contains(overrun.location()));
       response.addAllClaims(claimsOfStopped());
     } catch (Execution.DamagedCheckpoint damage) {
       response.setDamaged(String.valueOf(damage.getMessage()));
@@ -130,14 +132,6 @@ public final class SandboxServer {
         Long.MAX_VALUE,
         Set.copyOf(request.getRunawayLinesList()),
         maxCpuMillis / RUNAWAY_LINE_DIVISOR - request.getUsedMillis());
-  }
-
-  private String cpuLimitInWords(SandboxRequest request, Usage usage) {
-    boolean early = program != null && request.getUsedMillis() + usage.cpuMillis() < maxCpuMillis;
-    return early
-        ? "%d ms of CPU time, at a line where another workflow has just used %d ms"
-            .formatted(maxCpuMillis / RUNAWAY_LINE_DIVISOR, maxCpuMillis)
-        : maxCpuMillis + " ms of CPU time";
   }
 
   private SandboxResponse.Builder run(SandboxRequest request) {

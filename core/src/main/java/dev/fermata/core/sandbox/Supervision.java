@@ -31,6 +31,7 @@ public final class Supervision {
   private String type = "";
   private boolean builtIn;
   private boolean sandboxed;
+  private boolean needsSecondTry;
   private int crashes;
   private String lastLocation = "";
 
@@ -63,6 +64,11 @@ public final class Supervision {
    */
   public boolean isLikelyToOverrun() {
     return !sandboxed && supervisor.hasStrikes(type);
+  }
+
+  /** Whether a sandbox has stopped it early, so that it may have to wait long for another. */
+  public boolean needsSecondTry() {
+    return needsSecondTry;
   }
 
   /** Whether the workflow is a plain transaction, which has no code that a user could repair. */
@@ -130,7 +136,20 @@ public final class Supervision {
     return usage.cpuMillis();
   }
 
+  /** A second try lasts until it appends. Another early stop would lose a rewind that it has made. */
+  void progressed() {
+    needsSecondTry = false;
+  }
+
   RuntimeException overranSandbox(SandboxResponse.Overrun overrun) {
+    if (overrun.getEarly()) {
+      needsSecondTry = true;
+      LOG.warn(
+          "{}: is slow at {}, where another workflow has run away, so it waits for a second try",
+          usage.workflow(),
+          overrun.getLocation());
+      return new ExecutionHandle.Lost();
+    }
     var advice =
         overrun.getMemory()
             ? "Look for a collection that only grows, or raise --sandbox-heap."

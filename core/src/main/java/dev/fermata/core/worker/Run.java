@@ -316,6 +316,9 @@ final class Run {
       return;
     }
     if (!execution.isReady()) {
+      if (supervision.needsSecondTry()) {
+        permit.release();
+      }
       Consumer<Boolean> ready = then(_ -> onPrepared(execution));
       execution.prepare(worker.loop.wallMillis(), () -> ready.accept(true));
       return;

@@ -9,8 +9,10 @@ import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -40,10 +42,19 @@ public final class SandboxPool implements AutoCloseable {
 
   private record Question(SandboxRequest request, Consumer<SandboxResponse> then) {}
 
+  private enum Priority {
+    URGENT,
+    NORMAL,
+    SECOND_TRY
+  }
+
   private final Consumer<SandboxResponse> observer;
   private final BlockingDeque<Session> waiting = new LinkedBlockingDeque<>();
   private final List<Thread> threads = new ArrayList<>();
   private final List<SandboxProcess> processes = new ArrayList<>();
+
+  /** The second tries, oldest first. Only the first is in {@link #waiting}, or has a process. */
+  private final SequencedSet<Session> secondTries = new LinkedHashSet<>();
 
   /** The source lines at which workflows were recently paused for their CPU time, and when. */
   private final Map<String, Long> runawayLines = new ConcurrentHashMap<>();
@@ -66,7 +77,12 @@ public final class SandboxPool implements AutoCloseable {
     return new Sandbox() {
       @Override
       public Sandbox.Session open(boolean urgent) {
-        return new SandboxPool.Session(lane, urgent);
+        return new SandboxPool.Session(lane, urgent ? Priority.URGENT : Priority.NORMAL);
+      }
+
+      @Override
+      public Sandbox.Session openSecondTry() {
+        return new SandboxPool.Session(lane, Priority.SECOND_TRY);
       }
 
       @Override
@@ -78,7 +94,9 @@ public final class SandboxPool implements AutoCloseable {
 
   /** How many sessions wait for a process. */
   public int waiting() {
-    return waiting.size();
+    synchronized (secondTries) {
+      return waiting.size() + Math.max(0, secondTries.size() - 1);
+    }
   }
 
   private interface Task {
@@ -111,17 +129,49 @@ public final class SandboxPool implements AutoCloseable {
       return;
     }
     for (Question question; (question = session.nextQuestion()) != null; ) {
-      var response = process.ask(withRunawayLines(question.request));
+      boolean mayStopEarly = session.priority == Priority.NORMAL && !question.request.hasMigration();
+      var response =
+          process.ask(mayStopEarly ? withRunawayLines(question.request) : question.request);
       if (question.request.getLoadOnly() && waiting.isEmpty()) {
         process.stop(); // Nothing follows the check of a JAR, so the process has no more work.
       }
       observer.accept(response);
       session.answer(question, response);
     }
+    synchronized (secondTries) {
+      if (secondTries.remove(session) && !secondTries.isEmpty()) {
+        waiting.addLast(secondTries.getFirst());
+      }
+    }
+  }
+
+  private void enqueue(Session session) {
+    switch (session.priority) {
+      case URGENT -> waiting.addFirst(session);
+      case NORMAL -> waiting.addLast(session);
+      case SECOND_TRY -> {
+        synchronized (secondTries) {
+          secondTries.add(session);
+          if (secondTries.size() == 1) {
+            waiting.addLast(session);
+          }
+        }
+      }
+    }
+  }
+
+  /** Forgets a second try that was closed before its turn. */
+  private void withdraw(Session session) {
+    synchronized (secondTries) {
+      if (!secondTries.isEmpty() && !secondTries.getFirst().equals(session)) {
+        secondTries.remove(session);
+      }
+    }
   }
 
   /**
    * Adds the known runaway lines if others wait, so that workflows with one bug are stopped early.
+   * Each then gets a second try.
    */
   private SandboxRequest withRunawayLines(SandboxRequest request) {
     runawayLines.values().removeIf(at -> System.nanoTime() - at > RUNAWAY_LINE_NANOS);
@@ -138,14 +188,14 @@ public final class SandboxPool implements AutoCloseable {
 
   private final class Session implements Sandbox.Session {
     private final Executor lane;
-    private final boolean urgent;
+    private final Priority priority;
     private @Nullable Question open;
     private boolean queued;
     private boolean over;
 
-    Session(Executor lane, boolean urgent) {
+    Session(Executor lane, Priority priority) {
       this.lane = lane;
-      this.urgent = urgent;
+      this.priority = priority;
     }
 
     @Override
@@ -159,17 +209,14 @@ public final class SandboxPool implements AutoCloseable {
       notifyAll();
       if (!queued) {
         queued = true;
-        if (urgent) {
-          waiting.addFirst(this);
-        } else {
-          waiting.addLast(this);
-        }
+        enqueue(this);
       }
     }
 
     @Override
     public synchronized void close() {
       over = true;
+      withdraw(this);
       notifyAll();
       if (open != null) {
         answer(open, REVOKED);

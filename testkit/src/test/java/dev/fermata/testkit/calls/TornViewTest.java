@@ -38,6 +38,10 @@ class TornViewTest {
         public <T> T call(Usage usage, Limits limits, Supplier<T> code) {
           var result = code.get();
           boolean returned = result instanceof Pause || result instanceof SandboxResponse.Builder;
+          // Every step in a sandbox takes 2 s at that line.
+          if (returned && !limits.runawayLines().isEmpty() && limits.runawayCpuMillis() < 2_000) {
+            throw new Overrun(false, "Tearing.java:1", "its CPU time");
+          }
           if (returned && result.toString().contains("endless")) {
             throw new Overrun(false, "Tearing.java:1", "its CPU time");
           }
@@ -91,6 +95,16 @@ class TornViewTest {
     cluster.pass(Duration.ofSeconds(30));
     assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("runaway");
     assertThat(runawayLines).containsExactly("Tearing.java:1");
+  }
+
+  @Test
+  void aWorkflowHasItsWholeTimeWhereAnotherHasRunAway() {
+    runawayLines.add("Tearing.java:1");
+    tear("runsAway", "");
+    cluster.pass(Duration.ofSeconds(30));
+
+    assertThat(cluster.status("w").getPaused().getDetail()).isEmpty();
+    assertThat(cluster.result("w")).isEqualTo("done");
   }
 
   @Test
@@ -154,7 +168,12 @@ class TornViewTest {
   private final class Pool implements Sandbox {
     @Override
     public Sandbox.Session open(boolean urgent) {
-      return new TornViewTest.Session();
+      return new TornViewTest.Session(runawayLines);
+    }
+
+    @Override
+    public Sandbox.Session openSecondTry() {
+      return new TornViewTest.Session(List.of());
     }
 
     @Override
@@ -165,10 +184,15 @@ class TornViewTest {
 
   private final class Session implements Sandbox.Session {
     private final SandboxServer server = new SandboxServer(guard, LoadResult::of, 10_000);
+    private final List<String> lines;
+
+    Session(List<String> lines) {
+      this.lines = lines;
+    }
 
     @Override
     public void ask(SandboxRequest request, Consumer<SandboxResponse> then) {
-      var response = server.serve(request).toBuilder();
+      var response = server.serve(request.toBuilder().addAllRunawayLines(lines).build()).toBuilder();
       if (killsSandboxes && response.hasOverrun()) {
         response.clearClaims();
       }
