@@ -48,6 +48,21 @@ The note now has the whole stack and the item. Both cases are in `aNewWaitTakesI
 A further review found that a new item skipped its sleep if the items were URIs. That is fixed with [bug 1](01-rewind-repeats-a-call.md). So is the same for items that differ only far inside, from format 8 (`itemsThatDifferOnlyFarInsideAreToldApart`).
 A second reviewer then found that entries, joiners and exceptions still looked alike. They are in that test now. Items that are only handles of forks, or comparators of the JDK, are told apart by their order.
 
+## A second tester of the workflows
+
+**A timeout that had won started again, and an old late answer beat it.** An order was refunded, and after a rewind also shipped. The approval had not been cancelled, so nothing held it back. There were two ways:
+
+- A new branch made the timeout start again, and then released an old branch that had only been joining. `mayOvertake` saw only what that branch waited for at the time.
+- A changed call before the race made it start again, while the approval after the same call got its recorded answer.
+
+A timer that ends while other calls are awaited now gets a note with the last call that had started by then (format 8). That shows which calls outlasted it without being cancelled. If any did, it does not start again for a new branch.
+Nor does it after a new call, if it is heard on a private channel and another branch behind that call waits for an old one (`CutOffCalls.mustStayAhead`). It is then early, which is the lesser harm. No answer is held.
+The test is `ChangedOrdersTest.anApprovalThatCameTooLateIsStillTooLateAfterANewCheck`. A rival that is a match or a sleep, or that first makes a new call of its own, is not seen, and has no test yet.
+
+**A load forgot the rewind.** After a kill or an eviction, an expired timeout again left a new branch no time. So it did if it expired between the rewind and its wait.
+Now the rule also covers any timer that has expired by the time that a workflow which was ever rewound comes to wait for it. After a load, only a call that is still unsent counts as new.
+The test is `aNewCallGetsItsTimeThoughTheWorkflowWasLoadedSinceTheRewind`. A new branch that sleeps before its call still gets no time, since it looks like an old sleeper that could overtake the timer. That has no test yet.
+
 ## What is left
 
 An expired timeout leaves no time for a changed call, nor for a new branch while an older one could overtake it.

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  *       If the old one had won a race, the losers wait for the new one. A timer that has expired
  *       also starts again if it would leave a new branch no time, or if it was for another item of
  *       a loop.
+ *   <li>A timer that had beaten a call which nobody cancelled does not start again if that call
+ *       would then overtake it.
  *   <li>A sleep that was for other {@link LoopItems} starts again, unless it may be in a race.
  *   <li>A call that had lost a race waits while one of the {@link Winners} is on its way.
  * </ul>
@@ -91,6 +93,9 @@ final class CutOffCalls {
   /** The timers whose waits began before the rewind's cut. They keep their deadlines. */
   private final Set<ByteString> uncutTimers = new HashSet<>(0);
 
+  /** The timers that had expired when a rewound workflow came to wait for them. */
+  private final Set<ByteString> expiredTimers = new HashSet<>(0);
+
   private int extraReads;
 
   CutOffCalls(
@@ -117,7 +122,7 @@ final class CutOffCalls {
     var note = note(branch, wait, intent);
     boolean held;
     if (intent.getKind() == Intent.Kind.TIMER) {
-      held = isOfAnotherWait(key, note, branch) && heldTimers.add(new Held(branch, wait, note));
+      held = isOfAnotherWait(key, note, branch.latestCall) && heldTimers.add(new Held(branch, wait, note));
       if (held && isSameWait(Objects.requireNonNull(notes.call(key)), note)) {
         branch.replacedTimers =
             Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
@@ -128,6 +133,8 @@ final class CutOffCalls {
       }
       if (names.isReplaying() && calls.wasAnsweredBeforeTheRewind(key)) {
         uncutTimers.add(key);
+      } else if (!names.isReplaying() && calls.wasEverRewound() && hasExpired(key)) {
+        expiredTimers.add(key);
       }
       held = held || (isOfOtherItems(key, note) && inherited.add(new Held(branch, wait, note)));
     } else {
@@ -213,6 +220,77 @@ final class CutOffCalls {
       branch.follow(note.getOrder());
     }
     names.lastAnswer = key;
+    boolean isTimer = !(branch.waitingFor instanceof Wait.Calling);
+    if (isTimer && notes.isFull() && calls.severalAwaited() && notes.match(endOf(key)) == null) {
+      notes.add(MatchNote.newBuilder().setMatch(endOf(key)).setLastOrder(notes.lastOrder()).build());
+    }
+  }
+
+  /** Identifies the note on a timer that ended while other calls or timers were awaited. */
+  private static long endOf(ByteString timer) {
+    return Keys.mix(Keys.number(timer), "ended".hashCode());
+  }
+
+  /** Whether the call or timer had started when this timer ended, and went on after that. */
+  private boolean outlasted(CallNote call, ByteString timer) {
+    var end = notes.match(endOf(timer));
+    var key = call.getCall();
+    return end != null
+        && call.getOrder() <= end.getLastOrder()
+        && calls.isRecorded(key)
+        && calls.answeredAs(key) > calls.answeredAs(timer)
+        && !lostTo(key, timer)
+        && !(call.getProgram() != 0 && isCancelled(key));
+  }
+
+  private boolean wasOutlasted(ByteString timer) {
+    return notes.match(endOf(timer)) != null
+        && notes.calls().stream().anyMatch(call -> outlasted(call, timer));
+  }
+
+  private boolean lostTo(ByteString call, ByteString timer) {
+    var earlier = notes.match(Keys.number(call));
+    return earlier != null && earlier.getCancelled() && earlier.getAfter().equals(timer);
+  }
+
+  /**
+   * Whether a timer that only a new call before it would start again must stay expired. So it is if
+   * it had won a race on a private channel, and a rival that also begins after the new call would
+   * get its old, late answer at once.
+   */
+  private boolean mustStayAhead(Held timer) {
+    var key = timer.note().getCall();
+    var known = Objects.requireNonNull(notes.call(key));
+    var end = notes.match(endOf(key));
+    if (end == null
+        || !hasPrivateChannels.getAsBoolean()
+        || !hasExpired(key)
+        || isOfAnotherWait(key, timer.note(), 0)
+        || isOfOtherItems(key, timer.note())) {
+      return false;
+    }
+    var root = timer.branch();
+    boolean isHeard = isOnAPrivateChannel(root.waitingFor);
+    while (root.parent != null) {
+      root = root.parent;
+      isHeard |= isOnAPrivateChannel(root.waitingFor);
+    }
+    Predicate<Branch> isOldRival =
+        it -> {
+          var awaited = awaitedBy(it);
+          var call = awaited == null ? null : notes.call(awaited.getCall());
+          return it != timer.branch()
+              && it.latestCall > known.getOrder()
+              && call != null
+              && call.getProgram() == 0
+              && call.getOrder() <= end.getLastOrder()
+              && !lostTo(call.getCall(), key);
+        };
+    return isHeard && anyWithin(root, isOldRival) && wasOutlasted(key);
+  }
+
+  private boolean hasExpired(ByteString timer) {
+    return calls.answerTo(timer) != null && !isCancelled(timer);
   }
 
   /** Returns the place of the next answer that a branch can get, or the largest int if none can. */
@@ -229,9 +307,11 @@ final class CutOffCalls {
 
   /** Returns the move that must come before the next answer is delivered, if there is one. */
   @Nullable Move nextMove() {
-    var timer = first(heldTimers);
-    if (timer != null) {
-      return toSuccessor(timer.branch(), timer.note().getCall());
+    for (Held timer; (timer = first(heldTimers)) != null; heldTimers.remove()) {
+      if (!mustStayAhead(timer)) {
+        return toSuccessor(timer.branch(), timer.note().getCall());
+      }
+      calls.release(timer.note().getCall());
     }
     var restart = settleInheritedSleeps();
     if (restart != null) {
@@ -293,7 +373,7 @@ final class CutOffCalls {
   /** Whether an earlier run has waited out this sleep for the same items, under another key. */
   private boolean hasSlept(CallNote sleep) {
     return notes.sleepsLike(sleep).stream()
-        .anyMatch(key -> !names.isUsed(key) && calls.answerTo(key) != null && !isCancelled(key));
+        .anyMatch(key -> !names.isUsed(key) && hasExpired(key));
   }
 
   /** Whether it may matter that another branch overtakes this one. */
@@ -319,7 +399,7 @@ final class CutOffCalls {
    */
   private boolean leavesNoTime(Branch branch, Wait wait, ByteString timer) {
     if (!notes.isFull()
-        || !calls.wasAnsweredBeforeTheRewind(timer)
+        || !(calls.wasAnsweredBeforeTheRewind(timer) || expiredTimers.contains(timer))
         || uncutTimers.contains(timer)) {
       return false;
     }
@@ -337,7 +417,8 @@ final class CutOffCalls {
       root = root.parent;
     }
     return anyWithin(top, it -> it != branch && isNewAndCalling(it))
-        && !anyWithin(root, it -> it != branch && mayOvertake(it, timer));
+        && !anyWithin(root, it -> it != branch && mayOvertake(it, timer))
+        && !wasOutlasted(timer);
   }
 
   private static boolean anyWithin(Branch top, Predicate<Branch> test) {
@@ -362,9 +443,7 @@ final class CutOffCalls {
   /** Whether it could go on while the timer runs again, for a reason that is not new. */
   private boolean mayOvertake(Branch branch, ByteString timer) {
     if (branch.waitingFor instanceof Wait.Calling(var intent, _)) {
-      var earlier = notes.match(Keys.number(intent.getCall()));
-      boolean lost = earlier != null && earlier.getCancelled() && earlier.getAfter().equals(timer);
-      return !lost && !isNewAndCalling(branch);
+      return !lostTo(intent.getCall(), timer) && !isNewAndCalling(branch);
     }
     return branch.waitingFor instanceof Wait.Matching it
         ? it.involvesSpace() || it.timer() != null
@@ -510,13 +589,13 @@ final class CutOffCalls {
   }
 
   /** A cancelled timer is of no other wait, since it starts afresh anyway. */
-  private boolean isOfAnotherWait(ByteString key, CallNote wanted, Branch branch) {
+  private boolean isOfAnotherWait(ByteString key, CallNote wanted, int latestCall) {
     var known = notes.call(key);
     return known != null
         && !isCancelled(key)
         && (!isSameWait(known, wanted)
             || (known.getProgram() == wanted.getProgram() && known.getItem() != wanted.getItem())
-            || known.getOrder() < branch.latestCall
+            || known.getOrder() < latestCall
             || (notes.isFull() && calls.answerTo(keyOfMemo("retired", key)) != null));
   }
 

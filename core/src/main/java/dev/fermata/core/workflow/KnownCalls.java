@@ -88,8 +88,8 @@ final class KnownCalls {
   /** How many answers there were at the rewind that began this run, or 0 after any other load. */
   private int answersAtRewind;
 
-  /** The order of the last call or timer that had started by then. */
-  private int orderAtRewind;
+  /** The order of the last call or timer that had started by then, or else the largest int. */
+  private int orderAtRewind = Integer.MAX_VALUE;
 
   /** How many entries there were at the last rewind, whichever run that began. */
   private int beforeRewind;
@@ -135,7 +135,11 @@ final class KnownCalls {
     return answeredAs(key) <= answersAtRewind;
   }
 
-  /** Whether only this run has made the call. */
+  boolean wasEverRewound() {
+    return beforeRewind > 0;
+  }
+
+  /** Whether only this run has made the call. After a plain load, whether it is still unsent. */
   boolean isNew(ByteString key) {
     var note = notes.call(key);
     return !isRecorded(key) || (note != null && note.getOrder() > orderAtRewind);
@@ -333,6 +337,10 @@ final class KnownCalls {
 
   boolean anyAwaited() {
     return waiters > 0;
+  }
+
+  boolean severalAwaited() {
+    return waiters > 1;
   }
 
   void checkBudget(Branch latest) {

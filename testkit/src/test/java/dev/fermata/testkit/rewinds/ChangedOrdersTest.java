@@ -223,6 +223,36 @@ class ChangedOrdersTest {
     assertThat(bank.requests()).containsExactly(new Ask("fallback"), new Ask("audit"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "in forks"})
+  void anApprovalThatCameTooLateIsStillTooLateAfterANewCheck(String way) {
+    cluster.stub(Orders.CHECK, Ask.class).answer(ask -> ask);
+    put("a");
+    var run = cluster.start("awaitsApproval", new Way(way));
+    var late = shop.next();
+    cluster.skip(HOUR.plus(MINUTE));
+    late.answer(late.request());
+    rewind(run, () -> put("b")).committed();
+
+    assertThat(bank.requests()).containsExactly(new Ask("refund"));
+  }
+
+  @Test
+  void aNewCallGetsItsTimeThoughTheWorkflowWasLoadedSinceTheRewind() {
+    var stock = new Ask("stock");
+    cluster.put(Orders.WITHDRAWN, stock);
+    Runnable change =
+        () -> {
+          cluster.take(Orders.WITHDRAWN, stock, 1);
+          put("a");
+        };
+    var run = rewind(cluster.start("waitsAndAsks", new Way("take")), change);
+    shop.answer(_ -> new Ask("found"));
+    cluster.put(Orders.WITHDRAWN, stock);
+
+    assertThat(run.result(String.class)).isEqualTo("found");
+  }
+
   @Test
   void aReadingAtAnotherLineIsTheOldOneIfThatSavesACallFarAhead() {
     rewind(cluster.start("paysWithACode", new Way("")), () -> put("a")).committed();

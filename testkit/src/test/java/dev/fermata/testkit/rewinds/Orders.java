@@ -26,6 +26,7 @@ final class Orders {
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
   static final Operation<Ask, Ask> ASK = Operation.of("shop", "ask", Ask.class).keyed();
   static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
+  static final Operation<Ask, Ask> CHECK = Operation.of("clerk", "check", Ask.class);
   static final Duration HOUR = Duration.ofHours(1);
 
   private Orders() {}
@@ -223,6 +224,34 @@ final class Orders {
       supplier.cancel();
     }
     return pass(flow, flow.call(PAY, winner).text());
+  }
+
+  /** Checks the orders, and waits an hour for an approval that nobody cancels. */
+  @Workflow
+  static String awaitsApproval(Flow flow, Way way) {
+    var orders = orders(flow);
+    var verdict = flow.privateChannel(Ask.class);
+    boolean checksFirst = way.name().equals("first");
+    if (checksFirst) {
+      flow.call(CHECK, new Ask("" + orders));
+    }
+    var _ =
+        flow.spawn(
+            branch -> {
+              if (!checksFirst) {
+                branch.forkEach(orders, (each, it) -> each.call(CHECK, new Ask(it.id()))).join();
+              }
+              answer(branch, new Ask("approval"), verdict);
+            });
+    var deed = flow.take(verdict, HOUR).isPresent() ? "ship" : "refund";
+    return pass(flow, flow.call(PAY, new Ask(deed)).text());
+  }
+
+  /** Like {@link #asksInTime}, once it has taken a tuple that may be missing for a while. */
+  @Workflow
+  static String waitsAndAsks(Flow flow, Way way) {
+    flow.take(WITHDRAWN);
+    return asksInTime(flow, way);
   }
 
   private static void offerAfter(Flow flow, int seconds, Channel<Ask> offers, Order order) {
