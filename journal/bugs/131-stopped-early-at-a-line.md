@@ -15,6 +15,7 @@ The line is noted only once the workflow is paused (`Supervision.pausedAsRunaway
 
 A true runaway still shortened the time of healthy workflows at its line, for a minute, and had them paused. Now a workflow that was stopped early is not paused. It gets a second try with its whole time (`Sandbox.openSecondTry`).
 Second tries have a queue of their own, and take one of a node's sandboxes at most, of which there are at least two. So a thousand runaways leave the others to other workflows.
+A second try lasts until the workflow appends. At first it ended with its session, and a rewind that it had made was then lost at the next early stop, again and again.
 
 ## Test
 

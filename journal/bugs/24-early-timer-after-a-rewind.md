@@ -62,6 +62,7 @@ The test is `ChangedOrdersTest.anApprovalThatCameTooLateIsStillTooLateAfterANewC
 **A load forgot the rewind.** After a kill or an eviction, an expired timeout again left a new branch no time. So it did if it expired between the rewind and its wait.
 Now the rule also covers any timer that has expired by the time that a workflow which was ever rewound comes to wait for it. After a load, only a call that is still unsent counts as new.
 The test is `aNewCallGetsItsTimeThoughTheWorkflowWasLoadedSinceTheRewind`. A new branch that sleeps before its call still gets no time, since it looks like an old sleeper that could overtake the timer. That has no test yet.
+The tester's case of a timer that expires after the rewind still fails, since its old call is still open: an older branch waits.
 
 ## What is left
 

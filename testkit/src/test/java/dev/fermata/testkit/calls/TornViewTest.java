@@ -101,7 +101,7 @@ class TornViewTest {
   void aWorkflowHasItsWholeTimeWhereAnotherHasRunAway() {
     runawayLines.add("Tearing.java:1");
     tear("runsAway", "");
-    cluster.pass(Duration.ofSeconds(30));
+    cluster.pass(Duration.ofSeconds(5));
 
     assertThat(cluster.status("w").getPaused().getDetail()).isEmpty();
     assertThat(cluster.result("w")).isEqualTo("done");
