@@ -11,7 +11,13 @@ Before that commit such a watcher was held back, and so slept beside a tuple tha
 
 ## What is left
 
-All of it. Both rules have been tried, and each breaks a promise. Holding the watcher back only if its parent went on to make a call after cancelling it was not tried.
+All of it. Both rules have been tried, and each breaks a promise.
+
+A third attempt held the watcher back only if its parent had gone on to make a call after cancelling it. That passed this bug's test, and failed the guard below, whose parent also makes a call after the cancel.
+The two histories are alike: a match is cancelled, a call follows, a rewind puts a new call before the cancel, and the tuple comes. They differ only in what that later call means to its service, which no node can know.
+
+Letting the match wake, and holding back only the calls that follow it, was considered and not built. A helper that forwards messages for its parent has the same history too. If the parent's new call
+waits for such a message, the workflow would hang.
 
 ## Test
 

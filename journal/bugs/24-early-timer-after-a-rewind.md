@@ -57,11 +57,11 @@ A second reviewer then found that entries, joiners and exceptions still looked a
 
 A timer that ends while other calls are awaited now gets a note with the last call that had started by then (format 8). That shows which calls outlasted it without being cancelled. If any did, it does not start again for a new branch.
 Nor does it after a new call, if it is heard on a private channel and another branch behind that call waits for an old one (`CutOffCalls.mustStayAhead`). It is then early, which is the lesser harm. No answer is held.
-The test is `ChangedOrdersTest.anApprovalThatCameTooLateIsStillTooLateAfterANewCheck`. A rival that is a match or a sleep, or that first makes a new call of its own, is not seen, and has no test yet.
+The test is `ChangedOrdersTest.anApprovalThatCameTooLateIsStillTooLateAfterANewCheck`. A rival that is a match or a sleep, or that first makes a new call of its own, is not seen. `KnownOrderBugsTest` shows the match, as part of bug 9.
 
 **A load forgot the rewind.** After a kill or an eviction, an expired timeout again left a new branch no time. So it did if it expired between the rewind and its wait.
 Now the rule also covers any timer that has expired by the time that a workflow which was ever rewound comes to wait for it. After a load, only a call that is still unsent counts as new.
-The test is `aNewCallGetsItsTimeThoughTheWorkflowWasLoadedSinceTheRewind`. A new branch that sleeps before its call still gets no time, since it looks like an old sleeper that could overtake the timer. That has no test yet.
+The test is `aNewCallGetsItsTimeThoughTheWorkflowWasLoadedSinceTheRewind`. A new branch that sleeps before its call still gets no time, since it looks like an old sleeper that could overtake the timer. `KnownOrderBugsTest` shows that.
 The tester's case of a timer that expires after the rewind still fails, since its old call is still open: an older branch waits.
 
 ## What is left

@@ -136,7 +136,9 @@ public final class Supervision {
     return usage.cpuMillis();
   }
 
-  /** A second try lasts until it appends. Another early stop would lose a rewind that it has made. */
+  /**
+   * A second try lasts until it appends. Another early stop would lose a rewind that it has made.
+   */
   void progressed() {
     needsSecondTry = false;
   }

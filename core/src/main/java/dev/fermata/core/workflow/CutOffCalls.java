@@ -122,7 +122,9 @@ final class CutOffCalls {
     var note = note(branch, wait, intent);
     boolean held;
     if (intent.getKind() == Intent.Kind.TIMER) {
-      held = isOfAnotherWait(key, note, branch.latestCall) && heldTimers.add(new Held(branch, wait, note));
+      held =
+          isOfAnotherWait(key, note, branch.latestCall)
+              && heldTimers.add(new Held(branch, wait, note));
       if (held && isSameWait(Objects.requireNonNull(notes.call(key)), note)) {
         branch.replacedTimers =
             Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
@@ -222,7 +224,8 @@ final class CutOffCalls {
     names.lastAnswer = key;
     boolean isTimer = !(branch.waitingFor instanceof Wait.Calling);
     if (isTimer && notes.isFull() && calls.severalAwaited() && notes.match(endOf(key)) == null) {
-      notes.add(MatchNote.newBuilder().setMatch(endOf(key)).setLastOrder(notes.lastOrder()).build());
+      notes.add(
+          MatchNote.newBuilder().setMatch(endOf(key)).setLastOrder(notes.lastOrder()).build());
     }
   }
 
@@ -372,8 +375,7 @@ final class CutOffCalls {
 
   /** Whether an earlier run has waited out this sleep for the same items, under another key. */
   private boolean hasSlept(CallNote sleep) {
-    return notes.sleepsLike(sleep).stream()
-        .anyMatch(key -> !names.isUsed(key) && hasExpired(key));
+    return notes.sleepsLike(sleep).stream().anyMatch(key -> !names.isUsed(key) && hasExpired(key));
   }
 
   /** Whether it may matter that another branch overtakes this one. */

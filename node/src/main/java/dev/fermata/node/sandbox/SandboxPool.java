@@ -129,7 +129,8 @@ public final class SandboxPool implements AutoCloseable {
       return;
     }
     for (Question question; (question = session.nextQuestion()) != null; ) {
-      boolean mayStopEarly = session.priority == Priority.NORMAL && !question.request.hasMigration();
+      boolean mayStopEarly =
+          session.priority == Priority.NORMAL && !question.request.hasMigration();
       var response =
           process.ask(mayStopEarly ? withRunawayLines(question.request) : question.request);
       if (question.request.getLoadOnly() && waiting.isEmpty()) {

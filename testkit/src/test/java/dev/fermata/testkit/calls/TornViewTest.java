@@ -192,7 +192,8 @@ class TornViewTest {
 
     @Override
     public void ask(SandboxRequest request, Consumer<SandboxResponse> then) {
-      var response = server.serve(request.toBuilder().addAllRunawayLines(lines).build()).toBuilder();
+      var response =
+          server.serve(request.toBuilder().addAllRunawayLines(lines).build()).toBuilder();
       if (killsSandboxes && response.hasOverrun()) {
         response.clearClaims();
       }

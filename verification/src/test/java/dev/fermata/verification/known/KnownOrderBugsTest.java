@@ -100,6 +100,32 @@ class KnownOrderBugsTest {
         .containsExactly(new Order("shipped"));
   }
 
+  @Test
+  @KnownBug(number = 24, failsWith = "the first answer")
+  void aNewBranchThatSleepsFirstGetsTheTimeThatAnExpiredTimerAllowed() {
+    var run = cluster.start("askAfterAPause", SUMMARY);
+    rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
+
+    assertThat(run.result(String.class)).as("the first answer").isEqualTo("a");
+  }
+
+  @Test
+  @KnownBug(number = 9, failsWith = "the winners that were announced")
+  void aTimerThatHadBeatenAnUncancelledMatchWinsAgainAfterANewCall() {
+    shop.answer(order -> order);
+    var run = cluster.start("checkThenWatch", SUMMARY);
+    rewind(
+        run,
+        () -> {
+          cluster.put(Orders.WITHDRAWN, new Order("withdrawn"));
+          cluster.put(Orders.OPEN, new Order("a"));
+        });
+
+    assertThat(buyer.requests())
+        .as("the winners that were announced")
+        .containsExactly(new Order("shipped"));
+  }
+
   /** Changes the space while the workflow waits for its signature, and lets it find that out. */
   private void rewind(Run run, Runnable change) {
     var signature = boss.next();

@@ -58,6 +58,35 @@ final class Orders {
     return flow.call(TELL, order);
   }
 
+  /** Asks about each order after a pause, and waits an hour for the first answer. */
+  @Workflow
+  static String askAfterAPause(Flow flow, Order summary) {
+    var answers = flow.privateChannel(Order.class);
+    var askers =
+        flow.forkEach(
+            flow.readAll(OPEN),
+            (branch, copies) -> {
+              branch.sleep(Duration.ofSeconds(1));
+              branch.put(answers, branch.call(TELL, copies.tuple()));
+              return true;
+            });
+    var first = flow.take(answers, Duration.ofHours(1)).map(Order::name).orElse("nobody");
+    askers.cancel();
+    flow.call(SIGN, summary);
+    return first;
+  }
+
+  /** Has the orders checked, and then waits an hour for a withdrawal. Its watcher stays. */
+  @Workflow
+  static void checkThenWatch(Flow flow, Order summary) {
+    flow.call(ASK, new Order("" + flow.count(OPEN)));
+    var news = flow.privateChannel(Order.class);
+    var watcher = flow.spawn(branch -> branch.put(news, branch.take(WITHDRAWN)));
+    flow.call(TELL, flow.take(news, Duration.ofHours(1)).orElse(new Order("shipped")));
+    flow.call(SIGN, summary);
+    watcher.cancel();
+  }
+
   /** Ships, unless a withdrawal comes first. */
   @Workflow
   static void shipUnlessWithdrawn(Flow flow, Order summary) {

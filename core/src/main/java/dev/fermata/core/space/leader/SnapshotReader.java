@@ -13,7 +13,6 @@ import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.ReadChanges;
@@ -153,8 +152,8 @@ final class SnapshotReader {
   }
 
   /**
-   * Calls back once the present holds that change what the pattern matches have ended, or have taken
-   * too long.
+   * Calls back once the present holds that change what the pattern matches have ended, or have
+   * taken too long.
    */
   void afterHolds(Pattern pattern, Runnable then) {
     var query = Query.newBuilder().setPattern(pattern).build();
