@@ -44,7 +44,7 @@ final class StopTokens {
     /** The candidate's answer to the probe. The deposit is stamped as an answer to it. */
     Envelope offer = Envelope.getDefaultInstance();
 
-    /** Null while the voters are being probed. */
+    /** Null while the members are being probed. */
     @Nullable StopToken token;
 
     Stop(long since, Set<String> silent, Runnable done) {
@@ -76,13 +76,14 @@ final class StopTokens {
     log = guard.log;
   }
 
-  /** Leaves a token if some voter is down, and calls back when the process may end. */
+  /** Leaves a token if some member is down, and calls back when the process may end. A learner counts, since an admission waits for it too. */
   void prepareToStop(Runnable done) {
     var others = new LinkedHashSet<>(guard.engine.voters());
     boolean votes = others.remove(host.self);
     if (stopping || !votes || others.isEmpty() || !log.isProven()) {
       done.run();
     } else {
+      others.addAll(guard.engine.members().getLearnersList());
       stop = new Stop(host.now(), others, done);
       sentAt = 0;
       tick();
@@ -106,7 +107,7 @@ final class StopTokens {
   private void continueStop(Stop current) {
     long millis = host.now() - current.since;
     if (millis < host.timings.raft().leaderTimeoutMillis) {
-      current.silent.forEach(voter -> send(voter, Kind.PROBE, 0));
+      current.silent.forEach(member -> send(member, Kind.PROBE, 0));
     } else if (current.candidate == null
         || millis >= MAX_TIMEOUTS * host.timings.raft().leaderTimeoutMillis) {
       stop = null;
@@ -146,17 +147,17 @@ final class StopTokens {
   }
 
   /**
-   * Records a voter's answer to the probe. If all voters are up, the replica stops without a token
+   * Records a member's answer to the probe. If all members are up, the replica stops without a token
    * and keeps its mark, since they can admit it after a reboot.
    */
-  private void onPresent(String voter, Envelope answer) {
+  private void onPresent(String member, Envelope answer) {
     Stop current = stop;
-    if (current == null || current.token != null || !current.silent.remove(voter)) {
+    if (current == null || current.token != null || !current.silent.remove(member)) {
       return;
     }
-    boolean canHold = answer.getTokenStep().getKind() == Kind.CAN_HOLD;
-    if (canHold && (current.candidate == null || voter.equals(guard.engine.leader()))) {
-      current.candidate = voter;
+    boolean canHold = answer.getTokenStep().getKind() == Kind.CAN_HOLD && guard.engine.voters().contains(member);
+    if (canHold && (current.candidate == null || member.equals(guard.engine.leader()))) {
+      current.candidate = member;
       current.offer = answer;
     }
     if (current.silent.isEmpty()) {

@@ -147,6 +147,26 @@ class RebootTest {
     assertThat(s.writeOn("ABC")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B"})
+  void aCleanStopNeedsNoOperatorIfTheOneThatIsDownHasJustBecomeALearner(String name) {
+    s.c.stop(MemoryDisk::wipe);
+    s.dropAbsent(s.a, s.c);
+    for (int key = 100; key < 200; key++) {
+      s.a.hashMachine.write(key, 4000);
+    }
+    s.runFor(3000);
+    s.keepMovingTo("ABC");
+    s.c.start(false);
+    s.runFor(1000);
+    s.c.stop(MemoryDisk::cutPower);
+    assertThat(s.a.report().learners()).containsExactly("C");
+
+    s.stopCleanly(s.server(name));
+    s.server(name).restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
   @Test
   void oneOnABlankDiskIsNot() {
     s.c.stop(MemoryDisk::wipe);
