@@ -184,6 +184,13 @@ public final class Admin {
     return requests.ask("POST", "/v1/admin/vouch", null, TO_ANSWER, JsonNode.class);
   }
 
+  /**
+   * Trusts this node's disk. Give this client only its address: any other node refuses with 409.
+   */
+  public JsonNode vouch(String node) {
+    return requests.ask("POST", "/v1/admin/vouch/" + encode(node), null, TO_ANSWER, JsonNode.class);
+  }
+
   /** The metrics of whichever node answers, as Prometheus text, so give this client only one. */
   public String metrics() {
     return new String(

@@ -76,7 +76,10 @@ final class StopTokens {
     log = guard.log;
   }
 
-  /** Leaves a token if some member is down, and calls back when the process may end. A learner counts, since an admission waits for it too. */
+  /**
+   * Leaves a token if some member is down, and calls back when the process may end. A learner
+   * counts, since an admission waits for it too.
+   */
   void prepareToStop(Runnable done) {
     var others = new LinkedHashSet<>(guard.engine.voters());
     boolean votes = others.remove(host.self);
@@ -147,15 +150,16 @@ final class StopTokens {
   }
 
   /**
-   * Records a member's answer to the probe. If all members are up, the replica stops without a token
-   * and keeps its mark, since they can admit it after a reboot.
+   * Records a member's answer to the probe. If all members are up, the replica stops without a
+   * token and keeps its mark, since they can admit it after a reboot.
    */
   private void onPresent(String member, Envelope answer) {
     Stop current = stop;
     if (current == null || current.token != null || !current.silent.remove(member)) {
       return;
     }
-    boolean canHold = answer.getTokenStep().getKind() == Kind.CAN_HOLD && guard.engine.voters().contains(member);
+    boolean canHold =
+        answer.getTokenStep().getKind() == Kind.CAN_HOLD && guard.engine.voters().contains(member);
     if (canHold && (current.candidate == null || member.equals(guard.engine.leader()))) {
       current.candidate = member;
       current.offer = answer;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.ClusterText;
+import dev.fermata.client.RefusedException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -21,6 +22,8 @@ import picocli.CommandLine.Parameters;
     },
     footer = {"%nExample:", "  fermata unsafe-trust-disk n2 --yes"})
 public final class TrustDiskCommand implements Callable<Integer> {
+  private static final int NOT_FOUND = 404;
+
   @Parameters(
       paramLabel = "NODE",
       showDefaultValue = Visibility.NEVER,
@@ -57,10 +60,18 @@ public final class TrustDiskCommand implements Callable<Integer> {
     // A node trusts only its own disk, so the request must not fail over to another node.
     try (var client = cluster.connectTo(List.of(url))) {
       output.print(
-          client.admin().vouch(),
+          client.admin().vouch(node),
           done ->
               "Trusted the disk for the %d replicas on %s.%n"
                   .formatted(done.path("groups").size(), node));
+    } catch (RefusedException e) {
+      if (e.status() == NOT_FOUND) {
+        throw new IllegalStateException(
+            "Nothing was done: the node at %s is too old to check that it is %s. Make sure of that, and use the command of its own build."
+                .formatted(url, node),
+            e);
+      }
+      throw e;
     }
     return 0;
   }

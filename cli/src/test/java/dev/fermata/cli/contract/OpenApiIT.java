@@ -72,6 +72,7 @@ class OpenApiIT {
     ask(200, "DELETE /v1/admin/trigger-pauses/{name}", "lapse");
     ask(200, "DELETE /v1/admin/triggers/{name}", "lapse");
     ask(200, "POST /v1/admin/vouch", "");
+    ask(409, "POST /v1/admin/vouch/{node}", "n9");
     var peers = rig.cluster.members().stream().map(member -> "'" + member.peer() + "'").toList();
     ask(200, "POST /v1/admin/founding", "", "{'peers': " + peers + ", 'shards': 4}");
     checked(200, "POST /v1/admin/programs", rig.http.upload("/v1/admin/programs", Rig.TIDEWELL));

@@ -96,6 +96,7 @@ class SecurityIT {
     "POST,   /v1/admin/founding,    ADMIN",
     "POST,   /v1/admin/backups,     ADMIN",
     "POST,   /v1/admin/vouch,       ADMIN",
+    "POST,   /v1/admin/vouch/x,     ADMIN",
     "GET,    /v1/admin/drains/x,    ADMIN",
     "PUT,    /v1/admin/drains/x,    ADMIN",
     "DELETE, /v1/admin/drains/x,    ADMIN",

@@ -299,6 +299,18 @@ public final class Admin {
                 new Outcome.Done<>(reports.stream().map(ReplicaReport::getGroup).toList())));
   }
 
+  /** The same, but only if this is the node that is meant. Another may have had its address. */
+  public void trustDiskOf(String node, Consumer<Outcome<List<Integer>>> then) {
+    var self = jobs.nodeState.self().getNode();
+    if (self.equals(node)) {
+      trustDisk(then);
+    } else {
+      var detail =
+          "This address belongs to %s, and not to %s. Nothing was done.".formatted(self, node);
+      then.accept(new Outcome.Refused<>(Why.CONFLICT, detail));
+    }
+  }
+
   /** Lists the reasons why this node is not ready. The list is empty if it is ready. */
   public void whyNotReady(Consumer<List<String>> then) {
     var reasons = new ArrayList<String>();

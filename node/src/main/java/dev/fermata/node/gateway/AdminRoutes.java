@@ -67,7 +67,8 @@ final class AdminRoutes {
             DELETE,
             "/v1/admin/read-only",
             stamping.of((it, stamp) -> setReadOnly(it, false, stamp))),
-        new Route(ADMIN, POST, "/v1/admin/vouch", this::trustDisk));
+        new Route(ADMIN, POST, "/v1/admin/vouch", this::trustDisk),
+        new Route(ADMIN, POST, "/v1/admin/vouch/{node}", this::trustDiskOf));
   }
 
   private void cluster(Exchange exchange) {
@@ -182,6 +183,10 @@ final class AdminRoutes {
   /** An operator declares that this node's disk holds all that the node ever acknowledged. */
   private void trustDisk(Exchange exchange) {
     admin.trustDisk(answering(exchange, AdminRoutes::trustedGroups));
+  }
+
+  private void trustDiskOf(Exchange exchange) {
+    admin.trustDiskOf(exchange.subject(), answering(exchange, AdminRoutes::trustedGroups));
   }
 
   private static Documents.Fields trustedGroups(List<Integer> groups) {

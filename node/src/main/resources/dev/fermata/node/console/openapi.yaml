@@ -711,7 +711,26 @@ paths:
     post:
       operationId: vouch
       summary: Declare that the disk of the node that is asked has all that it ever acknowledged
-      description: If that is not so, acknowledged commits can be lost.
+      description: If that is not so, acknowledged commits can be lost. Prefer the form that names the node, since addresses change hands.
+      responses:
+        '200':
+          description: The groups that have a replica on it. Group 0 is the sequencer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties:
+                  groups: { type: array, items: { type: integer } }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/vouch/{node}:
+    parameters:
+      - { name: node, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: vouchFor
+      summary: Declare that this node's disk has all that it ever acknowledged
+      description: If that is not so, acknowledged commits can be lost. Ask that node itself; any other answers 409.
       responses:
         '200':
           description: The groups that have a replica on it. Group 0 is the sequencer.
