@@ -13,17 +13,21 @@ The take sent the record's JSON as a `match`. A transaction has no types, so it 
 
 `Spellings` remembers the stored JSON of a record that was read, if its own JSON would miss that. The take then asks for `exactly` the stored tuple. A unit is `exactly` `{}`.
 
-What is left: a record that did not come from `read(channel)` is still compared as Java spells it. The take then aborts, and changes nothing.
-Reading the channel first was passed over, since a repeat of the transaction would have another body and get 409. The fix that is left to try is to send the record's outline
-([28](28-equal-tuple-not-matched.md)). That adds to the public API, and the client would need its own `OutlineBuilder`.
+A record that did not come from `read(channel)` was still compared as Java spells it. If its type has several spellings, the client now sends its outline ([28](28-equal-tuple-not-matched.md)) with the transaction.
+The node keeps outlines apart from the input, so a repeat with or without them is the same transaction. That lets the client send it again without them when an older node refuses them.
+Reading the channel first was passed over, since a repeat would then have another body and get 409.
+
+The take still compares as Java spells it until format 8 is on, and if the node refuses the outline: over 16 KiB, 256 names in one type, a name of 100 characters, or an alias that two fields share.
+Those limits are there because any client may send an outline, and shards apply it to all tuples of the channel.
 
 ## Test
 
-`TypedTakesIT`. Two cases failed before the fix, and the third shows what is left.
+`TypedTakesIT`. Two cases failed before the first fix, and three before the outlines.
 
 ## Cost
 
 A typed read also writes each record, to compare the two. A transaction that takes a unit has another body than before, so its repeat by a newer client gets 409.
+Outlines add a field to the HTTP API and to a start. Such a take uses one index of whole tuples, as a workflow's `exactly` does.
 
 ## Review
 

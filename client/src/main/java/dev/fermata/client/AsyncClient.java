@@ -1,5 +1,7 @@
 package dev.fermata.client;
 
+import dev.fermata.client.json.JsonValues;
+import java.util.function.Function;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.encode;
 
@@ -91,7 +93,17 @@ public final class AsyncClient {
   /** Makes one atomic change, and completes with its final status. See {@link Client#transact}. */
   public CompletableFuture<Status> transact(String id, Transaction transaction) {
     var path = "/v1/transactions/" + encode(id);
-    return requests.askAsync(id, "PUT", path, transaction.body(), TO_ANSWER, Status.class);
+    Function<Object, CompletableFuture<Status>> send =
+        body -> requests.askAsync(id, "PUT", path, body, TO_ANSWER, Status.class);
+    if (!transaction.hasOutlines()) {
+      return send.apply(transaction.body());
+    }
+    // An older node refuses outlines, and any node refuses those that are too large.
+    var plain = JsonValues.toJson(transaction.body());
+    return Futures.orElse(
+        send.apply(transaction.bodyWithOutlines()),
+        failure -> failure instanceof RefusedException refused && refused.status() == 400,
+        () -> send.apply(plain));
   }
 
   /** Reads all that the queries match, page after page, from one snapshot. */

@@ -35,6 +35,15 @@ final class Futures {
     return result;
   }
 
+  /** Gives the first result, or the second if the first fails in this way. */
+  static <T> CompletableFuture<T> orElse(
+      CompletableFuture<T> first, Predicate<Throwable> when, Supplier<CompletableFuture<T>> second) {
+    var failsSo = first.handle((value, failure) -> failure != null && when.test(causeOf(failure)));
+    CompletableFuture<T> result = then(failsSo, () -> failsSo.join() ? second.get() : first);
+    whenDone(result, () -> first.cancel(true));
+    return result;
+  }
+
   /** Takes one step after another until a step's result is the last, and gives that result. */
   static <T> CompletableFuture<T> repeat(Supplier<CompletableFuture<T>> step, Predicate<T> isLast) {
     var result = new CompletableFuture<T>();

@@ -1,5 +1,8 @@
 package dev.fermata.client;
 
+import java.util.LinkedHashMap;
+import dev.fermata.client.json.OutlineWriter;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Channel;
 import dev.fermata.client.json.Spellings;
 import java.util.ArrayList;
@@ -13,6 +16,9 @@ import java.util.Map;
 public final class Transaction {
   private final List<Map<String, Object>> takes = new ArrayList<>();
   private final List<Map<String, Object>> puts = new ArrayList<>();
+
+  /** The indexes of the takes that each outline describes. */
+  private final Map<JsonNode, List<Integer>> takesByOutline = new LinkedHashMap<>();
 
   /** A transaction that does nothing yet. */
   public Transaction() {}
@@ -28,14 +34,17 @@ public final class Transaction {
   }
 
   /**
-   * Adds a take of so many copies of one tuple, from a channel that a program declares. A record
-   * that {@link Client#read(Channel)} has returned from there finds its tuple, however that is
-   * spelled. Any other is compared as the JSON that Java writes for it.
+   * Adds a take of so many copies of one tuple, from a channel that a program declares. It
+   * finds any tuple that is read as an equal record, however that is spelled. A record that {@link
+   * Client#read(Channel)} has returned from there may take only the spelling that it was read from.
    */
   public <T extends Record> Transaction take(Channel<T> channel, T tuple, long count) {
     var stored = Spellings.storedFormOf(channel, tuple);
     boolean isUnit = tuple.getClass().getRecordComponents().length == 0;
     if (stored == null && !isUnit) {
+      OutlineWriter.typesFor(tuple)
+          .map(types -> takesByOutline.computeIfAbsent(types, any -> new ArrayList<>()))
+          .ifPresent(described -> described.add(takes.size()));
       return take(channel.name(), channel.key(), tuple, count);
     }
     Object exactly = stored == null ? tuple : stored;
@@ -62,5 +71,16 @@ public final class Transaction {
 
   Object body() {
     return Map.of("take", takes, "put", puts);
+  }
+
+  boolean hasOutlines() {
+    return !takesByOutline.isEmpty();
+  }
+
+  /** A node counts this and {@link #body} as the same transaction. */
+  Object bodyWithOutlines() {
+    var outlines = new ArrayList<Map<String, Object>>();
+    takesByOutline.forEach((types, which) -> outlines.add(Map.of("takes", which, "types", types)));
+    return Map.of("take", takes, "put", puts, "outlines", outlines);
   }
 }

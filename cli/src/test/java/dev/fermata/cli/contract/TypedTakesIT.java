@@ -1,5 +1,10 @@
 package dev.fermata.cli.contract;
 
+import java.util.Map;
+import java.util.List;
+import java.time.Duration;
+import dev.fermata.api.Omittable;
+import com.fasterxml.jackson.annotation.JsonAlias;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.api.Channel;
@@ -21,6 +26,26 @@ class TypedTakesIT {
   record Seat(Instant from, Optional<String> note, Set<String> tags) {}
 
   record Unit() {}
+
+  record Note(Optional<String> text) {}
+
+  record Twins(@JsonAlias("both") int one, @JsonAlias("both") int other) {}
+
+  sealed interface Payment {}
+
+  record Card(double fee) implements Payment {}
+
+  enum Cabin {
+    @JsonAlias("C")
+    BUSINESS
+  }
+
+  record Ticket(
+      List<Payment> paid,
+      @JsonAlias("class") Cabin cabin,
+      Map<Integer, Duration> waits,
+      @Omittable int bags,
+      Ticket next) {}
 
   private static final String SEAT = "{'from': '2027-03-01T12:00:00.000Z', 'tags': ['b', 'a']}";
 
@@ -67,12 +92,71 @@ class TypedTakesIT {
   }
 
   @Test
-  @KnownBug(number = 100, failsWith = "an equal record takes it")
   void aRecordThatWasBuiltTakesAnEqualTuple() {
     var seats = filled("typed-built", Seat.class, SEAT);
     var seat = new Seat(Instant.parse("2027-03-01T12:00:00Z"), Optional.empty(), Set.of("a", "b"));
 
     assertThat(takes(seats, seat)).as("an equal record takes it").isTrue();
+  }
+
+  @Test
+  void alsoDeepInsideAndUnderOtherNames() {
+    var stored =
+        """
+        {'paid': [{'type': 'Card', 'fee': 0.10000000000000001, 'extra': 1}], 'class': 'BUSINESS',
+         'waits': {'1e1': 'PT60S'}, 'next': {'paid': [], 'cabin': 'C', 'waits': {}}}""";
+    var tickets = filled("typed-deep", Ticket.class, stored);
+    var next = new Ticket(List.of(), Cabin.BUSINESS, Map.of(), 0, null);
+    var waits = Map.of(10, Duration.ofMinutes(1));
+
+    var other = new Ticket(List.of(new Card(0.2)), Cabin.BUSINESS, waits, 0, next);
+    var miss = new Transaction().take(tickets, other, 1);
+    assertThat(client.transact("typed-deep-miss", miss).committed()).isFalse();
+    assertThat(takes(tickets, new Ticket(List.of(new Card(0.1)), Cabin.BUSINESS, waits, 0, next)))
+        .isTrue();
+  }
+
+  @Test
+  void aTransactionIsTheSameWithAndWithoutItsOutlines() {
+    var notes = filled("typed-repeat", Note.class, "{}");
+    var note = new Note(Optional.empty());
+    assertThat(takes(notes, note)).isTrue();
+
+    var untyped = new Transaction().take(notes.name(), notes.key(), note, 1);
+    assertThat(client.transact("typed-repeat-take", untyped).committed()).isTrue();
+  }
+
+  @Test
+  void aTakeGoesWithoutAnOutlineThatTheNodeRefuses() {
+    var twins = filled("typed-refused", Twins.class, "{'one': 1, 'other': 2}");
+
+    assertThat(takes(twins, new Twins(1, 2))).isTrue();
+  }
+
+  @Test
+  void anOutlineThatCouldKeepAShardBusyIsRefused() {
+    var body =
+        """
+        {'take': [{'channel': 'typed-costly', 'key': 'k', 'match': {'a': 1}}],
+         'outlines': [{'takes': [0], 'types': [{'kind': 'RECORD', 'parts': [
+           {'names': ['x', 'a'], 'type': 0}, {'names': ['y', 'a'], 'type': 0}]}]}]}""";
+
+    http.put("/v1/transactions/typed-costly", body).isProblem(400);
+  }
+
+  @Test
+  void hundredsOfTakesFitInOneTransaction() {
+    var seats = Channels.named("typed-many", Seat.class).at("k");
+    var puts = new Transaction();
+    var takes = new Transaction();
+    for (int i = 0; i < 600; i++) {
+      var seat = new Seat(Instant.ofEpochSecond(i), Optional.empty(), Set.of());
+      puts.put(seats, seat, 1);
+      takes.take(seats, seat, 1);
+    }
+    client.transact("typed-many-put", puts);
+
+    assertThat(client.transact("typed-many-take", takes).committed()).isTrue();
   }
 
   private <T extends Record> Channel<T> filled(String name, Class<T> type, String tuple) {

@@ -124,6 +124,9 @@ public final class Formats {
   /** An answer records the charset that its service declared. */
   public static final int ANSWER_CHARSETS = 8;
 
+  /** A transaction's start may carry the outlines of the records that it takes. */
+  public static final int TAKE_OUTLINES = 8;
+
   /** A workflow may be started with the fourth encoding. */
   public static final int FOURTH_ENCODING = 8;
 

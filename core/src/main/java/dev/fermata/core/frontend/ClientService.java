@@ -1,5 +1,7 @@
 package dev.fermata.core.frontend;
 
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.schema.TakeOutline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -188,37 +190,53 @@ public final class ClientService {
 
   /** Runs a transaction, and answers once it has ended. */
   public void transact(String id, ByteString body, Consumer<Outcome<Status>> then) {
+    transact(id, new TransactionBody(body, List.of()), then);
+  }
+
+  public void transact(String id, TransactionBody body, Consumer<Outcome<Status>> then) {
     transact(id, body, start -> supervisor.problemWith(Program.TRANSACTIONS, start), then);
+  }
+
+  /** A transaction's input, and the outlines that were sent with it. */
+  public record TransactionBody(ByteString input, List<TakeOutline> outlines) {
+    /** Throws an {@link IllegalArgumentException} if the outlines are malformed. */
+    public static TransactionBody of(Json json) {
+      return new TransactionBody(TakeOutlines.without(json).withScale(), TakeOutlines.of(json));
+    }
   }
 
   /**
    * Checks a transaction's body. Any thread may call this, so that a large one need not be checked
    * on a lane.
    */
-  public static CheckedTransaction checkTransaction(ByteString body) {
+  public static CheckedTransaction checkTransaction(TransactionBody body) {
     return new CheckedTransaction(
-        body, Program.TRANSACTIONS.problemWith(Program.TRANSACTION, body));
+        body, Program.TRANSACTIONS.problemWith(Program.TRANSACTION, body.input()));
   }
 
   /** A transaction's body, and why it is invalid if it is. */
-  public record CheckedTransaction(ByteString body, Optional<String> problem) {}
+  public record CheckedTransaction(TransactionBody body, Optional<String> problem) {}
 
   public void transact(String id, CheckedTransaction checked, Consumer<Outcome<Status>> then) {
     transact(id, checked.body(), _ -> checked.problem(), then);
   }
 
   private void transact(
-      String id, ByteString body, InputCheck check, Consumer<Outcome<Status>> then) {
+      String id, TransactionBody body, InputCheck check, Consumer<Outcome<Status>> then) {
     begin(
         id,
         timings.longTimeoutMillis,
         then,
         clientRequest -> {
-          if (pending.hold(Priority.START, router.shardOf(id), body.size(), clientRequest)) {
+          if (pending.hold(Priority.START, router.shardOf(id), body.input().size(), clientRequest)) {
+            var start = startOf(id, Program.TRANSACTION, body.input());
+            if (Formats.isOn(Formats.TAKE_OUTLINES, router.view())) {
+              start.addAllTakeOutlines(body.outlines());
+            }
             submit(
                 clientRequest,
                 check,
-                startOf(id, Program.TRANSACTION, body),
+                start,
                 status -> awaitEnding(clientRequest, status));
           }
         });

@@ -278,7 +278,7 @@ public final class Program {
     }
     var input = input(start.getType(), start.getInput(), Encoding.of(start), decoderOf(start));
     if (input instanceof Transaction transaction) {
-      return transaction.runOn(interpreter);
+      return transaction.readAs(start.getTakeOutlinesList()).runOn(interpreter);
     }
     var entry = Objects.requireNonNull(workflows.get(start.getType()));
     var routine = new Routine.Code(entry.start(new RunningFlow(interpreter), input));

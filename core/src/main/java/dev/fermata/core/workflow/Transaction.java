@@ -1,5 +1,8 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.core.tuple.Outlines;
+import dev.fermata.core.schema.Outline;
+import dev.fermata.core.schema.TakeOutline;
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.continuations.runtime.Step;
@@ -68,6 +71,32 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
     return Stream.concat(wanted, puts.stream().map(Delta::getChannel))
         .map(ChannelId::getKey)
         .toList();
+  }
+
+  /** Lets the takes that these outlines describe find their records in any spelling. */
+  Transaction readAs(List<TakeOutline> outlines) {
+    if (outlines.isEmpty()) {
+      return this;
+    }
+    var typed = new ArrayList<>(takes);
+    for (var each : outlines) {
+      each.getTakesList().forEach(i -> typed.set(i, readAs(takes.get(i), each.getOutline())));
+    }
+    return new Transaction(absent, typed, puts);
+  }
+
+  private static Want readAs(Want take, Outline outline) {
+    var fields = new TreeMap<String, Json>();
+    for (var condition : take.pattern().getConditionsList()) {
+      fields.put(condition.getPath(0), Json.parse(condition.getEqual()));
+    }
+    if (fields.isEmpty()) {
+      return take;
+    }
+    var normal = Outlines.normal(new Json.Fields(fields), outline);
+    var equal = Condition.newBuilder().setEqual(normal.canonical()).setOutline(outline);
+    return take.translated(
+        take.pattern().toBuilder().clearConditions().addConditions(equal).build());
   }
 
   Routine runOn(Interpreter interpreter) {

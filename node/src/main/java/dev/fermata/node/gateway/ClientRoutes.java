@@ -104,10 +104,10 @@ final class ClientRoutes {
     }
   }
 
-  private static ByteString transaction(ByteString body) {
+  private static ClientService.TransactionBody transaction(ByteString body) {
     var json = Json.parse(body);
     Triggers.checkLeftAlone(json);
-    return json.withScale();
+    return ClientService.TransactionBody.of(json);
   }
 
   static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {

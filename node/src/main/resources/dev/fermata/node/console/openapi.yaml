@@ -78,6 +78,18 @@ paths:
                   description: Tuples that must be there, and stay. As in a join, no copy serves two reads or takes.
                   type: array
                   items: { $ref: '#/components/schemas/Selection' }
+                outlines:
+                  description: >-
+                    The Java client adds these, so that a take finds its record in any spelling. Each names takes by their
+                    indexes, and describes the record's types as the message `Outline` in `space.proto` does. They may have
+                    16 KiB in all, are ignored until format 8 is on, and do not count when a repeat is compared.
+                  type: array
+                  items:
+                    type: object
+                    required: [takes, types]
+                    properties:
+                      takes: { type: array, items: { type: integer } }
+                      types: { type: array, items: { type: object, additionalProperties: true } }
                 absent:
                   description: No tuple may match any of these, which have no count.
                   type: array
