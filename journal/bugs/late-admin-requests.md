@@ -35,16 +35,18 @@ Remembered request ids lost: they know only requests that took effect, and not o
 - Once 256 names of triggers had been used, each claim of a new one dropped the same oldest stamp, so concurrent claims starved. Now 512 are kept, and the older half is dropped at once.
   A change of a trigger reads up to twice as many stamps.
 
+- The author found by reading that a migration could report a workflow as `refused`, while an earlier try that had got no answer passed the checks later, and moved it.
+  The home now records the stamp of a refusal before it is reported, and shuts out migrations up to that stamp. That costs a log entry for each refusal, so none is reported while the cluster is read-only.
+
 Their tests are in `LateRequestsTest` and `ClientTest`.
 
 ## What is left
 
-The first two, and the migration in the third, are known issue 102. `KnownLateRequestsTest` shows the first two. The migration was found by reading, and has no test.
+The first two are known issue 102. `KnownLateRequestsTest` shows them.
 
 - Until format 8 is on there are no stamps. Only the check of the connection helps then.
 - A plain HTTP request without a stamp still counts as new if the node reads it before it hears that the client has gone. Nothing in it shows its age.
 - All tries have one stamp, so a node's refusal of one does not shut out another. A plain HTTP client must draw the same conclusion as the Java client.
-  Likewise, if a migration's result for a workflow is `refused`, an earlier try that got no answer can still move it, should it pass the checks by then.
 - Founding, adding shards, the steps of a restore and `unsafe-trust-disk` carry none. No later request takes any of them back, so a late one has nothing to undo.
 
 ## Test

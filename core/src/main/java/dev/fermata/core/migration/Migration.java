@@ -201,7 +201,7 @@ final class Migration {
 
   private void onVerdict(Extracted found, ByteString program, MigrationVerdict verdict) {
     if (!verdict.getDifference().isEmpty()) {
-      release(found, () -> end(Kind.REFUSED, verdict.getDifference()));
+      refuse(found, verdict.getDifference());
     } else if (options.dryRun()) {
       end(Kind.MIGRATED, "");
     } else {
@@ -214,6 +214,26 @@ final class Migration {
               .setVerdict(verdict);
       ask(HomeRequest.newBuilder().setMigrate(migrate), response -> onApplied(program, response));
     }
+  }
+
+  /** Records the refusal first, since another try of this request may pass the check later. */
+  private void refuse(Extracted found, String difference) {
+    Runnable tell = () -> end(Kind.REFUSED, difference);
+    if (options.dryRun() || options.stamp().equals(Stamps.NONE)) {
+      release(found, tell);
+      return;
+    }
+    var program = found.getHistory().getStart().getProgram();
+    var refusal = Migrate.newBuilder().setWorkflow(id).setProgram(program).setRefused(true);
+    ask(
+        HomeRequest.newBuilder().setMigrate(refusal),
+        response -> {
+          if (response.hasStatus()) {
+            release(found.toBuilder().setStatus(response.getStatus()).build(), tell);
+          } else {
+            attempt(); // It has been migrated meanwhile, or has ended.
+          }
+        });
   }
 
   private void onApplied(ByteString program, HomeResponse response) {
@@ -247,7 +267,7 @@ final class Migration {
     Consumer<HomeResponse> answered =
         response -> {
           if (response.getRefusal() == HomeResponse.Refusal.OVERTAKEN) {
-            end(Kind.UNKNOWN, "It was paused or resumed after this request began.");
+            end(Kind.UNKNOWN, "It was paused, resumed or refused after this request began.");
           } else {
             then.accept(response);
           }

@@ -183,6 +183,25 @@ class LateRequestsTest {
     assertOvertaken(cluster.<Outcome<Status>>await(then -> client.pause("w", late, then)));
   }
 
+  /** A try that allows repeats stands for one that passes the checks by the time it arrives. */
+  @Test
+  void norIsItMigratedAfterARefusal() {
+    assertDone(deploy(Program.pack(List.of(ShortNap.class)), stamp()));
+    var input = ByteString.copyFromUtf8("{}");
+    cluster.<Status>done(then -> cluster.lane().clientService().start("w", "nap", input, "", then));
+    cluster.scheduler().runFor(1_000);
+    assertDone(deploy(Program.pack(List.of(LongNap.class)), stamp()));
+    var earlier = stamp();
+    var shared = stamp();
+    assertThat(migrate(shared)).isEqualTo(MigrationResult.Kind.REFUSED);
+    assertThat(migrate(shared)).isEqualTo(MigrationResult.Kind.REFUSED);
+    cluster.failOver();
+
+    assertThat(migrate(shared, true)).isEqualTo(MigrationResult.Kind.UNKNOWN);
+    assertThat(migrate(earlier, true)).isEqualTo(MigrationResult.Kind.UNKNOWN);
+    assertThat(migrate(stamp(), true)).isEqualTo(MigrationResult.Kind.MIGRATED);
+  }
+
   @Test
   void aStampFromTheFutureIsRefused() {
     var future = stamp().toBuilder().setTerm(Long.MAX_VALUE).build();
@@ -207,7 +226,11 @@ class LateRequestsTest {
   }
 
   private MigrationResult.Kind migrate(Position stamp) {
-    var options = new Migrator.Options(false, false, stamp);
+    return migrate(stamp, false);
+  }
+
+  private MigrationResult.Kind migrate(Position stamp, boolean allowRepeats) {
+    var options = new Migrator.Options(false, allowRepeats, stamp);
     List<MigrationResult> results =
         cluster.done(then -> cluster.lane().migrator().migrate(List.of("w"), options, then));
     return results.getFirst().kind();

@@ -105,7 +105,7 @@ public final class Home {
       case RESUME -> edit(command.getResume(), command, WorkflowState::resume);
       case MIGRATE ->
           fenced(
-              command.getMigrate().getWorkflow(), command, w -> migrate(w, command.getMigrate()));
+              command.getMigrate().getWorkflow(), command, w -> migrate(w, command));
       case EXPIRE -> change(command.getExpire(), this::expire);
       case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
       case RESOLVE_CALLS ->
@@ -264,6 +264,9 @@ public final class Home {
                 ? refusal(Refusal.NO_UNDELIVERED_CALL)
                 : statusOf(workflow);
           }
+          if (advancesAMigration(command) && workflow.isMigrationRefused(stamp)) {
+            return refusal(Refusal.OVERTAKEN);
+          }
           boolean records = !command.getStamp().getStep() && !workflow.isFinished();
           var response = change.apply(workflow);
           if (records || response.getMigrated()) {
@@ -271,6 +274,12 @@ public final class Home {
           }
           return response;
         });
+  }
+
+  private static boolean advancesAMigration(HomeCommand command) {
+    return command.hasMigrate()
+        ? !command.getMigrate().getRefused()
+        : command.hasPause() && command.getStamp().getStep();
   }
 
   private HomeResponse change(String id, Function<WorkflowState, HomeResponse> change) {
@@ -369,7 +378,13 @@ public final class Home {
         : refusal(Refusal.NO_UNDELIVERED_CALL);
   }
 
-  private HomeResponse migrate(WorkflowState workflow, Migrate migrate) {
+  private HomeResponse migrate(WorkflowState workflow, HomeCommand command) {
+    var migrate = command.getMigrate();
+    if (migrate.getRefused()) {
+      return workflow.refuseMigrations(migrate.getProgram(), command.getStamp().getPosition())
+          ? statusOf(workflow)
+          : NOTHING;
+    }
     boolean migrated = workflow.migrate(migrate, time);
     if (migrated) {
       listener.migrated(workflow);

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.state;
 
+import dev.fermata.core.tuple.SerialOrder;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -579,6 +580,20 @@ public final class WorkflowState {
 
   public void setStamp(Position stamp, ByteString commandDigest, boolean inVain) {
     record.setStamp(stamp).setStampedCommand(commandDigest).setStampedInVain(inVain);
+  }
+
+  /** Shuts out migrations up to this stamp. Returns false if it no longer runs this program. */
+  public boolean refuseMigrations(ByteString program, Position stamp) {
+    if (hasEnded() || !start().getProgram().equals(program)) {
+      return false;
+    }
+    record.setMigrationRefused(SerialOrder.later(record.getMigrationRefused(), stamp));
+    return true;
+  }
+
+  public boolean isMigrationRefused(Position stamp) {
+    return record.hasMigrationRefused()
+        && !SerialOrder.isBefore(record.getMigrationRefused(), stamp);
   }
 
   public void childrenStarted() {
