@@ -17,10 +17,22 @@ So does a small one while a quarter of the heap is taken by answers that are not
 
 Limiting the calls in flight by their largest possible answers was not chosen. It would allow a few thousand, also where every answer is tiny.
 
+## Once calls
+
+A once call is promised to be `lost` only if its connection or its sender is. A second reader found that the fix dropped answers which cannot be had again, with no fault.
+
+A once call now reserves room for its answer's beginning when it is sent, from an eighth of the heap. That is 4,000 calls over HTTP/2 for each GB, or 1,600 over HTTP/1.1.
+Further ones go over *narrow* connections, whose stream window or read size is 2 KiB. There an answer takes the usual room if there is plenty, and otherwise waits at the gate.
+So nothing changes on the wire until that share is spent, and no call waits to be sent.
+
+`HttpCallTransportTest.answersToOnceCallsWaitInstead` failed before that. It costs up to an eighth of the heap more, and one more round trip for an answer of over 2 KiB on a narrow connection.
+
 ## What is left
 
-A once call is promised to be `lost` only if its connection or its sender is. Here the node drops an answer that cannot be had again, with no fault. A second reader found that, and `KnownAnswerBugsTest` shows it.
-The limit on calls in flight would avoid it, and was not tried.
+The answers to keyed calls are still dropped, and asked for again (`KnownAnswerBugsTest`). They could wait in the same way, at the price of a reservation for every call.
+
+Over HTTP/1.1 more than the reserved or narrow amount can still come unasked: TLS gives whole records of 16 KiB, and Netty reads all that a closed socket holds.
+That excess is charged as before, and the answer is dropped if the quarter is full. Reading it later would need a TLS handler and a transport of our own.
 
 ## Test
 
@@ -28,5 +40,5 @@ The limit on calls in flight would avoid it, and was not tried.
 
 ## Cost
 
-In such a flood keyed calls are sent again, and once calls are `lost`, as they were with the node. That begins at 8,000 waiting answers for each GB of heap, which a node may have survived before.
+In such a flood keyed calls are sent again. That begins at 8,000 waiting answers for each GB of heap, which a node may have survived before.
 Unlogged answers for a home that is down count until it is back. No format or protocol changed.

@@ -120,7 +120,8 @@ public final class ClientSession extends Http2FrameAdapter {
     widen(stream, STREAM_WINDOW_BYTES - firstBytes);
   }
 
-  private void widen(Stream stream, int bytes) {
+  /** Lets the server send so much more of a body. */
+  public void widen(Stream stream, int bytes) {
     if (bytes > 0 && firstBytes < STREAM_WINDOW_BYTES && isOpen(stream) && !stream.receivedAll) {
       frames.widenWindow(stream.id, bytes);
     }

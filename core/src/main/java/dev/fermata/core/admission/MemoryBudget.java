@@ -33,6 +33,8 @@ public final class MemoryBudget {
     WOKEN_WORKFLOWS(32),
     /** The beginnings of answers, until they are whole or may be read on. */
     BEGUN_ANSWERS(4),
+    /** Room for the beginnings of answers to once calls, from when those are sent. */
+    RESERVED_ANSWERS(8),
     /** Large answers that services are sending. Each is charged as the largest possible. */
     ANSWERS_BEING_READ(64),
     /** Answers that are on their way to their homes' logs. */

@@ -18,6 +18,10 @@ import java.util.Set;
  * its answers holds up no other. An answer that stalls while others of its service wait is given
  * up, as if its connection had broken. So is one whose beginning finds no room, since a service
  * cannot be kept from sending that.
+ *
+ * <p>The answer to a once call cannot be had again, so room for its beginning is reserved before it
+ * is sent. If there is none, it goes over a <i>narrow</i> connection, on which an answer waits after
+ * {@link #UNCHARGED_BYTES}.
  */
 final class AnswerGate {
   /** This much of each answer is read without asking. */
@@ -25,6 +29,12 @@ final class AnswerGate {
 
   /** This much of each answer is not even charged. */
   static final int UNCHARGED_BYTES = 2 << 10;
+
+  /** How much of an answer an HTTP/2 service may send unasked. */
+  static final int STREAM_BYTES = 2 * FREE_BYTES;
+
+  /** The same for HTTP/1.1, where one more read of the socket may come on top. */
+  static final int SOCKET_BYTES = FREE_BYTES + (64 << 10);
 
   /** Other lanes and the homes give memory back without telling. */
   private static final long POLL_MILLIS = 5;
@@ -51,6 +61,7 @@ final class AnswerGate {
   private final MemoryBudget budget;
   private final MemoryBudget.Account beingRead;
   private final MemoryBudget.Account unlogged;
+  private final MemoryBudget.Account reserved;
   private final Map<String, Service> services = new HashMap<>();
   private boolean pollIsDue;
 
@@ -59,6 +70,24 @@ final class AnswerGate {
     this.budget = budget;
     this.beingRead = budget.open(MemoryBudget.Use.ANSWERS_BEING_READ);
     this.unlogged = budget.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
+    this.reserved = budget.open(MemoryBudget.Use.RESERVED_ANSWERS);
+  }
+
+  /** Reserves room for the beginning of an answer, or returns false. */
+  boolean reserve(int bytes) {
+    boolean hasRoom = !reserved.isSpent() && mayPass();
+    reserved.add(hasRoom ? bytes : 0);
+    return hasRoom;
+  }
+
+  void release(int reservedBytes) {
+    reserved.add(-reservedBytes);
+  }
+
+  /** Charges a usual beginning for an answer on a narrow connection, if there is ample room. */
+  boolean mayWiden(PendingCall call) {
+    var use = MemoryBudget.Use.BEGUN_ANSWERS;
+    return budget.used(use) < budget.share(use) / 2 && mayPass() && mayHold(call, STREAM_BYTES);
   }
 
   /** Charges an answer that has grown to this size, or returns false if it has no room. */

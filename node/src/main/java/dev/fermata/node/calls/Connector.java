@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import io.netty.channel.FixedRecvByteBufAllocator;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
 
@@ -58,6 +59,7 @@ final class Connector {
   private final LaneLoop loop;
   private final AddressResolver<InetSocketAddress> resolver;
   private final Bootstrap bootstrap;
+  private final boolean narrow;
   private @Nullable CompletableFuture<Trust> trust;
 
   Connector(LaneLoop loop) {
@@ -65,6 +67,16 @@ final class Connector {
   }
 
   Connector(LaneLoop loop, AddressResolver<InetSocketAddress> resolver) {
+    this(loop, resolver, false);
+  }
+
+  /** On its connections only very little of an answer comes before {@link AnswerGate} agrees. */
+  static Connector narrow(LaneLoop loop) {
+    return new Connector(loop, Netty.resolver(loop.thread()), true);
+  }
+
+  private Connector(LaneLoop loop, AddressResolver<InetSocketAddress> resolver, boolean narrow) {
+    this.narrow = narrow;
     this.loop = loop;
     this.resolver = resolver;
     this.bootstrap =
@@ -79,6 +91,10 @@ final class Connector {
     if (Netty.usesEpoll(loop.thread())) {
       bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, SendTimeout.UNACKNOWLEDGED_MILLIS);
     }
+  }
+
+  boolean isNarrow() {
+    return narrow;
   }
 
   void dial(Target target, Listener listener) {
@@ -120,7 +136,12 @@ final class Connector {
       Target target,
       @Nullable SslContext tls,
       Listener listener) {
-    var attempt = bootstrap.connect(addresses.getFirst());
+    var dialler = bootstrap;
+    if (narrow && !target.multiplexed()) {
+      var smallReads = new FixedRecvByteBufAllocator(AnswerGate.UNCHARGED_BYTES);
+      dialler = bootstrap.clone().option(ChannelOption.RECVBUF_ALLOCATOR, smallReads);
+    }
+    var attempt = dialler.connect(addresses.getFirst());
     var _ =
         attempt.addListener(
             done -> {

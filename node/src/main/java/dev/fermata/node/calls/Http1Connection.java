@@ -117,10 +117,12 @@ final class Http1Connection extends ServiceConnection {
       current.answered();
       channel.config().setAutoRead(true);
       restartIdleTimeout(idleMillis);
-    } else if (current.needsRoom()) {
+    } else {
+      var _ = current.widen();
+      if (current.needsRoom()) {
       channel.config().setAutoRead(false);
       current.awaitRoom(() -> channel.config().setAutoRead(true));
-    }
+    }}
   }
 
   /** Reads from the response how long the server will keep the connection open. */

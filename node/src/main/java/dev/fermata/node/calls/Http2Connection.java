@@ -31,7 +31,7 @@ final class Http2Connection extends ServiceConnection {
   /** True if a call timed out with no response to any call meanwhile. The server may be gone. */
   private boolean silent;
 
-  Http2Connection(Channel channel, LaneLoop loop, Owner owner, StreamLimit streamLimit) {
+  Http2Connection(Channel channel, LaneLoop loop, Owner owner, StreamLimit streamLimit, boolean narrow) {
     super(channel, loop, owner);
     this.streamLimit = streamLimit;
     // No call is sent before the server's stream limit is known: a call beyond it would be lost.
@@ -39,7 +39,7 @@ final class Http2Connection extends ServiceConnection {
         new ClientSession(
             writeBuffer,
             RequestHeaders::isUnindexed,
-            2 * AnswerGate.FREE_BYTES,
+            narrow ? AnswerGate.UNCHARGED_BYTES : AnswerGate.STREAM_BYTES,
             this::heardFromServer);
   }
 
@@ -149,7 +149,12 @@ final class Http2Connection extends ServiceConnection {
     protected void add(ByteBuf chunk) {
       if (!pendingCall.take(chunk)) {
         cancel();
-      } else if (pendingCall.needsRoom()) {
+        return;
+      }
+      if (pendingCall.widen()) {
+        session.widen(this, AnswerGate.STREAM_BYTES - AnswerGate.UNCHARGED_BYTES);
+      }
+      if (pendingCall.needsRoom()) {
         pendingCall.awaitRoom(() -> session.readOn(this));
       }
     }

@@ -16,15 +16,16 @@ import org.jspecify.annotations.Nullable;
 public final class HttpCallTransport implements CallTransport {
   private static final long SWEEP_MILLIS = 250;
 
-  private record Service(String name, String baseUrl) {}
+  private record Service(String name, String baseUrl, boolean narrow) {}
 
   /** A pool's key: the origin, and the service's name, which is empty for a shared pool. */
-  private record Owner(Target origin, String service) {}
+  private record Owner(Target origin, String service, boolean narrow) {}
 
   private record Route(
       RequestHeaders requestHeaders, ConnectionPool pool, @Nullable OAuthClient client) {}
 
   private final Connector connector;
+  private final Connector narrowConnector;
   private final LaneLoop loop;
   private final ServiceHeaders headers;
   private final int maxSockets;
@@ -47,6 +48,7 @@ public final class HttpCallTransport implements CallTransport {
       LaneLoop loop, ServiceHeaders headers, int maxSockets, MemoryBudget memory) {
     this.gate = new AnswerGate(loop, memory);
     this.connector = new Connector(loop);
+    this.narrowConnector = Connector.narrow(loop);
     this.loop = loop;
     this.headers = headers;
     this.maxSockets = maxSockets;
@@ -66,16 +68,14 @@ public final class HttpCallTransport implements CallTransport {
     long decidedAt = loop.millis();
     Route route;
     try {
-      route = routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::routeTo);
+      route = routeOf(post, false);
     } catch (IllegalArgumentException badUrl) {
       loop.soon(() -> then.accept(new Broken(String.valueOf(badUrl.getMessage()), true)));
       return;
     }
     var client = route.client();
     if (client == null) {
-      route
-          .pool()
-          .send(new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
+      dispatch(route, new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
       return;
     }
     var source =
@@ -86,8 +86,7 @@ public final class HttpCallTransport implements CallTransport {
     source.authorize(
         token -> {
           // The pool may have been closed as idle while the token was being fetched.
-          var open =
-              routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::routeTo);
+          var open = routeOf(post, false);
           var pendingCall =
               new PendingCall(
                   post,
@@ -98,14 +97,33 @@ public final class HttpCallTransport implements CallTransport {
                   gate,
                   result -> source.observe(token, result, then));
           pendingCall.accessToken = token;
-          open.pool().send(pendingCall);
+          dispatch(open, pendingCall);
         },
         why -> loop.soon(() -> then.accept(new Broken("no access token: " + why, true))));
   }
 
+  /** A once call reserves room for its answer, or else goes over a narrow connection. */
+  private void dispatch(Route route, PendingCall call) {
+    if (call.post.once()) {
+      boolean multiplexed = route.requestHeaders().target.multiplexed();
+      int bytes = multiplexed ? AnswerGate.STREAM_BYTES : AnswerGate.SOCKET_BYTES;
+      if (!gate.reserve(bytes)) {
+        call.setNarrow();
+        routeOf(call.post, true).pool().send(call);
+        return;
+      }
+      call.setReserved(bytes);
+    }
+    route.pool().send(call);
+  }
+
+  private Route routeOf(Post post, boolean narrow) {
+    return routes.computeIfAbsent(new Service(post.service(), post.baseUrl(), narrow), this::routeTo);
+  }
+
   private void askForToken(Post post, Consumer<Result> then) {
     var target = Target.parse(post.baseUrl());
-    var pool = pools.computeIfAbsent(new Owner(target.origin(), ""), this::open);
+    var pool = pools.computeIfAbsent(new Owner(target.origin(), "", false), this::open);
     pool.send(
         new PendingCall(
             post, false, loop.millis(), new RequestHeaders(target, List.of()), loop, gate, then));
@@ -113,14 +131,14 @@ public final class HttpCallTransport implements CallTransport {
 
   private Route routeTo(Service service) {
     var target = Target.parse(service.baseUrl());
-    var owner = new Owner(target.origin(), target.multiplexed() ? "" : service.name());
+    var owner = new Owner(target.origin(), target.multiplexed() ? "" : service.name(), service.narrow());
     var pool = pools.computeIfAbsent(owner, this::open);
     return new Route(
         new RequestHeaders(target, headers.of(target)), pool, headers.clientOf(target));
   }
 
   private ConnectionPool open(Owner owner) {
-    var pool = new ConnectionPool(owner.origin(), connector, loop, this::spareSockets);
+    var pool = new ConnectionPool(owner.origin(), owner.narrow() ? narrowConnector : connector, loop, this::spareSockets);
     sweepLater(owner, pool);
     return pool;
   }

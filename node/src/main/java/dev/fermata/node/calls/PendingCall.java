@@ -66,6 +66,11 @@ final class PendingCall {
   private boolean knownToGate;
   private boolean atGate;
   private int silentPolls;
+  private int reservedBytes;
+  private boolean narrow;
+
+  /** Up to this size the answer needs no further charge. */
+  private int coveredBytes = AnswerGate.UNCHARGED_BYTES;
 
   /** Timeouts count from {@code decidedAtMillis}, when the core asked for the call to be sent. */
   PendingCall(
@@ -88,6 +93,18 @@ final class PendingCall {
         repeat || post.perishable() ? decidedAtMillis + FRESH_MILLIS : Long.MAX_VALUE;
   }
 
+  /** Takes over a reservation at the gate, until the call is over. */
+  void setReserved(int bytes) {
+    reservedBytes = bytes;
+    coveredBytes = bytes;
+  }
+
+  /** The call goes over a narrow connection, where one more small read may come before it waits. */
+  void setNarrow() {
+    narrow = true;
+    coveredBytes = 2 * AnswerGate.UNCHARGED_BYTES;
+  }
+
   boolean isHead() {
     return post.method().equals("HEAD");
   }
@@ -106,7 +123,7 @@ final class PendingCall {
       finish(new Responded(status, answer, headers, true, false));
       return false;
     }
-    if (bytes > AnswerGate.UNCHARGED_BYTES && !over) {
+    if (bytes > coveredBytes && !over) {
       knownToGate = true;
       if (!gate.mayHold(this, bytes)) {
         fail(NO_MEMORY);
@@ -122,7 +139,21 @@ final class PendingCall {
 
   /** Whether the answer has just grown so large that the rest must {@link #awaitRoom}. */
   boolean needsRoom() {
-    return !atGate && !over && answer.size() > AnswerGate.FREE_BYTES;
+    int free = narrow ? AnswerGate.UNCHARGED_BYTES - 1 : AnswerGate.FREE_BYTES;
+    return !atGate && !over && answer.size() > free;
+  }
+
+  /** Lets an answer on a narrow connection go on like any other, if it needs and finds room. */
+  boolean widen() {
+    if (!narrow || !needsRoom()) {
+      return false;
+    }
+    knownToGate = true;
+    if (answer.size() <= AnswerGate.STREAM_BYTES && gate.mayWiden(this)) {
+      narrow = false;
+      coveredBytes = AnswerGate.STREAM_BYTES;
+    }
+    return !narrow;
   }
 
   /**
@@ -134,6 +165,7 @@ final class PendingCall {
 
   void awaitRoom(Runnable readOn) {
     atGate = true;
+    knownToGate = true;
     gate.enter(
         this,
         () -> {
@@ -185,10 +217,13 @@ final class PendingCall {
   }
 
   void answered() {
-    if (knownToGate && !atGate && !gate.mayPass()) {
-      fail(NO_MEMORY);
+    var whole = new Responded(status, answer, headers);
+    if (over || !knownToGate || atGate || gate.mayPass()) {
+      finish(whole);
+    } else if (post.once()) {
+      awaitRoom(() -> finish(whole));
     } else {
-      finish(new Responded(status, answer, headers));
+      fail(NO_MEMORY);
     }
   }
 
@@ -229,6 +264,9 @@ final class PendingCall {
       loop.soon(
           () -> {
             then.accept(result);
+            if (reservedBytes > 0) {
+              gate.release(reservedBytes);
+            }
             if (knownToGate) {
               gate.leave(this);
             }

@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,6 +80,7 @@ class HttpCallTransportTest {
       case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
       case "huge" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES + 1]));
       case "medium" -> response.end(Buffer.buffer(new byte[AnswerGate.FREE_BYTES]));
+      case "exact" -> response.end(Buffer.buffer(new byte[AnswerGate.UNCHARGED_BYTES]));
       case "large" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES]));
       case "stall" -> response.setChunked(true).write(Buffer.buffer(new byte[100_000]));
       case "trickle" -> {
@@ -193,6 +195,52 @@ class HttpCallTransportTest {
     unlogged.add(HEAP_BYTES / 8);
     assertThat(call(scheme, "medium")).isInstanceOf(Broken.class);
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+  }
+
+  /** The budget has room for few beginnings, and for no answer on its way to the log. */
+  @ParameterizedTest
+  @CsvSource({"http, medium", "http, large", "h2c, medium", "h2c, large", "h2c, exact"})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void answersToOnceCallsWaitInstead(String scheme, String operation) throws InterruptedException {
+    var small = new MemoryBudget(1 << 20);
+    var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 1_000, small);
+    var unlogged = small.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
+    var http = HttpOptions.getDefaultInstance();
+    var post = new Post("service", url(scheme), operation, "w", "k", "t", "", BODY, 0, http, false, true);
+    var results = new LinkedBlockingQueue<Result>();
+    int calls = 60;
+    loop.execute(
+        () -> {
+          IntStream.range(0, calls).forEach(_ -> transport.send(post, results::add));
+          unlogged.add(1 << 20);
+        });
+    while (seen.size() < calls) {
+      Thread.sleep(10);
+    }
+    Thread.sleep(300); // Lets the answers come, which would be dropped.
+
+    loop.execute(unlogged::close);
+    for (int i = 0; i < calls; i++) {
+      assertThat(results.take()).isInstanceOf(Responded.class);
+    }
+    var left = new CompletableFuture<Long>();
+    loop.execute(() -> left.complete(Stream.of(MemoryBudget.Use.values()).mapToLong(small::used).sum()));
+    assertThat(left.join()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void aNarrowConnectionGivesWholeAnswersOfAnySize(String scheme) {
+    memory.open(MemoryBudget.Use.RESERVED_ANSWERS).add(HEAP_BYTES);
+    var http = HttpOptions.getDefaultInstance();
+    for (int size : new int[] {0, 2_047, 2_048, 2_049, 16_385, 32_768, 32_769, 900_000}) {
+      var body = ByteString.copyFromUtf8("x".repeat(size));
+      var post = new Post("service", url(scheme), "echo", "w", "k", "t", "", body, 0, http, false, true);
+      var result = new CompletableFuture<Result>();
+      loop.execute(() -> outside.send(post, result::complete));
+
+      assertThat(result.join()).isEqualTo(new Responded(200, body));
+    }
   }
 
   private static Result next(BlockingQueue<Result> results) {

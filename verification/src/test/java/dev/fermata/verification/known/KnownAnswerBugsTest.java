@@ -23,7 +23,7 @@ class KnownAnswerBugsTest {
 
   @Test
   @KnownBug(number = 98, failsWith = "an answer that the service has sent")
-  void anAnswerIsNotDroppedForWantOfMemory() throws Exception {
+  void theAnswerToAKeyedCallIsNotDroppedForWantOfMemory() throws Exception {
     var service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     service.createContext(
         "/",
