@@ -30,7 +30,7 @@ The same tester lost small calls to a service with a listen queue of 5. Linux th
 
 A once call that is the first on a plain HTTP/1.1 connection now waits up to two minutes for its bytes to be acknowledged. From Linux 6.15 on they are sent again every second meanwhile.
 A keyed call keeps the 10 s, so that it does not arrive after its repeat. TLS and HTTP/2 hear from the server before they send a call.
-`FullListenQueueTest` failed before that. The cost: if the link breaks just after the handshake, the call is `lost` after two minutes and not 10 s, or arrives that late.
+`SilentServicesTest` failed before that. The cost: if the link breaks just after the handshake, the call is `lost` after two minutes and not 10 s, or arrives that late.
 
 What is left: the service's kernel forgets such a connection after a minute or two. And it may accept the connection a second before the request comes again, or longer on an older kernel.
 The tester's service hangs up after one second of silence. Of 50 calls it lost 2 with the longer timeout alone, and 1 and 0 with both changes, where it had lost 3. Without that limit it lost none.

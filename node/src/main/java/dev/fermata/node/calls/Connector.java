@@ -37,6 +37,11 @@ final class Connector {
 
   private static final int PROBES = 4;
 
+  /** An HTTP/1.1 connection holds up only its own call, so that may outlast a cut of two minutes. */
+  private static final int SERIAL_PROBE_SECONDS = 15;
+
+  private static final int SERIAL_PROBES = 7;
+
   /** Receives the result of one connection attempt, on the lane's thread. */
   interface Listener {
     /** A secure server that was offered HTTP/2 may have chosen HTTP/1.1. */
@@ -178,14 +183,9 @@ final class Connector {
     if (channel.isActive()) {
       channel.pipeline().remove(CloseOnFailure.class);
       if (channel instanceof EpollSocketChannel socket) {
-        channel.pipeline().addFirst(new SendTimeout(socket));
-        if (multiplexed) {
-          socket
-              .config()
-              .setTcpKeepIdle(PROBE_SECONDS)
-              .setTcpKeepIntvl(PROBE_SECONDS)
-              .setTcpKeepCnt(PROBES);
-        }
+        channel.pipeline().addFirst(new SendTimeout(socket, multiplexed));
+        int seconds = multiplexed ? PROBE_SECONDS : SERIAL_PROBE_SECONDS;
+        socket.config().setTcpKeepIdle(seconds).setTcpKeepIntvl(seconds).setTcpKeepCnt(multiplexed ? PROBES : SERIAL_PROBES);
       }
       listener.connected(channel, multiplexed);
     } else {

@@ -1,5 +1,10 @@
 package dev.fermata.node.calls;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.service.Retries;
+import com.google.protobuf.ByteString;
 import dev.fermata.http.ClientSession;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
@@ -23,10 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class Http1Connection extends ServiceConnection {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,6})");
+  private static final Pattern JSON_OR_NONE = Pattern.compile("(?i)([^;]*[/+]json\\s*(;.*)?)?");
 
   private final Channel channel;
+  private final boolean secure;
   private @Nullable PendingCall pendingCall;
   private int status;
+
+  /** The response, if only the end of the connection ends its body. */
+  private @Nullable HttpResponse unframed;
+
   private long idleMillis = -1;
   private boolean spent;
   private final @Nullable SendTimeout sendTimeout;
@@ -38,7 +49,8 @@ final class Http1Connection extends ServiceConnection {
     super(channel, loop, owner);
     this.channel = channel;
     this.sendTimeout = channel.pipeline().get(SendTimeout.class);
-    this.accepted = channel.pipeline().get(SslHandler.class) != null;
+    this.secure = channel.pipeline().get(SslHandler.class) != null;
+    this.accepted = secure;
   }
 
   @Override
@@ -106,12 +118,15 @@ final class Http1Connection extends ServiceConnection {
       status = response.status().code();
       current.begin(status, response.headers());
       readKeepAlive(response);
+      unframed = secure && !current.isHead() && !isFramed(response) ? response : null;
     }
     if (HttpStatusClass.INFORMATIONAL.contains(status)) {
       return;
     }
     if (part instanceof HttpContent more && !current.take(more.content())) {
       breakOff("the answer was too large");
+    } else if (part instanceof LastHttpContent && mayBeCut(current.body())) {
+      breakOff("its answer has no length, and TLS ended without close_notify");
     } else if (part instanceof LastHttpContent) {
       pendingCall = null;
       current.answered();
@@ -123,6 +138,34 @@ final class Http1Connection extends ServiceConnection {
       channel.config().setAutoRead(false);
       current.awaitRoom(() -> channel.config().setAutoRead(true));
     }}
+  }
+
+  private static boolean isFramed(HttpResponse response) {
+    return HttpUtil.isContentLengthSet(response) || HttpUtil.isTransferEncodingChunked(response);
+  }
+
+  /**
+   * Over TLS a body without a length is whole only with a {@code close_notify} (RFC 9112, 9.8). Some
+   * servers never send one, so it is not asked of a refusal, a bare status or a whole JSON document.
+   */
+  private boolean mayBeCut(ByteString body) {
+    if (unframed == null || isCloseNotified() || !Retries.isSuccess(status)) {
+      return false;
+    }
+    if (body.isEmpty()) {
+      return status == HttpResponseStatus.OK.code();
+    }
+    var type = unframed.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+    return !JSON_OR_NONE.matcher(type).matches() || !isDocument(body);
+  }
+
+  private static boolean isDocument(ByteString body) {
+    try {
+      var json = Json.parse(body);
+      return json instanceof Json.Fields || json instanceof Json.Items;
+    } catch (Json.Malformed _) {
+      return false;
+    }
   }
 
   /** Reads from the response how long the server will keep the connection open. */

@@ -105,6 +105,11 @@ final class PendingCall {
     coveredBytes = 2 * AnswerGate.UNCHARGED_BYTES;
   }
 
+  /** As much of the answer as has come. */
+  ByteString body() {
+    return answer;
+  }
+
   boolean isHead() {
     return post.method().equals("HEAD");
   }

@@ -37,12 +37,14 @@ final class SendTimeout extends ChannelOutboundHandlerAdapter {
   private static final int CHECK_MILLIS = 2_000;
 
   private final EpollSocketChannel socket;
+  private final boolean multiplexed;
   private boolean watching;
   private int timeoutMillis = UNACKNOWLEDGED_MILLIS;
   private boolean awaitsAcceptance;
 
-  SendTimeout(EpollSocketChannel socket) {
+  SendTimeout(EpollSocketChannel socket, boolean multiplexed) {
     this.socket = socket;
+    this.multiplexed = multiplexed;
   }
 
   /** Whether to wait long for the service's machine to acknowledge the next request. */
@@ -81,7 +83,9 @@ final class SendTimeout extends ChannelOutboundHandlerAdapter {
     // With a full window TCP sends only probes, and counts those that are unanswered.
     boolean isBusy = tcp.unacked() == 0 && tcp.backoff() > 0 && tcp.probes() <= 1;
     awaitsAcceptance &= tcp.unacked() > 0;
-    int wanted = isBusy ? 0 : awaitsAcceptance ? UNACCEPTED_MILLIS : UNACKNOWLEDGED_MILLIS;
+    // The timeout would also cut the keepalive probes short. After a flush, a check restores it.
+    boolean onlyWaits = !multiplexed && tcp.unacked() == 0 && tcp.backoff() == 0;
+    int wanted = isBusy || onlyWaits ? 0 : awaitsAcceptance ? UNACCEPTED_MILLIS : UNACKNOWLEDGED_MILLIS;
     if (wanted != timeoutMillis) {
       if (wanted == UNACCEPTED_MILLIS || timeoutMillis == UNACCEPTED_MILLIS) {
         limitBackoff(awaitsAcceptance ? LEAST_MAX_BACKOFF_MILLIS : USUAL_MAX_BACKOFF_MILLIS);

@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import dev.fermata.http.WriteBuffer;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
@@ -33,6 +34,7 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   final Owner owner;
   private final LaneLoop loop;
   private long idleDeadlineMillis;
+  private boolean closeNotified;
 
   ServiceConnection(Channel channel, LaneLoop loop, Owner owner) {
     this.writeBuffer = new WriteBuffer(channel, loop);
@@ -68,6 +70,20 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
 
   final void changed() {
     owner.changed(this);
+  }
+
+  /** Whether the server has said in TLS that it sends no more. */
+  final boolean isCloseNotified() {
+    return closeNotified;
+  }
+
+  /** A server that has ended TLS may keep its socket open until this end has done so too. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslCloseCompletionEvent close && close.isSuccess()) {
+      closeNotified = true;
+      writeBuffer.hangUp();
+    }
   }
 
   @Override

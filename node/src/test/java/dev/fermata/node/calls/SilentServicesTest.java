@@ -1,5 +1,8 @@
 package dev.fermata.node.calls;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,9 +38,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A service's listen queue fills between the node's handshakes and their requests. */
+/** Calls over HTTP/1.1 whose packets get no reply for a while. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class FullListenQueueTest {
+class SilentServicesTest {
   @ChannelHandler.Sharable
   private static final class Answering extends SimpleChannelInboundHandler<Object> {
     @Override
@@ -57,6 +60,41 @@ class FullListenQueueTest {
     threads.close();
   }
 
+  /** The node's sockets drop all that comes, such as the reset that a dead machine never sends. */
+  @Test
+  void aForgottenConnectionIsNoticedAndOneThatWasCutForAWhileGoesOn() throws Exception {
+    assumeTrue(Netty.usesEpoll(loop.thread()));
+    var leastTimeToLive = new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
+    try (var listener = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      var target = Target.parse("http://127.0.0.1:" + listener.getLocalPort());
+      var toForget = dial(target);
+      var forgetting = listener.accept();
+      var toCut = dial(target);
+      try (var slow = listener.accept()) {
+        var forgotten = call(target, toForget, false);
+        var cut = call(target, toCut, true);
+        for (var socket : List.of(forgetting, slow)) {
+          assertThat(socket.getInputStream().read(new byte[4_096])).isPositive();
+          socket.getOutputStream().write("HTTP/1.1 204 OK\r\n".getBytes(ISO_8859_1));
+        }
+        Thread.sleep(1_000);
+        toCut.config().setOption(leastTimeToLive, 255);
+        toForget.config().setOption(leastTimeToLive, 255);
+        forgetting.setSoLinger(true, 0);
+        forgetting.close();
+        Thread.sleep(1_000);
+        toForget.config().setOption(leastTimeToLive, 0);
+
+        assertThatThrownBy(() -> cut.get(32, SECONDS)).isInstanceOf(TimeoutException.class);
+        toCut.config().setOption(leastTimeToLive, 0);
+        slow.getOutputStream().write("\r\n".getBytes(ISO_8859_1));
+        assertThat(cut.join()).isEqualTo(new Responded(204, ByteString.EMPTY));
+        assertThat(forgotten.get(30, SECONDS)).isInstanceOf(Broken.class);
+      }
+    }
+  }
+
+  /** The listen queue fills between the node's handshakes and their requests. */
   @Test
   void aOnceCallWaitsForRoomAndAKeyedOneIsGivenUp() throws Exception {
     assumeTrue(Netty.usesEpoll(loop.thread()));
