@@ -21,6 +21,9 @@ Each kind may have up to 256 runnable workflows in a full backlog. A healthy kin
 A workflow of the stuck type is refused even if it would need only healthy shards. Only running it shows which it needs, and by then it has been accepted.
 Accepting all, and leaving them on disk, was considered but not tried: it moves the end from the heap to the disk, and each pass over such a backlog runs every stuck workflow again.
 
+No design removes the end itself. A start is confirmed as durable before it runs, and which shards it needs may depend on an answer that comes later.
+So a healthy start and a stuck one can look the same, and a home that refuses neither fills its disk. What is left to try is only to move the end there.
+
 ## Test
 
 `MemoryBudgetTest.aBacklogOfCommitsForAShardThatIsDownRefusesNoBystanders` and `norDoesOneOfWorkflowsThatWaitToReadFromIt` failed before the fix.

@@ -1,7 +1,5 @@
 package dev.fermata.client;
 
-import dev.fermata.client.json.JsonValues;
-import java.util.function.Function;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.encode;
 
@@ -9,12 +7,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
 import dev.fermata.client.Snapshot.Row;
+import dev.fermata.client.json.JsonValues;
 import dev.fermata.client.json.Spellings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

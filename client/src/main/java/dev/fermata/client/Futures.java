@@ -37,7 +37,9 @@ final class Futures {
 
   /** Gives the first result, or the second if the first fails in this way. */
   static <T> CompletableFuture<T> orElse(
-      CompletableFuture<T> first, Predicate<Throwable> when, Supplier<CompletableFuture<T>> second) {
+      CompletableFuture<T> first,
+      Predicate<Throwable> when,
+      Supplier<CompletableFuture<T>> second) {
     var failsSo = first.handle((value, failure) -> failure != null && when.test(causeOf(failure)));
     CompletableFuture<T> result = then(failsSo, () -> failsSo.join() ? second.get() : first);
     whenDone(result, () -> first.cancel(true));

@@ -1,11 +1,11 @@
 package dev.fermata.client;
 
-import java.util.LinkedHashMap;
-import dev.fermata.client.json.OutlineWriter;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Channel;
+import dev.fermata.client.json.OutlineWriter;
 import dev.fermata.client.json.Spellings;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -34,8 +34,8 @@ public final class Transaction {
   }
 
   /**
-   * Adds a take of so many copies of one tuple, from a channel that a program declares. It
-   * finds any tuple that is read as an equal record, however that is spelled. A record that {@link
+   * Adds a take of so many copies of one tuple, from a channel that a program declares. It finds
+   * any tuple that is read as an equal record, however that is spelled. A record that {@link
    * Client#read(Channel)} has returned from there may take only the spelling that it was read from.
    */
   public <T extends Record> Transaction take(Channel<T> channel, T tuple, long count) {

@@ -1,19 +1,18 @@
 package dev.fermata.cli.contract;
 
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
-import dev.fermata.api.Omittable;
-import com.fasterxml.jackson.annotation.JsonAlias;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
+import dev.fermata.api.Omittable;
 import dev.fermata.client.Client;
 import dev.fermata.client.Query;
 import dev.fermata.client.Transaction;
-import dev.fermata.verification.known.KnownBug;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;

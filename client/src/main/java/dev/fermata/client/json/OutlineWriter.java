@@ -1,6 +1,5 @@
 package dev.fermata.client.json;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -25,7 +24,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -180,7 +179,8 @@ public final class OutlineWriter {
   private static ObjectNode addPart(ArrayNode parts, JsonNames names, String member) {
     var part = parts.addObject();
     var all = part.putArray("names").add(names.nameOf(member));
-    names.aliasesOf(member).stream().distinct()
+    names.aliasesOf(member).stream()
+        .distinct()
         .filter(alias -> !alias.equals(names.nameOf(member)))
         .forEach(all::add);
     return part;

@@ -1,7 +1,5 @@
 package dev.fermata.core.frontend;
 
-import dev.fermata.core.tuple.Json;
-import dev.fermata.core.schema.TakeOutline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -33,8 +31,10 @@ import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.TakeOutline;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Json;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
@@ -228,16 +228,13 @@ public final class ClientService {
         timings.longTimeoutMillis,
         then,
         clientRequest -> {
-          if (pending.hold(Priority.START, router.shardOf(id), body.input().size(), clientRequest)) {
+          if (pending.hold(
+              Priority.START, router.shardOf(id), body.input().size(), clientRequest)) {
             var start = startOf(id, Program.TRANSACTION, body.input());
             if (Formats.isOn(Formats.TAKE_OUTLINES, router.view())) {
               start.addAllTakeOutlines(body.outlines());
             }
-            submit(
-                clientRequest,
-                check,
-                start,
-                status -> awaitEnding(clientRequest, status));
+            submit(clientRequest, check, start, status -> awaitEnding(clientRequest, status));
           }
         });
   }

@@ -1,6 +1,5 @@
 package dev.fermata.core.frontend;
 
-import org.jspecify.annotations.Nullable;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.TakeOutline;
 import dev.fermata.core.tuple.Json;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the {@code outlines} of a transaction, which say how a typed client reads the tuples that

@@ -1,16 +1,16 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.core.tuple.Outlines;
-import dev.fermata.core.schema.Outline;
-import dev.fermata.core.schema.TakeOutline;
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.continuations.runtime.Step;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Outline;
+import dev.fermata.core.schema.TakeOutline;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Outlines;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
 import dev.fermata.core.workflow.binding.Encoding;

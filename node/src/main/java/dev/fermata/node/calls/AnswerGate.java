@@ -20,8 +20,8 @@ import java.util.Set;
  * cannot be kept from sending that.
  *
  * <p>The answer to a once call cannot be had again, so room for its beginning is reserved before it
- * is sent. If there is none, it goes over a <i>narrow</i> connection, on which an answer waits after
- * {@link #UNCHARGED_BYTES}.
+ * is sent. If there is none, it goes over a <i>narrow</i> connection, on which an answer waits
+ * after {@link #UNCHARGED_BYTES}.
  */
 final class AnswerGate {
   /** This much of each answer is read without asking. */

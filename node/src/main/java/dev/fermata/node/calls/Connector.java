@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import io.netty.channel.FixedRecvByteBufAllocator;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
 
@@ -12,6 +11,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -37,7 +37,9 @@ final class Connector {
 
   private static final int PROBES = 4;
 
-  /** An HTTP/1.1 connection holds up only its own call, so that may outlast a cut of two minutes. */
+  /**
+   * An HTTP/1.1 connection holds up only its own call, so that may outlast a cut of two minutes.
+   */
   private static final int SERIAL_PROBE_SECONDS = 15;
 
   private static final int SERIAL_PROBES = 7;
@@ -185,7 +187,11 @@ final class Connector {
       if (channel instanceof EpollSocketChannel socket) {
         channel.pipeline().addFirst(new SendTimeout(socket, multiplexed));
         int seconds = multiplexed ? PROBE_SECONDS : SERIAL_PROBE_SECONDS;
-        socket.config().setTcpKeepIdle(seconds).setTcpKeepIntvl(seconds).setTcpKeepCnt(multiplexed ? PROBES : SERIAL_PROBES);
+        socket
+            .config()
+            .setTcpKeepIdle(seconds)
+            .setTcpKeepIntvl(seconds)
+            .setTcpKeepCnt(multiplexed ? PROBES : SERIAL_PROBES);
       }
       listener.connected(channel, multiplexed);
     } else {

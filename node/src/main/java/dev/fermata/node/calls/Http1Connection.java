@@ -1,20 +1,20 @@
 package dev.fermata.node.calls;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import dev.fermata.core.tuple.Json;
-import dev.fermata.core.service.Retries;
 import com.google.protobuf.ByteString;
+import dev.fermata.core.service.Retries;
+import dev.fermata.core.tuple.Json;
 import dev.fermata.http.ClientSession;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -135,9 +135,10 @@ final class Http1Connection extends ServiceConnection {
     } else {
       var _ = current.widen();
       if (current.needsRoom()) {
-      channel.config().setAutoRead(false);
-      current.awaitRoom(() -> channel.config().setAutoRead(true));
-    }}
+        channel.config().setAutoRead(false);
+        current.awaitRoom(() -> channel.config().setAutoRead(true));
+      }
+    }
   }
 
   private static boolean isFramed(HttpResponse response) {
@@ -145,8 +146,9 @@ final class Http1Connection extends ServiceConnection {
   }
 
   /**
-   * Over TLS a body without a length is whole only with a {@code close_notify} (RFC 9112, 9.8). Some
-   * servers never send one, so it is not asked of a refusal, a bare status or a whole JSON document.
+   * Over TLS a body without a length is whole only with a {@code close_notify} (RFC 9112, 9.8).
+   * Some servers never send one, so it is not asked of a refusal, a bare status or a whole JSON
+   * document.
    */
   private boolean mayBeCut(ByteString body) {
     if (unframed == null || isCloseNotified() || !Retries.isSuccess(status)) {

@@ -31,7 +31,8 @@ final class Http2Connection extends ServiceConnection {
   /** True if a call timed out with no response to any call meanwhile. The server may be gone. */
   private boolean silent;
 
-  Http2Connection(Channel channel, LaneLoop loop, Owner owner, StreamLimit streamLimit, boolean narrow) {
+  Http2Connection(
+      Channel channel, LaneLoop loop, Owner owner, StreamLimit streamLimit, boolean narrow) {
     super(channel, loop, owner);
     this.streamLimit = streamLimit;
     // No call is sent before the server's stream limit is known: a call beyond it would be lost.

@@ -75,7 +75,9 @@ public final class HttpCallTransport implements CallTransport {
     }
     var client = route.client();
     if (client == null) {
-      dispatch(route, new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
+      dispatch(
+          route,
+          new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
       return;
     }
     var source =
@@ -118,7 +120,8 @@ public final class HttpCallTransport implements CallTransport {
   }
 
   private Route routeOf(Post post, boolean narrow) {
-    return routes.computeIfAbsent(new Service(post.service(), post.baseUrl(), narrow), this::routeTo);
+    return routes.computeIfAbsent(
+        new Service(post.service(), post.baseUrl(), narrow), this::routeTo);
   }
 
   private void askForToken(Post post, Consumer<Result> then) {
@@ -131,14 +134,17 @@ public final class HttpCallTransport implements CallTransport {
 
   private Route routeTo(Service service) {
     var target = Target.parse(service.baseUrl());
-    var owner = new Owner(target.origin(), target.multiplexed() ? "" : service.name(), service.narrow());
+    var owner =
+        new Owner(target.origin(), target.multiplexed() ? "" : service.name(), service.narrow());
     var pool = pools.computeIfAbsent(owner, this::open);
     return new Route(
         new RequestHeaders(target, headers.of(target)), pool, headers.clientOf(target));
   }
 
   private ConnectionPool open(Owner owner) {
-    var pool = new ConnectionPool(owner.origin(), owner.narrow() ? narrowConnector : connector, loop, this::spareSockets);
+    var pool =
+        new ConnectionPool(
+            owner.origin(), owner.narrow() ? narrowConnector : connector, loop, this::spareSockets);
     sweepLater(owner, pool);
     return pool;
   }

@@ -85,7 +85,8 @@ final class SendTimeout extends ChannelOutboundHandlerAdapter {
     awaitsAcceptance &= tcp.unacked() > 0;
     // The timeout would also cut the keepalive probes short. After a flush, a check restores it.
     boolean onlyWaits = !multiplexed && tcp.unacked() == 0 && tcp.backoff() == 0;
-    int wanted = isBusy || onlyWaits ? 0 : awaitsAcceptance ? UNACCEPTED_MILLIS : UNACKNOWLEDGED_MILLIS;
+    int wanted =
+        isBusy || onlyWaits ? 0 : awaitsAcceptance ? UNACCEPTED_MILLIS : UNACKNOWLEDGED_MILLIS;
     if (wanted != timeoutMillis) {
       if (wanted == UNACCEPTED_MILLIS || timeoutMillis == UNACCEPTED_MILLIS) {
         limitBackoff(awaitsAcceptance ? LEAST_MAX_BACKOFF_MILLIS : USUAL_MAX_BACKOFF_MILLIS);

@@ -1,11 +1,11 @@
 package dev.fermata.node.calls;
 
-import io.netty.handler.ssl.SslCloseCompletionEvent;
 import dev.fermata.http.WriteBuffer;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 
 /**
  * One connection to a service, with its idle timeout. A request sent just as the server closes an

@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -206,7 +206,8 @@ class HttpCallTransportTest {
     var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 1_000, small);
     var unlogged = small.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
     var http = HttpOptions.getDefaultInstance();
-    var post = new Post("service", url(scheme), operation, "w", "k", "t", "", BODY, 0, http, false, true);
+    var post =
+        new Post("service", url(scheme), operation, "w", "k", "t", "", BODY, 0, http, false, true);
     var results = new LinkedBlockingQueue<Result>();
     int calls = 60;
     loop.execute(
@@ -224,7 +225,8 @@ class HttpCallTransportTest {
       assertThat(results.take()).isInstanceOf(Responded.class);
     }
     var left = new CompletableFuture<Long>();
-    loop.execute(() -> left.complete(Stream.of(MemoryBudget.Use.values()).mapToLong(small::used).sum()));
+    loop.execute(
+        () -> left.complete(Stream.of(MemoryBudget.Use.values()).mapToLong(small::used).sum()));
     assertThat(left.join()).isZero();
   }
 
@@ -235,7 +237,8 @@ class HttpCallTransportTest {
     var http = HttpOptions.getDefaultInstance();
     for (int size : new int[] {0, 2_047, 2_048, 2_049, 16_385, 32_768, 32_769, 900_000}) {
       var body = ByteString.copyFromUtf8("x".repeat(size));
-      var post = new Post("service", url(scheme), "echo", "w", "k", "t", "", body, 0, http, false, true);
+      var post =
+          new Post("service", url(scheme), "echo", "w", "k", "t", "", body, 0, http, false, true);
       var result = new CompletableFuture<Result>();
       loop.execute(() -> outside.send(post, result::complete));
 

@@ -21,7 +21,6 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
-import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
@@ -103,9 +102,7 @@ public final class Home {
       case PAUSE ->
           edit(command.getPause().getWorkflow(), command, w -> w.pause(command.getPause()));
       case RESUME -> edit(command.getResume(), command, WorkflowState::resume);
-      case MIGRATE ->
-          fenced(
-              command.getMigrate().getWorkflow(), command, w -> migrate(w, command));
+      case MIGRATE -> fenced(command.getMigrate().getWorkflow(), command, w -> migrate(w, command));
       case EXPIRE -> change(command.getExpire(), this::expire);
       case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
       case RESOLVE_CALLS ->

@@ -1,6 +1,5 @@
 package dev.fermata.core.home.state;
 
-import dev.fermata.core.tuple.SerialOrder;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +30,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
