@@ -19,3 +19,8 @@ It asks the learners as well. Only a voter holds a token, as before.
 ## Cost
 
 A stop beside a silent learner takes one leader timeout longer, and has a token's usual price. A power cut in that state still waits for the learner, as it does for any node that has just died.
+
+## Review
+
+At first every group asked its learners. A tester of the fix showed that a group of three voters then left a needless token, so that the loss of its holder stopped the shard.
+Only a group of two asks them now. `aStopWithThreeVotersUpKeepsTheMarkThoughALearnerIsDown` failed before.

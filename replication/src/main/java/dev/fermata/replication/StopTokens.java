@@ -77,8 +77,7 @@ final class StopTokens {
   }
 
   /**
-   * Leaves a token if some member is down, and calls back when the process may end. A learner
-   * counts, since an admission waits for it too.
+   * Leaves a token if some member is down, and calls back when the process may end. A learner counts only beside two voters, where an admission waits for it too.
    */
   void prepareToStop(Runnable done) {
     var others = new LinkedHashSet<>(guard.engine.voters());
@@ -86,7 +85,9 @@ final class StopTokens {
     if (stopping || !votes || others.isEmpty() || !log.isProven()) {
       done.run();
     } else {
-      others.addAll(guard.engine.members().getLearnersList());
+      if (others.size() == 1) {
+        others.addAll(guard.engine.members().getLearnersList());
+      }
       stop = new Stop(host.now(), others, done);
       sentAt = 0;
       tick();

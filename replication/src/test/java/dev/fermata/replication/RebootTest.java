@@ -167,6 +167,27 @@ class RebootTest {
     assertThat(s.writeOn("AB")).isTrue();
   }
 
+  /** The other two would admit it without the learner, so a token would only tie it to its holder. */
+  @Test
+  void aStopWithThreeVotersUpKeepsTheMarkThoughALearnerIsDown() {
+    for (int key = 100; key < 200; key++) {
+      s.a.hashMachine.write(key, 4000);
+    }
+    s.runFor(3000);
+    s.d.stop(MemoryDisk::wipe);
+    s.d.holdsGroup = true;
+    s.d.start(false);
+    s.a.hashMachine.log.moveTo(Script.names("ABD"));
+    s.runFor(1000);
+    s.d.stop(MemoryDisk::wipe);
+    assertThat(s.a.report().learners()).containsExactly("D");
+
+    s.stopCleanly(s.b);
+    s.a.stop(MemoryDisk::crash);
+    s.b.start(false);
+    assertThat(s.writeOn("BC")).isTrue();
+  }
+
   @Test
   void oneOnABlankDiskIsNot() {
     s.c.stop(MemoryDisk::wipe);
