@@ -30,3 +30,8 @@ A fault test that gives up waiting now prints whether each node runs and is read
 
 One more field in the heartbeat and the view, under format 8. After room has been made, a node may wait ten minutes for its share of the replicas. A replica that goes elsewhere may
 share a zone with another until then.
+
+## A sound disk was refused
+
+A tester of this fix slowed the syncs of a lone voter whose move was being called off, and rebooted it. It had reported the move's end before it had saved the view that called it off, so [its disk looked old](05-old-disk-of-a-lone-voter.md).
+A lone voter now reports only once that view is saved. `GroupReconcilerTest.aLoneVoterReportsAMoveOnlyOnceItsNodeHasSavedTheViewThatBeganIt` failed before.

@@ -232,6 +232,8 @@ public final class LocalReplicas {
   public void tick() {
     images.tick();
     boolean stopping = nodeState.isStopping();
+    long saved = nodeState.view().getVersion();
+    localReplicas.values().forEach(it -> it.reconciler().noteSavedView(saved));
     localReplicas
         .values()
         .forEach(localReplica -> localReplica.reconciler().tick(localReplica.log(), stopping));

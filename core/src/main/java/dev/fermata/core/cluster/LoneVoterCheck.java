@@ -109,7 +109,7 @@ final class LoneVoterCheck {
 
   /**
    * Only the control group's voter makes views. And a move ends on a node only when that node, as
-   * the leader, says so, which it does long after it has saved the view that began the move.
+   * the leader, says so, which it does only after it has saved the view that began the move.
    */
   private boolean provesTheDiskOld(View view) {
     var self = List.of(nodeState.self().getNode());

@@ -51,6 +51,8 @@ public final class GroupReconciler {
   private final Set<String> leadersWhileStopping = new HashSet<>();
 
   private long eagerTicks;
+
+  private long savedVersion;
   private @Nullable Term term;
 
   public GroupReconciler(
@@ -116,6 +118,11 @@ public final class GroupReconciler {
     term = null;
   }
 
+  /** The router's view can be newer than the one that this node has on its disk. */
+  public void noteSavedView(long version) {
+    savedVersion = version;
+  }
+
   public void tick(Log<?, ?> log, boolean stopping) {
     eagerTicks = Math.max(0, eagerTicks - 1);
     var info = router.view().getGroups(group);
@@ -159,7 +166,8 @@ public final class GroupReconciler {
     }
     log.moveTo(info.getWantedList());
     absent.ifPresent(log::dropAbsent);
-    if (owesReport && now.reportedSince != info.getSince() && hasArrived(log, info)) {
+    boolean isSaved = info.getWantedCount() > 1 || savedVersion >= info.getSince();
+    if (owesReport && isSaved && now.reportedSince != info.getSince() && hasArrived(log, info)) {
       now.reportedSince = info.getSince();
       log.confirm(() -> report(log, now, info));
     }

@@ -50,6 +50,20 @@ class GroupReconcilerTest {
     assertThat(stage.asked.getLast().request().getMoved().getSince()).isEqualTo(2);
   }
 
+  /** After a reboot, a move that has ended and that its disk never knew of proves that disk old. */
+  @Test
+  void aLoneVoterReportsAMoveOnlyOnceItsNodeHasSavedTheViewThatBeganIt() {
+    stage.answer(0, ControlResponse.newBuilder().setView(moving(5, "a")));
+    log.voters = List.of("a");
+    reconciler.noteSavedView(4);
+    tick();
+    assertThat(log.confirmations).isEmpty();
+
+    reconciler.noteSavedView(5);
+    tick();
+    assertThat(log.confirmations).hasSize(1);
+  }
+
   @Test
   void itDropsAVoterThatStaysDownWhoeverLedMeanwhileAndThenWantsItBack() {
     var voters = List.of("a", "b", "x");
