@@ -11,7 +11,7 @@ Only the end of TCP ended such a body, and `close_notify` was ignored.
 
 ## Fix
 
-`close_notify` ends the connection. Without it, a success that has neither a length nor chunks counts as a broken connection.
+`close_notify` ends the connection. Without it, a success that has neither a length nor chunks is marked as truncated, so a program that reads its body gets `UNREADABLE`.
 Python's `http.server` never sends one, so what cannot mislead is still accepted: a refusal, an empty body with another status than 200, and a whole JSON object or array whose type is JSON or not given.
 
 Without TLS the two ends look the same, so such a service must send a length or chunks.
@@ -22,4 +22,9 @@ Without TLS the two ends look the same, so such a service must send a length or 
 
 ## Cost
 
-A server that sends text or an empty 200 over TLS with no length and no `close_notify` can no longer answer: once calls are `lost`, and keyed ones are sent again. The call's last error says why.
+A server that sends text or an empty 200 over TLS with no length and no `close_notify` can no longer give a program a body. From format 8 the failure says why, by one new field; before, it blames the size.
+A keyed call whose answer was cut in this way is not sent again.
+
+## Review
+
+At first such an answer counted as a broken connection. A tester of the fix showed that an after-commit call to Python's `http.server` was then sent without end, though nobody reads its answer.

@@ -77,7 +77,8 @@ final class StopTokens {
   }
 
   /**
-   * Leaves a token if some member is down, and calls back when the process may end. A learner counts only beside two voters, where an admission waits for it too.
+   * Leaves a token if some member is down, and calls back when the process may end. A learner
+   * counts only beside two voters, where an admission waits for it too.
    */
   void prepareToStop(Runnable done) {
     var others = new LinkedHashSet<>(guard.engine.voters());

@@ -167,7 +167,9 @@ class RebootTest {
     assertThat(s.writeOn("AB")).isTrue();
   }
 
-  /** The other two would admit it without the learner, so a token would only tie it to its holder. */
+  /**
+   * The other two would admit it without the learner, so a token would only tie it to its holder.
+   */
   @Test
   void aStopWithThreeVotersUpKeepsTheMarkThoughALearnerIsDown() {
     for (int key = 100; key < 200; key++) {

@@ -125,11 +125,9 @@ final class Http1Connection extends ServiceConnection {
     }
     if (part instanceof HttpContent more && !current.take(more.content())) {
       breakOff("the answer was too large");
-    } else if (part instanceof LastHttpContent && mayBeCut(current.body())) {
-      breakOff("its answer has no length, and TLS ended without close_notify");
     } else if (part instanceof LastHttpContent) {
       pendingCall = null;
-      current.answered();
+      current.answered(mayBeCut(current.body()));
       channel.config().setAutoRead(true);
       restartIdleTimeout(idleMillis);
     } else {

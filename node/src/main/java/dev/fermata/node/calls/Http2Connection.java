@@ -162,7 +162,7 @@ final class Http2Connection extends ServiceConnection {
 
     @Override
     protected void end() {
-      pendingCall.answered();
+      pendingCall.answered(false);
       // The server may have answered without waiting for the whole request.
       session.reset(this, Http2Error.CANCEL);
       heardFromServer();

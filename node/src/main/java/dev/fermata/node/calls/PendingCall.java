@@ -221,8 +221,8 @@ final class PendingCall {
     return List.of();
   }
 
-  void answered() {
-    var whole = new Responded(status, answer, headers);
+  void answered(boolean mayBeCut) {
+    var whole = new Responded(status, answer, headers, mayBeCut, false);
     if (over || !knownToGate || atGate || gate.mayPass()) {
       finish(whole);
     } else if (post.once()) {

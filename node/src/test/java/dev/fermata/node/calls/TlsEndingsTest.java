@@ -77,7 +77,11 @@ class TlsEndingsTest {
   void isWhole(Ending ending, int status, String header, String body) throws Exception {
     assertThat(answer(ending, status, header, body))
         .isInstanceOfSatisfying(
-            Responded.class, it -> assertThat(it.body().toStringUtf8()).isEqualTo(body));
+            Responded.class,
+            it ->
+                assertThat(it)
+                    .returns(false, Responded::truncated)
+                    .returns(ByteString.copyFromUtf8(body), Responded::body));
   }
 
   @Test
@@ -95,10 +99,15 @@ class TlsEndingsTest {
     "TCP, Content-Type: application/json, 12",
     "TCP, Content-Type: application/json, [1",
     "TCP, Server: plain, ''",
-    "TLS, Content-Length: 4, a;1",
   })
-  void isCut(Ending ending, String header, String body) throws Exception {
-    assertThat(answer(ending, 200, header, body)).isInstanceOf(Broken.class);
+  void mayBeCut(Ending ending, String header, String body) throws Exception {
+    assertThat(answer(ending, 200, header, body))
+        .isInstanceOfSatisfying(Responded.class, it -> assertThat(it.truncated()).isTrue());
+  }
+
+  @Test
+  void oneThatFallsShortOfItsLengthIsCut() throws Exception {
+    assertThat(answer(Ending.TLS, 200, "Content-Length: 4", "a;1")).isInstanceOf(Broken.class);
   }
 
   private static Result answer(Ending ending, int status, String header, String body)

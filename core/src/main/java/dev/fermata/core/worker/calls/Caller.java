@@ -52,6 +52,9 @@ public final class Caller {
    */
   private static final int MAX_EXCERPT_BYTES = 16 << 10;
 
+  /** A body that is truncated for its size has at least this much. It only chooses a message. */
+  private static final int LEAST_OVERSIZED_BYTES = 900 << 10;
+
   /** One call that the request with this nonce has given to this process. */
   private record Grant(Group group, String trace, Intent intent, long nonce, boolean repeat) {}
 
@@ -399,6 +402,8 @@ public final class Caller {
     if (answer.hasAttempt() || response.truncated()) {
       answer.setBody(body.substring(0, Math.min(body.size(), MAX_EXCERPT_BYTES)));
     }
+    boolean unended = truncated && body.size() < LEAST_OVERSIZED_BYTES;
+    answer.setUnended(unended && Formats.isOn(Formats.ANSWER_CHARSETS, router.view()));
     return answer.setTruncated(truncated).build();
   }
 

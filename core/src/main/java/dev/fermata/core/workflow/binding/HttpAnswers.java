@@ -27,7 +27,10 @@ public final class HttpAnswers {
     var shape = HttpShape.of(type);
     boolean hasFields = RecordShape.of(type).components.size() > shape.parts().size();
     if (answer.getTruncated() && (hasFields || shape.has(Place.BODY))) {
-      throw new TypeMismatch("is larger than 1 MiB");
+      throw new TypeMismatch(
+          answer.getUnended()
+              ? "may be cut short: it has no length, and TLS ended without close_notify"
+              : "is larger than 1 MiB");
     }
     if (shape.parts().stream().anyMatch(it -> it.place() == Place.BODY && it.isText())) {
       return decode(inUtf8(answer, encoding), type, shape, hasFields, encoding);
