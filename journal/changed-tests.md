@@ -205,3 +205,6 @@ It now demands that the call is open just before the two hours, and has timed ou
 
 `KnownSandboxBugsTest` demanded that one request to a sandbox is never stopped early. The fix of [bug 131](bugs/131-stopped-early-at-a-line.md) keeps that stop, and adds a second try.
 The test gave way to `TornViewTest.aWorkflowHasItsWholeTimeWhereAnotherHasRunAway`, which demands that the whole workflow commits, with the same 2 s at the same kind of line. It has had no second reader yet.
+
+Two tests of `ReplacedItemsTest` demanded that a new item sleeps again in a spawned branch while its parent waits for a call. That part of the fix of [bug 106](bugs/106-new-item-inherits-a-sleep.md#a-part-that-was-undone) paid twice, and was undone.
+They lost that one case. `KnownOrderBugsTest.aNewItemTakesItsWholeSleepWhileAnotherBranchWaits` now demands it, and is expected to fail. It has had no second reader yet.

@@ -25,7 +25,21 @@ A history has the timeouts of the open calls, and a `TIMED_OUT` says after how l
 
 Only the home's clock can tell whether the longer timeout has passed. So the worker delivers no later answer until the home has decided, and then loads the workflow anew.
 
+## The fix caused two bugs
+
+A tester of the fix found both, on three real nodes with no fault.
+
+- **An order was refunded and also shipped.** A call's timeout and a sleep after it had beaten an approval. The longer timeout had passed too, so the home let it stand. But asking the home had made the call count as new, so the sleep started again, and lost.
+  Such a call now keeps its old place among the calls.
+- **A workflow committed "nobody answered".** The question to the home also sent a new branch's call. After the load that call no longer counted as new, so an expired timeout [left it no time](24-early-timer-after-a-rewind.md).
+  The worker now does not ask if that could happen (`KnownCalls.aLoadMayLeaveNoTime`), and delivers the old `TIMED_OUT`.
+
+Both repairs undo a part of the fix. `RefundsTest` fails without either.
+
 ## What is left
+
+A call stays timed out if another branch waits for a timer that has expired, or for a new call while an expired timer has not been reached yet. A sleep after a timeout that is undone keeps its old deadline:
+the worker would have to make the call count as new only once the home has decided. `KnownOrderBugsTest` shows both.
 
 A once call without a 202 is `LOST` at its first timeout, since its sender then closes the connection. The sender would have to hear of the new timeout, and often nobody knows of it yet: a workflow finds out that its view is false only when it goes on.
 One that never got a connection could safely be sent, but is `LOST` too. A call that was recorded before format 8 was on keeps a `TIMED_OUT` that it has got.
@@ -37,4 +51,4 @@ One that never got a connection could safely be sent, but is `LOST` too. A call 
 ## Cost
 
 Format 8: a flag in each call that has a timeout, two fields in its `TIMED_OUT`, and a number for each open call in a history. Undoing a timeout takes one more append and a load.
-The call then counts as new, so the sleeps after it start again. A keyed call can now be `LOST`.
+A keyed call can now be `LOST`.

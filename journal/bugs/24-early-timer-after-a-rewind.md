@@ -64,6 +64,14 @@ Now the rule also covers any timer that has expired by the time that a workflow 
 The test is `aNewCallGetsItsTimeThoughTheWorkflowWasLoadedSinceTheRewind`. A new branch that sleeps before its call still gets no time, since it looks like an old sleeper that could overtake the timer. `KnownOrderBugsTest` shows that.
 The tester's case of a timer that expires after the rewind still fails, since its old call is still open: an older branch waits.
 
+**The first of these fixes made two timers early that had been right.** A tester of the fix found both.
+
+- The only supplier had answered late, and a rewind replaced it with a quick one. The old call had outlasted the timeout, so the new one got no time, though no branch would ask for the old one.
+- A slow call in a branch that touches no channel was taken for a rival. So a sleep after a new call took no time, and a timeout ended before its call was sent.
+
+No repair was tried. When the timer is due, nothing says whether a branch will yet ask for the old call, or what it will do with the answer, and a wrong guess pays twice.
+The fix stays, since that bug was worse. `KnownOrderBugsTest` shows the supplier and the sleep, and is expected to fail.
+
 ## What is left
 
 An expired timeout leaves no time for a changed call, nor for a new branch while an older one could overtake it.

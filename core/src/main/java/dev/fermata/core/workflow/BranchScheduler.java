@@ -177,7 +177,7 @@ final class BranchScheduler {
     }
     var answered = calls.nextAnswered();
     if (answered != null && answersFirst) {
-      if (!calls.questionTimeout(answered)) {
+      if (!calls.questionTimeout(answered, interpreter.names()::isUsed)) {
         deliverAnswer(answered);
       }
     } else if (reader != null && reader.waitingFor instanceof Wait.Matching matching) {

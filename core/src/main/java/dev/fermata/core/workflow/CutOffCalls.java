@@ -378,16 +378,16 @@ final class CutOffCalls {
     return notes.sleepsLike(sleep).stream().anyMatch(key -> !names.isUsed(key) && hasExpired(key));
   }
 
-  /** Whether it may matter that another branch overtakes this one. */
-  private boolean mayRace(Branch branch) {
-    boolean orderMatters = notes.hasLosers() || hasPrivateChannels.getAsBoolean();
+  /**
+   * Whether another branch could overtake this one. That may always matter, since they can race for
+   * a shared tuple, or their parent can ask later which was first.
+   */
+  private static boolean mayRace(Branch branch) {
     var root = branch;
-    for (var above = branch.parent; above != null; above = above.parent) {
-      orderMatters |=
-          above.waitingFor instanceof Wait.Joining it && it.quorum() == Wait.Joining.Quorum.FIRST;
-      root = above;
+    while (root.parent != null) {
+      root = root.parent;
     }
-    return orderMatters && anyWithin(root, it -> it != branch && !onlyJoins(it));
+    return anyWithin(root, it -> it != branch && !onlyJoins(it));
   }
 
   private static boolean onlyJoins(Branch branch) {

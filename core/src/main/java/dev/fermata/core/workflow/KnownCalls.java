@@ -297,15 +297,39 @@ final class KnownCalls {
   /**
    * If the branch's call has timed out sooner than it now asks, has the next drain ask the home
    * about that, and returns true. Only the home can tell whether the longer timeout has passed too.
+   *
+   * @param isUsed whether this run has asked for a call or timer
    */
-  boolean questionTimeout(Branch branch) {
+  boolean questionTimeout(Branch branch, Predicate<ByteString> isUsed) {
     if (!(branch.waitingFor instanceof Wait.Calling(var intent, _))
-        || !Timeouts.cameTooSoon(Objects.requireNonNull(answerTo(intent.getCall())), intent)) {
+        || !Timeouts.cameTooSoon(Objects.requireNonNull(answerTo(intent.getCall())), intent)
+        || aLoadMayLeaveNoTime(isUsed)) {
       return false;
     }
     reopen(intent.getCall());
     questionsTimeout = true;
     return true;
+  }
+
+  /**
+   * Whether an expired timer may yet have to start again for a new call. A load would prevent that,
+   * since it forgets which calls and waits came after the rewind.
+   */
+  private boolean aLoadMayLeaveNoTime(Predicate<ByteString> isUsed) {
+    boolean timerAhead = false;
+    boolean newCall = false;
+    for (var entry : entries.values()) {
+      var note = notes.call(entry.key);
+      if (entry.answer == null) {
+        newCall |= entry.waiter != null && !entry.isTimer() && isNew(entry.key);
+      } else if (note != null && note.getProgram() != 0 && !entry.isCancelled()) {
+        if (entry.waiter != null) {
+          return true;
+        }
+        timerAhead |= !isUsed.test(entry.key);
+      }
+    }
+    return timerAhead && newCall;
   }
 
   /** Whether the run must first be drained, and then be loaded anew with the home's decision. */
@@ -410,7 +434,9 @@ final class KnownCalls {
           entry.timeoutMillis = intent.getTimeoutMillis();
         }
         intents.add(reopens ? intent.toBuilder().setReopen(true).build() : intent);
-        if (!entry.recorded || entry.answer != null) {
+        // A call that only gets another timeout is not new, so the timers after it keep their
+        // races.
+        if (!entry.recorded || entry.isCancelled()) {
           entry.onDrain.run();
         }
         entry.recorded = true;

@@ -69,7 +69,6 @@ public final class Notes {
   private boolean full;
   private boolean fullFromTheStart;
   private boolean frozen;
-  private boolean hasLosers;
 
   /**
    * @param enabled whether the cluster's format allows notes
@@ -165,11 +164,6 @@ public final class Notes {
 
   private static long waitAndItems(CallNote sleep) {
     return Keys.mix(Keys.mix(sleep.getRequest(), sleep.getLine()), sleep.getLoopItems());
-  }
-
-  /** Whether any run has cancelled a branch that had not ended. */
-  boolean hasLosers() {
-    return hasLosers;
   }
 
   /** Notes that a call or a timer starts now, after all that have a note already. */
@@ -290,7 +284,6 @@ public final class Notes {
   private void index(MatchNote match) {
     count++;
     matches.put(match.getMatch(), match);
-    hasLosers |= match.getCancelled();
   }
 
   private void index(CallNote call) {

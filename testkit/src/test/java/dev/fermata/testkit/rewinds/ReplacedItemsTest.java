@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass(name = "with checkpoints: {0}")
 @ValueSource(booleans = {false, true})
 class ReplacedItemsTest {
-  static final String[] WAYS = {"list", "map", "queue", "nested", "clock", "fork", "spawn"};
+  static final String[] WAYS = {"list", "map", "queue", "nested", "clock", "fork"};
 
   private final TestCluster cluster;
   private final Stub<Ask, Ask> bank;
@@ -67,6 +67,7 @@ class ReplacedItemsTest {
 
   @ParameterizedTest
   @FieldSource("WAYS")
+  @ValueSource(strings = "spawn")
   void anItemThatHasChangedOrMovedUpDoesNotSleepAgain(String way) {
     var run = start("paysEach", way, "a", "b");
     Runnable change =

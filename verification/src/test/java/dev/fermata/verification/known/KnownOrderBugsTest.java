@@ -126,6 +126,73 @@ class KnownOrderBugsTest {
         .containsExactly(new Order("shipped"));
   }
 
+  @Test
+  @KnownBug(number = 106, failsWith = "orders whose hour has passed")
+  void aNewItemTakesItsWholeSleepWhileAnotherBranchWaits() {
+    cluster.put(Orders.OPEN, new Order("old"));
+    var run = cluster.start("sleepMeanwhile", SUMMARY);
+    cluster.skip(ofMinutes(70));
+    rewind(run, this::replaceTheOrder);
+
+    assertThat(buyer.requests())
+        .as("orders whose hour has passed")
+        .containsExactly(new Order("old"));
+  }
+
+  @Test
+  @KnownBug(number = 105, failsWith = "an hour after the timeout")
+  void aSleepAfterATimeoutThatWasUndoneTakesItsWholeTime() {
+    var run = cluster.start("askAndSleep", new Order("after"));
+    rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
+    cluster.skip(ofMinutes(120));
+
+    assertThat(run.isRunning()).as("it sleeps an hour after the timeout").isTrue();
+  }
+
+  @Test
+  @KnownBug(number = 105, failsWith = "a call with a timeout of four hours")
+  void aCallGetsItsLongerTimeoutBesideASleepThatHasEnded() {
+    var run = cluster.start("askAndSleep", new Order("beside"));
+    rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
+
+    assertThat(run.isRunning()).as("a call with a timeout of four hours still waits").isTrue();
+  }
+
+  @Test
+  @KnownBug(number = 24, failsWith = "the first answer")
+  void aNewBranchGetsItsTimeThoughTheOneThatItReplacesWasLate() {
+    cluster.put(Orders.OPEN, new Order("old"));
+    var run = cluster.start("askAboutEach", SUMMARY);
+    answerLate();
+    shop.answer(order -> order);
+    rewind(run, this::replaceTheOrder);
+
+    assertThat(run.result(String.class)).as("the first answer").isEqualTo("new");
+  }
+
+  @Test
+  @KnownBug(number = 24, failsWith = "a minute after the new notice")
+  void aSleepAfterANewCallTakesItsWholeTimeBesideASlowCallThatIsNoRival() {
+    var run = cluster.start("tellTwice", SUMMARY);
+    answerLate();
+    rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
+
+    assertThat(buyer.requests())
+        .as("what the buyer has heard a minute after the new notice")
+        .endsWith(new Order("notice of 1"));
+  }
+
+  private void answerLate() {
+    var question = shop.next();
+    cluster.skip(ofMinutes(70));
+    question.answer(question.request());
+  }
+
+  private void replaceTheOrder() {
+    cluster.take(Orders.OPEN, new Order("old"), 1);
+    cluster.put(Orders.OPEN, new Order("new"));
+  }
+
   /** Changes the space while the workflow waits for its signature, and lets it find that out. */
   private void rewind(Run run, Runnable change) {
     var signature = boss.next();

@@ -1,5 +1,6 @@
 package dev.fermata.verification.known;
 
+import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
@@ -74,6 +75,66 @@ final class Orders {
     askers.cancel();
     flow.call(SIGN, summary);
     return first;
+  }
+
+  /** Sleeps for each order in a branch, while it waits for its signature. */
+  @Workflow
+  static void sleepMeanwhile(Flow flow, Order summary) {
+    for (var copies : flow.readAll(OPEN)) {
+      var order = copies.tuple();
+      var _ = flow.spawn(branch -> sleepAndTell(branch, order));
+    }
+    flow.call(SIGN, summary);
+  }
+
+  /** Gives the shop an hour, or four if there is an open order. It sleeps after that, or beside. */
+  @Workflow
+  static String askAndSleep(Flow flow, Order when) {
+    var timeout = Duration.ofHours(flow.count(OPEN) > 0 ? 4 : 1);
+    var question = flow.fork(branch -> askWithin(branch, timeout, when));
+    if (when.name().equals("after")) {
+      question.join();
+    }
+    flow.sleep(Duration.ofHours(2));
+    flow.call(SIGN, when);
+    return question.join();
+  }
+
+  private static String askWithin(Flow flow, Duration timeout, Order order) {
+    try {
+      return flow.call(ASK.within(timeout), order).name();
+    } catch (CallFailed failed) {
+      return failed.kind().name();
+    }
+  }
+
+  /** Asks about each order, and waits an hour for the first answer. It cancels no question. */
+  @Workflow
+  static String askAboutEach(Flow flow, Order summary) {
+    var answers = flow.privateChannel(Order.class);
+    var _ =
+        flow.forkEach(
+            flow.readAll(OPEN),
+            (branch, copies) -> {
+              branch.put(answers, branch.call(ASK, copies.tuple()));
+              return true;
+            });
+    var first = flow.take(answers, Duration.ofHours(1)).map(Order::name).orElse("nobody");
+    flow.call(SIGN, summary);
+    return first;
+  }
+
+  /** Tells the buyer of the orders, and again an hour later. A question to the shop runs beside. */
+  @Workflow
+  static void tellTwice(Flow flow, Order summary) {
+    var orders = flow.count(OPEN);
+    flow.call(TELL, new Order("notice of " + orders));
+    var done = flow.privateChannel(Order.class);
+    var _ = flow.spawn(branch -> branch.call(ASK, summary));
+    var _ =
+        flow.spawn(branch -> branch.put(done, sleepAndTell(branch, new Order("bill " + orders))));
+    flow.take(done);
+    flow.call(SIGN, summary);
   }
 
   /** Has the orders checked, and then waits an hour for a withdrawal. Its watcher stays. */
