@@ -48,6 +48,8 @@ These concern requests that hold `now()` or `random()`, in a loop or in a fork t
   A pause in their place would hit any program that shuffles a long list and then makes a changed call.
 - The search tries shifts, and the last 12 draws before each missing call. It misses values that were drawn farther ahead and are now needed in another order, and two values of one kind that have changed places.
   To try all orders takes exponential time, and nothing else says what a program computes from a draw.
+- A loop that checks its answers against its items, and loses an item, repeats later calls with no pause. A tester of the fixes of the rewinds found it. The likely cause is that the rehearsal ends at the first failed check, and so never sees those calls.
+  That was not traced, and no fix was tried. `KnownOrderBugsTest` shows it, and is expected to fail.
 - An item that keeps no value of its own among its first 12 is a new item.
 - A search ends after 100,000 moves, and later ones of the same run sooner. The workflow is then paused, but not for the first draw at a line in a `forkEach` whose item is no bare number.
   So an index that is wrapped in a record is searched for only as far as the budget goes.

@@ -7,6 +7,7 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.known.Orders.Order;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -180,6 +181,16 @@ class KnownOrderBugsTest {
     assertThat(buyer.requests())
         .as("what the buyer has heard a minute after the new notice")
         .endsWith(new Order("notice of 1"));
+  }
+
+  @Test
+  @KnownBug(number = 1, failsWith = "the calls for three orders")
+  void aLoopThatChecksItsAnswersRepeatsNoCallWhenItLosesAnItem() {
+    List.of("a", "b", "c").forEach(name -> cluster.put(Orders.OPEN, new Order(name)));
+    var run = cluster.start("tellWithCodes", SUMMARY);
+    rewind(run, () -> cluster.take(Orders.OPEN, new Order("a"), 1));
+
+    assertThat(buyer.requests()).as("the calls for three orders").hasSize(3);
   }
 
   private void answerLate() {

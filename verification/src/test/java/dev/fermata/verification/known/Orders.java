@@ -137,6 +137,18 @@ final class Orders {
     flow.call(SIGN, summary);
   }
 
+  /** Tells the buyer of each order with a random code, and checks that the answer repeats both. */
+  @Workflow
+  static void tellWithCodes(Flow flow, Order summary) {
+    for (var copies : flow.readAll(OPEN)) {
+      var coded = new Order(copies.tuple().name() + " " + flow.random(1_000_000));
+      if (!flow.call(TELL, coded).equals(coded)) {
+        throw flow.abort("mixed up");
+      }
+    }
+    flow.call(SIGN, summary);
+  }
+
   /** Has the orders checked, and then waits an hour for a withdrawal. Its watcher stays. */
   @Workflow
   static void checkThenWatch(Flow flow, Order summary) {
