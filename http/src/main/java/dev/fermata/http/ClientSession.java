@@ -39,6 +39,8 @@ public final class ClientSession extends Http2FrameAdapter {
 
   private static final int WINDOW_BYTES = 16 << 20;
 
+  private static final int REQUESTS_FOR_A_RESET = 8;
+
   final WriteBuffer writeBuffer;
   final FrameWriter frames;
   final FlowController flowController;
@@ -49,6 +51,8 @@ public final class ClientSession extends Http2FrameAdapter {
   private long maxStreams = Long.MAX_VALUE;
   private int nextId = 1;
   private boolean receivedGoAway;
+  private boolean ignoresAStream;
+  private int abandoned;
   private int cutOffAfter;
 
   /** For a session that takes all bodies as fast as they come. */
@@ -87,7 +91,7 @@ public final class ClientSession extends Http2FrameAdapter {
 
   /** Whether no stream can be opened any more: after GOAWAY, closing, or running out of ids. */
   public boolean isSpent() {
-    return receivedGoAway || nextId < 0 || !writeBuffer.isOpen();
+    return receivedGoAway || ignoresAStream || nextId < 0 || !writeBuffer.isOpen();
   }
 
   public boolean hasRoom() {
@@ -171,6 +175,19 @@ public final class ClientSession extends Http2FrameAdapter {
   public void reset(Stream stream, Http2Error why) {
     if (forget(stream)) {
       frames.reset(stream.id, why);
+    }
+  }
+
+  /**
+   * Gives a stream up, with no callback. Servers such as Tomcat end a connection that has too many
+   * resets, with all its other streams. So beyond a few, the response is only ignored, and the session
+   * takes no more requests.
+   */
+  public void abandon(Stream stream) {
+    if (!stream.unsent.isEmpty() || ++abandoned <= 1 + requestCount() / REQUESTS_FOR_A_RESET) {
+      reset(stream, Http2Error.CANCEL);
+    } else if (forget(stream)) {
+      ignoresAStream = true;
     }
   }
 

@@ -115,7 +115,8 @@ final class Http2Connection extends ServiceConnection {
     for (var stream : session.streams()) {
       if (stream instanceof Call call && call.pendingCall.expire(nowMillis)) {
         silent |= call.answersBefore == answers;
-        call.cancel();
+        session.abandon(call);
+        changed();
       }
     }
   }

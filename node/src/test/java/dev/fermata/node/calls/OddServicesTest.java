@@ -408,6 +408,33 @@ class OddServicesTest {
     assertThat(outcome.join()).isEqualTo("connected");
   }
 
+  /** Like Tomcat, it ends a connection on which too many requests are reset. */
+  @Test
+  void callsThatTimeOutDoNotCostAnotherItsConnection() {
+    var resets = new AtomicInteger();
+    var patient = new CompletableFuture<HttpServerRequest>();
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              request.response().exceptionHandler(_ -> resets.incrementAndGet());
+              if (request.path().equals("/patient")) {
+                patient.complete(request);
+              } else if (request.path().equals("/echo")) {
+                echo(request);
+              }
+            });
+    var answer = call(url, "patient", BODY);
+    var response = patient.join().response();
+
+    var hasty = IntStream.range(0, 50).mapToObj(_ -> call(url, "hasty", BODY, 500)).toList();
+    hasty.forEach(CompletableFuture::join);
+    assertThat(call(url, "echo", BODY).join()).isEqualTo(ECHO);
+    assertThat(resets).hasValueLessThan(15);
+    response.end("{}");
+    assertThat(answer.join()).isEqualTo(ECHO);
+  }
+
   /** Tomcat ends a connection whose pings outnumber its requests by far. */
   @Test
   void aSlowAnswerGetsThroughThoughItsServerLimitsPings() {
