@@ -33,3 +33,10 @@ Outlines add a field to the HTTP API and to a start. Such a take uses one index 
 
 A second tester put a record that was read on another channel, and could not take it there: the first fix asked for the stored form everywhere. It now holds only on the channel
 that the record came from, where a put writes it too (`aRecordThatWasReadIsFoundWhereverItIsPut`).
+
+A tester of this fix let 16,500 takes share an outline of 15 KB. That took 16 s, and six at once stalled other clients for 4 s. The copies of a transaction's outlines may now come to 4 MiB.
+An outline could also push a request over 1 MiB, so the client goes without it after a 413 too. Both have a test in `TypedTakesIT`, which failed before.
+
+## What is left
+
+A take whose outline is refused is compared as the JSON that Java writes, as before. `TypedTakesIT.soDoesOneWhoseOutlineIsRefused` is expected to fail.

@@ -34,6 +34,9 @@ The answers to keyed calls are still dropped, and asked for again (`KnownAnswerB
 Over HTTP/1.1 more than the reserved or narrow amount can still come unasked: TLS gives whole records of 16 KiB, and Netty reads all that a closed socket holds.
 That excess is charged as before, and the answer is dropped if the quarter is full. Reading it later would need a TLS handler and a transport of our own.
 
+A tester of this fix lost 150 of 2,000 once calls over `h2c://`, with heaps of 256 MB and answers of up to 100 KB. Tomcat logged that it had timed out waiting for the node's window, as it did with the build from before the fix.
+That was one run, and no test shows it yet.
+
 ## Test
 
 `HttpCallTransportTest.answersThatWaitToBeReadAreGivenUpBeforeTheirBeginningsFillTheHeap` and `soAreAnswersTooSmallToWaitWhileUnloggedOnesFillTheHeap` failed before the fix.

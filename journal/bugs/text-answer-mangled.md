@@ -31,3 +31,5 @@ Converting the body at the sender would need no new field. It lost because the s
 
 It costs a field in such answers, from format 8 on. Answers that were recorded earlier have none, so their workflows replay as before.
 A service that sends UTF-8 and declares another charset is now believed.
+
+A tester of the fix for 108 found that a `charset=` inside another parameter's quotes was taken for the answer's. `DeclaredCharsetsTest` failed before that was mended.

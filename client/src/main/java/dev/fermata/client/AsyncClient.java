@@ -102,7 +102,9 @@ public final class AsyncClient {
     var plain = JsonValues.toJson(transaction.body());
     return Futures.orElse(
         send.apply(transaction.bodyWithOutlines()),
-        failure -> failure instanceof RefusedException refused && refused.status() == 400,
+        failure ->
+            failure instanceof RefusedException refused
+                && (refused.status() == 400 || refused.status() == 413),
         () -> send.apply(plain));
   }
 

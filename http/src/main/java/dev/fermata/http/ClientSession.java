@@ -180,8 +180,8 @@ public final class ClientSession extends Http2FrameAdapter {
 
   /**
    * Gives a stream up, with no callback. Servers such as Tomcat end a connection that has too many
-   * resets, with all its other streams. So beyond a few, the response is only ignored, and the session
-   * takes no more requests.
+   * resets, with all its other streams. So beyond a few, the response is only ignored, and the
+   * session takes no more requests.
    */
   public void abandon(Stream stream) {
     if (!stream.unsent.isEmpty() || ++abandoned <= 1 + requestCount() / REQUESTS_FOR_A_RESET) {

@@ -9,12 +9,15 @@ import dev.fermata.api.Omittable;
 import dev.fermata.client.Client;
 import dev.fermata.client.Query;
 import dev.fermata.client.Transaction;
+import dev.fermata.verification.known.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -29,6 +32,8 @@ class TypedTakesIT {
   record Note(Optional<String> text) {}
 
   record Twins(@JsonAlias("both") int one, @JsonAlias("both") int other) {}
+
+  record Dates(@JsonAlias("at") Instant from, @JsonAlias("at") Instant to) {}
 
   sealed interface Payment {}
 
@@ -99,6 +104,19 @@ class TypedTakesIT {
   }
 
   @Test
+  @KnownBug(number = 100, failsWith = "an equal record takes it")
+  void soDoesOneWhoseOutlineIsRefused() {
+    var twins =
+        filled(
+            "typed-unspelled",
+            Dates.class,
+            "{'from': '2027-03-01T12:00:00.000Z', 'to': '2027-03-01T12:00:00.000Z'}");
+    var noon = Instant.parse("2027-03-01T12:00:00Z");
+
+    assertThat(takes(twins, new Dates(noon, noon))).as("an equal record takes it").isTrue();
+  }
+
+  @Test
   void alsoDeepInsideAndUnderOtherNames() {
     var stored =
         """
@@ -141,6 +159,33 @@ class TypedTakesIT {
            {'names': ['x', 'a'], 'type': 0}, {'names': ['y', 'a'], 'type': 0}]}]}]}""";
 
     http.put("/v1/transactions/typed-costly", body).isProblem(400);
+  }
+
+  @Test
+  void soIsALargeOneThatVeryManyTakesShare() {
+    var parts =
+        IntStream.range(0, 100).mapToObj(n -> "{'names': ['%090d'], 'type': 0}".formatted(n));
+    var takes =
+        Collections.nCopies(1_000, "{'channel': 'typed-shared', 'key': 'k', 'match': {'a': 1}}");
+    var body =
+        "{'take': %s, 'outlines': [{'takes': %s, 'types': [{'kind': 'RECORD', 'parts': %s}]}]}"
+            .formatted(takes, IntStream.range(0, takes.size()).boxed().toList(), parts.toList());
+
+    http.put("/v1/transactions/typed-shared", body).isProblem(400);
+  }
+
+  @Test
+  void aTakeGoesWithoutAnOutlineThatWouldMakeItsRequestTooLarge() {
+    var notes = filled("typed-full", Note.class, "{'text': null}");
+    var rest =
+        "{'take':[{'channel':'typed-full','key':'k','match':{'text':null},'count':1}],'put':[{'channel':'typed-full','key':'p','tuple':{'text':''},'count':1}]}";
+    var padding = new Note(Optional.of("x".repeat((1 << 20) - rest.length() - 40)));
+    var change =
+        new Transaction()
+            .take(notes, new Note(Optional.empty()), 1)
+            .put("typed-full", "p", padding, 1);
+
+    assertThat(client.transact("typed-full-take", change).running()).isFalse();
   }
 
   @Test

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class TakeOutlines {
   private static final String FIELD = "outlines";
   private static final int MAX_BYTES = 16 << 10;
+
+  /** Each take carries its own copy of its outline to its shard. */
+  private static final int MAX_COPIED_BYTES = 4 << 20;
+
   private static final int MAX_NAMES_OF_A_TYPE = 256;
   private static final int MAX_NAME_CHARS = 100;
   private static final int MAX_DEFAULT_BYTES = 16;
@@ -42,6 +46,7 @@ final class TakeOutlines {
     var all = new ArrayList<TakeOutline>();
     var described = new HashSet<Integer>();
     int bytes = 0;
+    long copiedBytes = 0;
     for (var json : items(body, FIELD)) {
       var each = TakeOutline.newBuilder();
       for (var take : items(json, "takes")) {
@@ -52,6 +57,8 @@ final class TakeOutlines {
       items(json, "types").forEach(type -> each.getOutlineBuilder().addTypes(type(type)));
       bytes += each.getOutline().getSerializedSize();
       require(each.getTakesCount() > 0 && each.hasOutline() && bytes <= MAX_BYTES);
+      copiedBytes += (long) each.getOutline().getSerializedSize() * each.getTakesCount();
+      require(copiedBytes <= MAX_COPIED_BYTES);
       Outlines.check(each.getOutline());
       all.add(each.build());
     }

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class DeclaredCharsets {
   public static final String CONTENT_TYPE = "content-type";
 
+  /** It first passes over all other parameters, whose quoted values may hold anything. */
   private static final Pattern PARAMETER =
-      Pattern.compile("(?i);\\s*+charset\\s*+=\\s*+\"?([\\w.:+-]{1,60})");
+      Pattern.compile(
+          "(?i)(?:[^\";]++|\"(?:[^\"\\\\]++|\\\\.)*+\"|;(?!\\s*+charset\\s*+=))*+;\\s*+charset\\s*+=\\s*+\"?([\\w.:+-]{1,60})");
 
   private DeclaredCharsets() {}
 
@@ -24,7 +26,7 @@ public final class DeclaredCharsets {
    */
   public static String of(@Nullable CharSequence contentType) {
     var parameter = PARAMETER.matcher(contentType == null ? "" : contentType);
-    var charset = parameter.find() ? Charset.forName(parameter.group(1), UTF_8) : UTF_8;
+    var charset = parameter.lookingAt() ? Charset.forName(parameter.group(1), UTF_8) : UTF_8;
     return charset.equals(UTF_8) || charset.equals(US_ASCII) ? "" : charset.name();
   }
 
