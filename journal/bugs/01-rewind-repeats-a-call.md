@@ -34,6 +34,10 @@ Format 8 adds three things:
 - **`OtherLines` offers the draws of other lines**, for a recursion, a first item that is handled apart, and a migration. A new call takes the last draws of a missing one, readings for readings and numbers for numbers. The evidence must be the same.
 - **An item that has changed in most of its values** looks new, and got other draws and another id from `startAfterCommit`. A tester of the workflows found that. The search now tries the paths of the cut-off forks that share a value with it, and keeps one that brings back a request (`ChangedOrdersTest`).
   To accept any value that singles a fork out would give a new order the reference of an old one with the same status.
+- **A loop that checks its answers is searched in steps.** A tester of the fixes of the rewinds found that one which had lost an item paid later items twice, with no pause. Its rehearsal ends at the first new call, over the lent answer.
+  So the search knew only the draws up to there. And each proposal moved all draws of a line, which made an earlier item fail its check before the call in question was reached.
+  If other draws have made a rehearsal end sooner or later, the search now ends with steps: only the new calls take the last draws of each missing call, and after each success it begins again with the call that has come into sight. The evidence must be the same as ever.
+  Steps count against the budget only once one has saved a call, so they do not use it up for a loop whose requests have merely changed. Nothing new is stored, and a replay does not search.
 - **A checkpoint is put off** while cut-off calls with draws are open, since a rehearsal cannot go back behind one. It is never put off beyond the usual 1,000 events.
 - **A call that no whole search has examined pauses the workflow**, if it follows a draw that a missing call of its operation did not follow. That is so if the budget has run out, or if a checkpoint that could not be put off hides the draw.
   One resume lets all such calls of the run go. To load an earlier checkpoint in place of that pause was weighed and not built: it would replay more than 1,000 events, for each call near a checkpoint.
@@ -48,8 +52,8 @@ These concern requests that hold `now()` or `random()`, in a loop or in a fork t
   A pause in their place would hit any program that shuffles a long list and then makes a changed call.
 - The search tries shifts, and the last 12 draws before each missing call. It misses values that were drawn farther ahead and are now needed in another order, and two values of one kind that have changed places.
   To try all orders takes exponential time, and nothing else says what a program computes from a draw.
-- A loop that checks its answers against its items, and loses an item, repeats later calls with no pause. A tester of the fixes of the rewinds found it. The likely cause is that the rehearsal ends at the first failed check, and so never sees those calls.
-  That was not traced, and no fix was tried. `KnownOrderBugsTest` shows it, and is expected to fail.
+- A loop that checks its answers, and draws for all its items ahead, repeats calls with no pause. No draw lies between its calls, so a step has none to move. `KnownOrderBugsTest` shows it, and is expected to fail. No fix was tried for that.
+  Steps that have saved no call yet also end without a pause, after a quarter of the budget. By their cost, that takes dozens of items in a row gone from a long list. It has no test.
 - An item that keeps no value of its own among its first 12 is a new item.
 - A search ends after 100,000 moves, and later ones of the same run sooner. The workflow is then paused, but not for the first draw at a line in a `forkEach` whose item is no bare number.
   So an index that is wrapped in a record is searched for only as far as the budget goes.
@@ -63,7 +67,7 @@ Two histories cannot be told apart: an item whose request has changed, and a new
 `RewindsTest`, with and without checkpoints. `GeneratedRewindsTest` runs generated programs on the in-memory cluster, rewinds each three
 times among failovers, and fails if a service sees a once request more often than one run made it. It found that the first version of this fix gave
 a removed item's random numbers to a new item. The simulation has such programs too (`Improvisations`), and `SENT_ONCE` fails on the old code.
-`ShiftedDrawsTest` has loops, indexes, draws in bulk, draws for only some items, recursions, a first item apart, and the three pauses. `RewindsTest.itemsThatDifferOnlyFarInsideAreToldApart` and `RewindAfterUpgradeTest` have the rest.
+`ShiftedDrawsTest` has loops, indexes, draws in bulk, draws for only some items, recursions, a first item apart, loops that check their answers, and the three pauses. `RewindsTest.itemsThatDifferOnlyFarInsideAreToldApart` and `RewindAfterUpgradeTest` have the rest.
 
 ## Cost
 
@@ -76,6 +80,7 @@ A run that has cut-off calls and makes a draw is rehearsed once. If requests hav
 On three nodes that shared two busy cores, a loop of 600 calls that had all changed took 45 s to run again. Before memos counted the costly searches, each load in the sandbox searched anew, and it made one call a second.
 That was seen with a script on real nodes, and has no test in the project.
 A search that cannot finish now pauses a workflow that may have been right: a loop in which all requests had changed went on with 140 items and was paused with 200. If each also held a changed answer, it went on with 20 and was paused with 28.
+Steps take a few rehearsals for each item that has moved: a loop that checks its answers got its values back with 60 items, and is paused with 160. Steps that save nothing can add a quarter of the budget to each search.
 After a rewind, a sandbox may replay up to 1,000 events at each load, where it had a checkpoint at each wait.
 The rewind of a workflow from before format 7 can replay more than 1,000 events.
 
@@ -98,4 +103,5 @@ A third reviewer rewound 15 more shapes of program three times each, in six runs
 With them, nested loops, chunks, waves, random sleeps and ids of 16 draws held. A recursion, and a loop whose first item is handled apart, paid twice without a pause. `OtherLines` has since fixed both.
 Two branches that shared a queue were paused in five runs of six, and a loop that asks for one of four quotes by chance in one.
 Counting draws against the search's budget shortened the 40 s above to about 7. It was dropped, since a shorter search misses more repeats.
+The author of the steps rewound 11 shapes of loop in 16 ways each, with and without them. Of the 176 runs, 72 had paid twice. Now 49 of those commit without a repeat, 12 are paused, all with a new item, and 11 still pay twice, all with draws made ahead. No run that had been right was paused.
 Tidewell's purchase was never paused: not in 16 runs with a negotiation whose stock or funds vanished, nor in 26,000 purchases of the scenario `hot-item` on real nodes.

@@ -12,9 +12,11 @@ import dev.fermata.core.workflow.Shifts.Site;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,10 +49,17 @@ import org.jspecify.annotations.Nullable;
  * <p>So a draw changes only if that saves a call from being repeated, whatever the program computes
  * from it. If step 4 fails, the call is a {@linkplain #suspects suspect}, and the workflow is
  * paused.
+ *
+ * <p>A program that checks its answers stops at its first new call, over the answer that it is
+ * lent. It hides its later draws, and a shift of its earlier ones stops it sooner. So the search
+ * ends with {@linkplain #nextStep steps}, each of which moves only the draws of the new calls.
  */
 final class DrawSearch {
   private static final Answer EMPTY_ANSWER =
       Answer.newBuilder().setBody(ByteString.copyFromUtf8("{}")).build();
+
+  /** Steps that have saved no call end once they have used one in so many of the moves left. */
+  private static final int UNCHARGED_SHARE = 4;
 
   /**
    * @param items the draws that move together, or none if they are those of whole sites
@@ -83,6 +92,18 @@ final class DrawSearch {
 
   /** The best keys so far, and their rehearsal. */
   private Map<Identity, ByteString> best = new HashMap<>();
+
+  /** Whether other draws have made the program end sooner or later. Only then are steps tried. */
+  private boolean needsSteps;
+
+  private Iterator<List<OtherLines.Item>> steps = Collections.emptyIterator();
+  private @Nullable Rehearsal stepsFrom;
+
+  /**
+   * The budget before the steps, until one has saved a call; otherwise 0. Steps that save nothing
+   * are not charged, so that they pause no workflow whose requests have merely changed.
+   */
+  private long refund;
 
   private boolean hasMoves;
   private boolean hasBegun;
@@ -134,7 +155,7 @@ final class DrawSearch {
         rehearsal.pageCache().found(page);
       } else if (rehearsal.cost() >= budget) {
         budget = 0;
-        isCutShort = true;
+        isCutShort = refund == 0;
         running = null;
       } else if (!rehearsal.next(wallMillis, this::answerFor)) {
         budget -= rehearsal.cost();
@@ -153,7 +174,7 @@ final class DrawSearch {
   }
 
   long budgetLeft() {
-    return budget;
+    return refund == 0 ? budget : refund;
   }
 
   /** Whether the budget ran out before all shifts were tried. */
@@ -229,7 +250,7 @@ final class DrawSearch {
             .filter(call -> isMissing(call) && operations.contains(call.getOperation()))
             .toList();
     proposals.propose(missing, this::isMissing);
-    var otherLines = new OtherLines(calls, () -> standing, call -> isNew(call) || call.guessed());
+    var otherLines = otherLines();
     otherLines.propose(missing, this::isMissing);
     var oldPaths = oldPaths(names.lookalikes, first.names().lookalikes);
     shifts =
@@ -245,6 +266,10 @@ final class DrawSearch {
           return keys == null ? shiftOf(otherLines.next()) : new Shift(keys, List.of());
         };
     nextShift();
+  }
+
+  private OtherLines otherLines() {
+    return new OtherLines(calls, () -> standing, call -> isNew(call) || call.guessed());
   }
 
   /** First all lookalikes take their likeliest paths. Then each tries each of its own. */
@@ -303,16 +328,41 @@ final class DrawSearch {
     var sure = guessing ? null : shifts.get();
     guessing = sure == null;
     var shift = guessing ? guesses.poll() : sure;
-    if (shift != null && mayRepeat()) {
+    var next = shift == null && needsSteps ? nextStep() : shift;
+    if (next != null && mayRepeat()) {
       var shifted = new HashMap<>(best);
-      shifted.putAll(shift.keys());
-      rehearse(shifted, rehearsal -> look(shift, shifted, rehearsal));
+      shifted.putAll(next.keys());
+      rehearse(shifted, rehearsal -> look(next, shifted, rehearsal));
     }
+  }
+
+  /** Begins anew whenever draws have moved, since the program may then get to another call. */
+  private @Nullable Shift nextStep() {
+    if (stepsFrom != standing) {
+      refund = stepsFrom == null ? Math.max(1, budget) : 0;
+      stepsFrom = standing;
+      steps = otherLines().forOpenCalls(missingInTurn());
+    }
+    boolean mayGoOn = refund == 0 || refund - budget < refund / UNCHARGED_SHARE;
+    return mayGoOn && steps.hasNext() ? shiftOf(steps.next()) : null;
+  }
+
+  /** The missing calls in their old order, from the one after the last that has come back. */
+  private List<CallNote> missingInTurn() {
+    int passed =
+        cutOff.stream().filter(it -> !isMissing(it)).mapToInt(CallNote::getOrder).max().orElse(0);
+    return cutOff.stream()
+        .filter(this::isMissing)
+        .sorted(
+            Comparator.comparing((CallNote it) -> it.getOrder() < passed)
+                .thenComparingInt(CallNote::getOrder))
+        .toList();
   }
 
   private void look(Shift shift, Map<Identity, ByteString> shifted, Rehearsal rehearsal) {
     var gained = new HashSet<Long>();
     boolean later = false;
+    needsSteps |= rehearsal.calls.size() != standing.calls.size();
     for (var call : rehearsal.calls.values()) {
       var instead = standing.calls.get(call.place());
       if (cutOffRequests.contains(call.request())
@@ -435,6 +485,7 @@ final class DrawSearch {
                     || standing.requests.stream()
                         .allMatch(
                             it -> rehearsal.requests.contains(it) || recordedAs(it) == null))) {
+              needsSteps |= rehearsal.calls.size() != standing.calls.size();
               hasMoves = true;
               best = keys;
               standing = rehearsal;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class OtherLines {
   /** The draws of one item, which move together, and the keys that they are to take. */
-  record Item(Map<Draw, ByteString> keys) {}
+  record Item(Map<Draw, ByteString> keys) {
+    boolean changesAKey() {
+      return keys.entrySet().stream()
+          .anyMatch(it -> !it.getValue().equals(it.getKey().note().getName()));
+    }
+  }
 
   private static final List<Integer> NEAR_CALLS = List.of(0, -1, 1, -2, 2);
   private static final int NEAR_DRAWS = 4;
@@ -85,7 +91,9 @@ final class OtherLines {
         drawn.isEmpty() ? 0 : Math.max(numbers.keys().size(), readings.keys().size()) / 2;
     addShifts(numbers, readings, 1, Math.min(NEAR_DRAWS, farthest));
     for (var call : drawn) {
-      atEachDepth(depth -> isStillMissing.test(call) ? everywhere(call, depth) : List.of());
+      atEachDepth(
+          depth ->
+              isStillMissing.test(call) ? everywhere(call, depth, this::crossesLines) : List.of());
     }
     addShifts(numbers, readings, NEAR_DRAWS + 1, farthest);
     laterProposals = proposals.size() - first;
@@ -109,6 +117,18 @@ final class OtherLines {
       }
     }
     return List.of();
+  }
+
+  /** For each missing call, all open calls take its last draws, from whichever lines. */
+  Iterator<List<Item>> forOpenCalls(List<CallNote> missing) {
+    return missing.stream()
+        .flatMap(
+            call ->
+                IntStream.rangeClosed(1, RecentDraws.MAX_DRAWS)
+                    .mapToObj(depth -> everywhere(call, depth, Item::changesAKey)))
+        .filter(items -> !items.isEmpty())
+        .distinct()
+        .iterator();
   }
 
   /** Nothing says how many of the draws before a call are its item's, so the fewest come first. */
@@ -137,10 +157,10 @@ final class OtherLines {
     return hasCrossed ? items : List.of();
   }
 
-  private List<Item> everywhere(CallNote missing, int depth) {
+  private List<Item> everywhere(CallNote missing, int depth, Predicate<Item> which) {
     return ownDraws(missing).stream()
         .map(draws -> aligned(draws, missing, depth))
-        .filter(this::crossesLines)
+        .filter(which)
         .toList();
   }
 

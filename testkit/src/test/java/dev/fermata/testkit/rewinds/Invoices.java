@@ -5,6 +5,7 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -63,6 +64,13 @@ final class Invoices {
             flow.forkEach(invoices, (branch, it) -> pay(branch, it.number(), stamp(branch) + total))
                 .join());
       }
+      case "receipts", "receipts with sleeps", "receipts or stop", "changed receipts" ->
+          payAndCheck(flow, way, due, paid);
+      case "receipts in a fork" ->
+          paid.addAll(
+              flow.fork(branch -> new Paid(payAndCheck(branch, way, due, new ArrayList<>())))
+                  .join()
+                  .payments());
       case "recursion" -> payFrom(flow, due, started, paid);
       case "on the way back" -> payLast(flow, due, paid);
       case "first apart" -> {
@@ -79,6 +87,26 @@ final class Invoices {
     }
     flow.call(SIGN, new Payment(0, due + " " + started));
     return new Paid(paid);
+  }
+
+  /** Goes on only while each receipt is for the payment that it has asked for. */
+  private static List<Payment> payAndCheck(
+      Flow flow, Way way, List<Integer> due, List<Payment> paid) {
+    for (int invoice : due) {
+      if (way.name().equals("receipts with sleeps")) {
+        flow.sleep(Duration.ofSeconds(1));
+      }
+      var total = way.name().equals("changed receipts") ? " of " + due.size() : "";
+      var payment = new Payment(invoice, stamp(flow) + total);
+      if (flow.call(PAY, payment).equals(payment)) {
+        paid.add(payment);
+      } else if (way.name().equals("receipts or stop")) {
+        break;
+      } else {
+        throw new IllegalStateException("the receipt is for another payment");
+      }
+    }
+    return paid;
   }
 
   private static void payFrom(Flow flow, List<Integer> due, Instant started, List<Payment> paid) {

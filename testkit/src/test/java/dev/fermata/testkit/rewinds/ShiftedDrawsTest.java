@@ -74,6 +74,46 @@ class ShiftedDrawsTest {
     assertPaidOnce(rewound(way, List.of(many, List.of(1, 41))));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"receipts", "receipts with sleeps", "receipts or stop", "receipts in a fork"})
+  void soItIsIfALoopThatChecksItsAnswersLosesItems(String way) {
+    var all = IntStream.rangeClosed(1, 14).boxed().toList();
+
+    assertPaidOnce(
+        rewound(
+            way, List.of(all, List.of(1), List.of(3), List.of(4, 6, 7, 8, 9, 12), List.of(20))));
+  }
+
+  @Test
+  void soItIsIfThatLoopIsLong() {
+    var many = IntStream.range(0, 60).boxed().toList();
+
+    assertPaidOnce(rewound("receipts", List.of(many, List.of(0, 30))));
+  }
+
+  @Test
+  void ifItIsTooLongForTheSearchItWaitsForAnOperator() {
+    var run = rewound("receipts", List.of(IntStream.range(0, 160).boxed().toList(), List.of(0)));
+
+    assertThat(bank.requests()).extracting(Payment::invoice).doesNotHaveDuplicates();
+    assertThat(run.paused().getReason()).isEqualTo("possible-repeat");
+  }
+
+  @Test
+  void soItDoesIfANewItemHasLeftWithTheDrawsOfALaterOne() {
+    var run = rewound("receipts", List.of(List.of(1, 2, 4, 5), List.of(3)));
+
+    assertThat(bank.requests()).extracting(Payment::invoice).doesNotHaveDuplicates();
+    assertThat(run.paused().getReason()).isEqualTo("possible-repeat");
+  }
+
+  @Test
+  void aLoopThatChecksItsAnswersIsNotPausedIfEveryRequestChanges() {
+    rewound("changed receipts", List.of(IntStream.range(0, 20).boxed().toList(), List.of(0)))
+        .committed();
+  }
+
   @Test
   void aLoopInWhichEveryAnswerAndRequestChangesIsNotPaused() {
     rewound("requoted", List.of(IntStream.range(0, 12).boxed().toList(), List.of(99))).committed();

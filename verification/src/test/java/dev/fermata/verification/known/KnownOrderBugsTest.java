@@ -184,13 +184,22 @@ class KnownOrderBugsTest {
   }
 
   @Test
-  @KnownBug(number = 1, failsWith = "the calls for three orders")
   void aLoopThatChecksItsAnswersRepeatsNoCallWhenItLosesAnItem() {
     List.of("a", "b", "c").forEach(name -> cluster.put(Orders.OPEN, new Order(name)));
     var run = cluster.start("tellWithCodes", SUMMARY);
     rewind(run, () -> cluster.take(Orders.OPEN, new Order("a"), 1));
 
     assertThat(buyer.requests()).as("the calls for three orders").hasSize(3);
+  }
+
+  @Test
+  @KnownBug(number = 1, failsWith = "the calls for four orders")
+  void norDoesOneThatDrawsForAllItsItemsAhead() {
+    List.of("a", "b", "c", "d").forEach(name -> cluster.put(Orders.OPEN, new Order(name)));
+    var run = cluster.start("tellWithCodesDrawnAhead", SUMMARY);
+    rewind(run, () -> cluster.take(Orders.OPEN, new Order("b"), 1));
+
+    assertThat(buyer.requests()).as("the calls for four orders").hasSize(4);
   }
 
   private void answerLate() {

@@ -149,6 +149,21 @@ final class Orders {
     flow.call(SIGN, summary);
   }
 
+  /** Likewise, but it draws all the codes before its first call. */
+  @Workflow
+  static void tellWithCodesDrawnAhead(Flow flow, Order summary) {
+    var orders =
+        flow.readAll(OPEN).stream()
+            .map(copies -> new Order(copies.tuple().name() + " " + flow.random(1_000_000)))
+            .toList();
+    for (var coded : orders) {
+      if (!flow.call(TELL, coded).equals(coded)) {
+        throw flow.abort("mixed up");
+      }
+    }
+    flow.call(SIGN, summary);
+  }
+
   /** Has the orders checked, and then waits an hour for a withdrawal. Its watcher stays. */
   @Workflow
   static void checkThenWatch(Flow flow, Order summary) {
