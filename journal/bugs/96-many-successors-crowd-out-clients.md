@@ -35,3 +35,11 @@ On a busy lane, children start later. A scan passes large workflows that it has 
 ## Review
 
 Found by a second reviewer.
+
+## A put was still refused now and then
+
+`ReproductionsIT` failed once in a full run of the tests: a put got 503 in the first 20 s. The script then did the same in one of six short runs. Both times a lane had refused the put for its time in the queue, just after the shard's leader had changed.
+A new leader takes up all the children that were running, as accepted work, and no start passes such a backlog. While the code is cold, that can take longer than the 2 s that a start may wait.
+
+A small start that has waited those 2 s is now let in, if at most eight clients' starts are waiting, beside some that are never refused. That adds at most four starts a second to an overloaded lane, and a flood is refused as before.
+The script is unchanged. `LaneSchedulerTest.aFewStartsGetPastABacklogOfChildrenAndAFloodDoesNot` failed before.

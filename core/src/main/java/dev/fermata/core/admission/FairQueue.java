@@ -57,6 +57,10 @@ final class FairQueue {
     return flow == null ? 0 : flow.waiting.size();
   }
 
+  int refusableCount() {
+    return refusable.size();
+  }
+
   long refusableBytes() {
     return refusableBytes;
   }
@@ -101,6 +105,12 @@ final class FairQueue {
       return task;
     }
     return null;
+  }
+
+  /** Starts this task, whatever its place and its flow's share. */
+  void startOutOfTurn(Task task) {
+    task.flow.inProgress += task.cost;
+    remove(task);
   }
 
   /** Counts one more task of a flow as in progress, until it is {@link #finished}. */

@@ -306,6 +306,11 @@ public final class LaneScheduler {
       }
       return false;
     }
+    run(queue, task, now);
+    return true;
+  }
+
+  private void run(FairQueue queue, Task task, long now) {
     waiting--;
     try {
       task.work.accept(task.cost > 1 ? largePermit(queue, task) : lease(queue, task, now));
@@ -313,7 +318,6 @@ public final class LaneScheduler {
       // Only the shard whose state is damaged stops. The permit lapses.
       damage.stopMachine();
     }
-    return true;
   }
 
   /**
@@ -359,6 +363,11 @@ public final class LaneScheduler {
         && (priority.isAcceptedWork() || now - task.arrivedAtMillis <= maxWaitMillis(queue, now))) {
       return false;
     }
+    if (!expired && isStarved(queue, task, now)) {
+      queue.startOutOfTurn(task);
+      run(queue, task, now);
+      return true;
+    }
     var cause = expired ? Cause.DEADLINE : Cause.QUEUE_DELAY;
     if (priority == Priority.START && task.cost == 1) {
       lastRefusedStartAt = now;
@@ -368,6 +377,19 @@ public final class LaneScheduler {
     refusals.count(priority, cause);
     task.refusable.refused().accept(cause);
     return true;
+  }
+
+  /**
+   * Whether a client's small start has waited its whole time, with few others, beside starts that are
+   * never refused, such as those of children. These would otherwise take all the room that a refusal
+   * makes. It adds at most four starts a second.
+   */
+  private static boolean isStarved(FairQueue queue, Task task, long now) {
+    return queue.priority == Priority.START
+        && task.cost == 1
+        && queue.size() > queue.refusableCount()
+        && queue.refusableCount() <= TASKS_IN_A_BATCH
+        && now - task.arrivedAtMillis > Priority.START.maxWaitMillis;
   }
 
   /**

@@ -51,6 +51,23 @@ class LaneSchedulerTest {
   }
 
   @Test
+  void aFewStartsGetPastABacklogOfChildrenAndAFloodDoesNot() {
+    loop.setLagMillis(30);
+    for (int i = 0; i < 20_000; i++) {
+      scheduler.submit(Priority.RESUME, 1, permit -> loop.after(20, permit::release));
+    }
+    loop.runFor(1_100);
+    scheduler.submit(Priority.START, 1, Permit::release);
+    offer(Priority.START, 2, "put", 5);
+    loop.runFor(2_100);
+    assertThat(started).containsExactly("put");
+
+    trade(100, 10, 0);
+    loop.runFor(2_100);
+    assertThat(refused).hasSizeGreaterThan(950);
+  }
+
+  @Test
   void refusesReadsAndNoStartWhileTheStartsAloneFit() {
     loop.setLagMillis(30);
     trade(8_000, 2, 10);
