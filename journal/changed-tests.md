@@ -208,3 +208,16 @@ The test gave way to `TornViewTest.aWorkflowHasItsWholeTimeWhereAnotherHasRunAwa
 
 Two tests of `ReplacedItemsTest` demanded that a new item sleeps again in a spawned branch while its parent waits for a call. That part of the fix of [bug 106](bugs/106-new-item-inherits-a-sleep.md#a-part-that-was-undone) paid twice, and was undone.
 They lost that one case. `KnownOrderBugsTest.aNewItemTakesItsWholeSleepWhileAnotherBranchWaits` now demands it, and is expected to fail. It has had no second reader yet.
+
+## A second reading of the changes since f01b6aa9
+
+A tester who wrote none of them read every change to an existing test, up to b54a0c2e. No test lost a check of right behaviour, and no limit, seed or workload of a fault test changed.
+
+| Test | Review |
+| --- | --- |
+| `MigratedCallsTest` | **Stricter.** It had demanded bug 105, and now bounds the timeout on both sides. |
+| `KnownSandboxBugsTest`, replaced | **As strict in its outcome.** `TornViewTest` has the same guard and line, and `RunawayIT` covers the real pool. |
+| `KnownCallBugsTest` | Bugs 103 and 108 pass in `RetryTest` and `CharsetsTest`. Bug 104 has a harsher service, for what is left. Its old case passes in `SilentServicesTest`, but with one call, and not a burst. |
+| `ReplacedItemsTest` | New since then, and **weaker than its first version**: its `spawn` cases went with the part of bug 106 that was undone. |
+| `ExactnessTest`, `TlsEndingsTest`, `DurabilityIT`, `ShopIT` | As strict, or stricter. |
+| The load driver | [It begins no purchase after the end](bugs/purchase-after-the-end.md). Its rate, seed and checks are the same. |

@@ -28,3 +28,5 @@ A keyed call whose answer was cut in this way is not sent again.
 ## Review
 
 At first such an answer counted as a broken connection. A tester of the fix showed that an after-commit call to Python's `http.server` was then sent without end, though nobody reads its answer.
+A second tester found that a whole JSON document was still refused if it came as `text/plain`. From format 8 a program that reads JSON now gets it, up to the 16 KiB that are kept of a truncated body.
+`AwkwardServicesTest.anAnswerWithNoProvenEndFailsOnlyAProgramThatItCouldMislead` failed before.

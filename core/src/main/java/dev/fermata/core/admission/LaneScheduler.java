@@ -380,9 +380,9 @@ public final class LaneScheduler {
   }
 
   /**
-   * Whether a client's small start has waited its whole time, with few others, beside starts that are
-   * never refused, such as those of children. These would otherwise take all the room that a refusal
-   * makes. It adds at most four starts a second.
+   * Whether a client's small start has waited its whole time, with few others, beside starts that
+   * are never refused, such as those of children. These would otherwise take all the room that a
+   * refusal makes. It adds at most four starts a second.
    */
   private static boolean isStarved(FairQueue queue, Task task, long now) {
     return queue.priority == Priority.START

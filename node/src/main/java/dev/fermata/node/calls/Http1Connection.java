@@ -2,7 +2,7 @@ package dev.fermata.node.calls;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.service.Retries;
-import dev.fermata.core.tuple.Json;
+import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.http.ClientSession;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
@@ -156,16 +156,7 @@ final class Http1Connection extends ServiceConnection {
       return status == HttpResponseStatus.OK.code();
     }
     var type = unframed.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-    return !JSON_OR_NONE.matcher(type).matches() || !isDocument(body);
-  }
-
-  private static boolean isDocument(ByteString body) {
-    try {
-      var json = Json.parse(body);
-      return json instanceof Json.Fields || json instanceof Json.Items;
-    } catch (Json.Malformed _) {
-      return false;
-    }
+    return !JSON_OR_NONE.matcher(type).matches() || !HttpAnswers.isDocument(body);
   }
 
   /** Reads from the response how long the server will keep the connection open. */

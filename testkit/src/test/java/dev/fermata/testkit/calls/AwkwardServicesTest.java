@@ -98,6 +98,24 @@ class AwkwardServicesTest {
     assertThat(cluster.undelivered()).isEmpty();
   }
 
+  @ParameterizedTest(name = "{0}, answered with {1}: {2}")
+  @CsvSource({
+    "order, OK, ordered",
+    "ship, OK, answered",
+    "weigh, '{\"attempts\": 1}', answered",
+    "weigh, '', UNREADABLE 0",
+    "print, {}, UNREADABLE 0"
+  })
+  void anAnswerWithNoProvenEndFailsOnlyAProgramThatItCouldMislead(
+      String type, String body, String result) {
+    cluster.service =
+        _ -> new Responded(200, ByteString.copyFromUtf8(body), List.of(), true, false);
+    cluster.start("w", type, 8);
+    assertThat(cluster.result("w")).isEqualTo(result);
+    cluster.pass(ofMinutes(1));
+    assertThat(cluster.arrivals).hasSize(1);
+  }
+
   /** After a backoff, the connection that took so long to open would have been closed as idle. */
   @Test
   void aStaleRepeatIsDecidedAgainAtOnce() {

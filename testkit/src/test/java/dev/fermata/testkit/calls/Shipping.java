@@ -70,6 +70,11 @@ public final class Shipping {
   }
 
   @Workflow
+  public static String weigh(Flow flow, Parcel parcel) {
+    return outcome(flow, Operation.of("shipper", "weigh", Parcel.class).keyed(), parcel);
+  }
+
+  @Workflow
   public static String askAndRest(Flow flow, Parcel parcel) {
     var outcome = outcome(flow, ASK, parcel);
     flow.sleep(Duration.ofSeconds(2));

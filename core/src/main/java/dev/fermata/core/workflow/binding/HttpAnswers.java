@@ -26,16 +26,31 @@ public final class HttpAnswers {
   public static Object decode(Answer answer, Class<?> type, Encoding encoding) {
     var shape = HttpShape.of(type);
     boolean hasFields = RecordShape.of(type).components.size() > shape.parts().size();
-    if (answer.getTruncated() && (hasFields || shape.has(Place.BODY))) {
+    boolean readsText =
+        shape.parts().stream().anyMatch(it -> it.place() == Place.BODY && it.isText());
+    boolean isWhole =
+        !answer.getTruncated()
+            || (answer.getUnended() && !readsText && isDocument(answer.getBody()));
+    if (!isWhole && (hasFields || shape.has(Place.BODY))) {
       throw new TypeMismatch(
           answer.getUnended()
               ? "may be cut short: it has no length, and TLS ended without close_notify"
               : "is larger than 1 MiB");
     }
-    if (shape.parts().stream().anyMatch(it -> it.place() == Place.BODY && it.isText())) {
+    if (readsText) {
       return decode(inUtf8(answer, encoding), type, shape, hasFields, encoding);
     }
     return decode(answer, type, shape, hasFields, encoding);
+  }
+
+  /** No beginning of a JSON object or array is one itself. */
+  public static boolean isDocument(ByteString body) {
+    try {
+      var json = Json.parse(body);
+      return json instanceof Json.Fields || json instanceof Json.Items;
+    } catch (Json.Malformed _) {
+      return false;
+    }
   }
 
   /** The body as text, with replacement characters for bytes that are none. */
