@@ -7,6 +7,7 @@ import { BACKUPS } from './backups.mjs';
 import { CLIENTS } from './clients.mjs';
 import { CROWDS, FLOODS } from './crowds.mjs';
 import { PROGRAMS } from './programs.mjs';
+import { CLEAN_REBOOTS, FULL_DISKS } from './recoveries.mjs';
 import { SPRING } from './spring.mjs';
 import { Stage } from './stage.mjs';
 import { ODDITIES, PEAK, THAWS, TURNS } from './turns.mjs';
@@ -31,6 +32,8 @@ export const SCENES = {
   oddities: ODDITIES,
   thaws: THAWS,
   peak: PEAK,
+  'clean-reboots': CLEAN_REBOOTS,
+  'full-disks': FULL_DISKS,
 };
 
 export async function playScenes(name, dir, seed, deadline) {

@@ -1,0 +1,256 @@
+// Clusters that must come back by themselves: reboots beside a node that is down, and full disks around a resharding.
+import assert from 'node:assert/strict';
+import { randomBytes } from 'node:crypto';
+import fs from 'node:fs';
+import { equal, now, range, sleep } from '../rig/basics.mjs';
+import { isAlive } from '../rig/cluster.mjs';
+import { run } from '../rig/remote.mjs';
+import { inPool, Ledger, putOf, within } from './stage.mjs';
+
+const SERVICE_SECONDS = 45;
+const STOCK = 1_000_000;
+
+/** Workflows that buy from one stock or raise one of two counters. Each waits at a gate for a moment. */
+class Errands {
+  #ended = [];
+  #isOpen = true;
+  #workers;
+
+  async open(stage) {
+    this.stage = stage;
+    await stage.transact({ put: [putOf('stock', 'item', {}, STOCK), ...range(2).map((index) => putOf('counters', `c${index}`, { number: 0 }))] });
+    this.#workers = Promise.all(range(12).map((worker) => this.#work(worker)));
+    this.#workers.catch(({ message }) => stage.expect(false, message));
+    return this;
+  }
+
+  async #work(worker) {
+    const { stage } = this;
+    const [type, key] = worker < 4 ? ['increment', `c${worker % 2}`] : ['buy', 'item'];
+    for (let turn = 0; this.#isOpen; turn++) {
+      const id = `e${worker}-${turn}`;
+      await stage.start(id, type, key, `s${worker}`);
+      await within(Infinity, () => stage.gates.has(id));
+      await sleep(stage.dice.between(0, 600));
+      await stage.open(id);
+      const status = await stage.end(id);
+      stage.expect(status.state === 'committed', `R7: ${id} is ${JSON.stringify(status)}`);
+      this.#ended.push({ ...status, id, key });
+    }
+  }
+
+  async close() {
+    const { stage } = this;
+    this.#isOpen = false;
+    assert.ok(await stage.inTime(60, this.#workers), 'R6: workflows have not ended a minute after the repair');
+    const endedAt = (key) => this.#ended.filter((errand) => errand.key === key);
+    for (const key of ['c0', 'c1']) {
+      const seen = endedAt(key).sort((a, b) => (a.position < b.position ? -1 : 1)).map(({ result }) => result);
+      stage.expect(equal(seen, range(seen.length)), `B3: ${key} was seen as ${seen}`);
+      stage.expect(equal((await stage.rows('counters', key)).map(({ tuple, count }) => [tuple.number, count]), [[seen.length, 1]]), `B1: ${key} is not at ${seen.length}`);
+    }
+    const sold = (await stage.rows('sold')).flatMap(({ tuple, count }) => range(count).map(() => tuple.name));
+    stage.expect(equal(sold.sort(), endedAt('item').map(({ id }) => id).sort()), 'B1, B2: the sales are not those that were acknowledged');
+    stage.expect((await stage.rows('stock', 'item'))[0].count === STOCK - sold.length, 'B2: the stock does not fit the sales');
+    stage.note(`${this.#ended.length} workflows`);
+  }
+}
+
+async function underLoad(stage, play) {
+  const [ledger, errands] = [new Ledger(stage), await new Errands().open(stage)];
+  await sleep(2000);
+  await play(stage, stage.choices.shuffled(stage.cluster.nodes)).catch(({ message }) => stage.expect(false, message));
+  await ledger.close();
+  await errands.close();
+  await stage.expectNoHolds();
+}
+
+const withLoad = (shape, play) => (stage) => stage.up(...shape).then(() => underLoad(stage, play));
+
+async function waitsOf(stage) {
+  const layout = await stage.cluster.layout(stage.present()[0]);
+  const groups = layout ? [{ id: 'control', ...layout.sequencer }, ...layout.shards] : [];
+  return JSON.stringify(groups.filter(({ leader, waiting }) => !leader || Object.keys(waiting ?? {}).length > 0).map(({ id, leader, replicas, waiting }) => ({ id, leader, replicas, waiting })));
+}
+
+async function expectService(stage, when) {
+  if (!(await stage.serves(SERVICE_SECONDS))) assert.fail(`nothing is served for ${SERVICE_SECONDS} s ${when}: ${await waitsOf(stage)}`);
+}
+
+async function reboot(stage, node) {
+  await stage.stop(node);
+  await stage.powerOff(node);
+  stage.revive(node);
+}
+
+async function repair(stage) {
+  await stage.heal();
+  stage.thaw(...stage.away);
+  stage.revive(...stage.dead);
+  await stage.untilReady();
+}
+
+const reshard = (stage, shards) => stage.ask('PUT', '/v1/admin/shards', { shards });
+const shardsOf = async (stage) => (await stage.layout()).shards.length;
+
+async function untilResharded(stage, shards) {
+  if (!(await within(90, async () => (await shardsOf(stage)) === shards))) assert.fail(`N9: only ${await shardsOf(stage)} of ${shards} shards after 90 s: ${await waitsOf(stage)}`);
+}
+
+/** For each pause: one node goes, and after that pause another reboots. The pauses near 20 s meet the dropping of the first. */
+const afterPauses = (how, pauses) => async (stage, nodes) => {
+  for (const seconds of pauses) {
+    const [absent, node] = stage.choices.shuffled(nodes);
+    await stage[how](absent);
+    await sleep(1000 * seconds);
+    await reboot(stage, node);
+    await expectService(stage, `after ${node.id} rebooted, ${seconds} s after the ${how} of ${absent.id}`);
+    await repair(stage);
+  }
+};
+
+async function inTurn(stage, others, times) {
+  for (const turn of range(times)) {
+    const node = turn < 2 ? others[0] : stage.choices.pick(others);
+    await reboot(stage, node);
+    await expectService(stage, `after reboot ${turn + 1}, of ${node.id}`);
+    await sleep(stage.choices.between(0, 4000));
+  }
+}
+
+export const CLEAN_REBOOTS = {
+  'N4: a clean reboot at several moments after a kill': withLoad([3, 3], afterPauses('kill', [2, 0.5, 5, 18, 19.5, 21, 23])),
+  'N4: a clean reboot just after a stop': withLoad([3, 3], afterPauses('stop', [2, 0.5, 0, 0])),
+  'N4: a clean reboot just after a kill': withLoad([3, 3], afterPauses('kill', [0.2, 0, 0, 0])),
+  'N4: a clean reboot beside a frozen node': withLoad([3, 3], afterPauses('freeze', [5, 2, 20])),
+  'N4: the two that are left reboot in turn': withLoad([3, 3], async (stage, [absent, ...others]) => {
+    await stage.kill(absent);
+    await sleep(2000);
+    await inTurn(stage, others, 8);
+  }),
+  'N4: four of five reboot in turn': withLoad([5, 5], async (stage, [absent, ...others]) => {
+    await stage.kill(absent);
+    await sleep(2000);
+    await inTurn(stage, others, 8);
+  }),
+  'N4, N7: clean reboots while a dead node is rebuilt on spare ones': withLoad([5, 3], async (stage, [absent, ...others]) => {
+    await stage.kill(absent);
+    await sleep(16_000);
+    await inTurn(stage, others, 6);
+  }),
+  'N4, N9: a node dies during a resharding, and the others reboot': withLoad([3, 3, [], 2], async (stage, [absent, ...others]) => {
+    await reshard(stage, 16);
+    await within(60, async () => (await shardsOf(stage)) > 3);
+    await sleep(stage.choices.between(0, 800));
+    await stage.kill(absent);
+    await sleep(2000);
+    await inTurn(stage, others, 6);
+    await repair(stage);
+    await untilResharded(stage, 16);
+  }),
+};
+
+/** Three nodes on disks of their own, with 120 MB of tuples. Whatever `write` adds is read back at the end. */
+const onSmallDisks = (play) => async (stage) => {
+  const nodes = await stage.up(3, 3, [], 2);
+  for (const node of nodes) await stage.stop(node);
+  for (const { data } of nodes) {
+    fs.renameSync(data, `${data}.aside`);
+    fs.mkdirSync(data);
+    await run('mount', ['-t', 'tmpfs', '-o', 'size=2500m,mode=700', 'disk', data]);
+    await run('cp', ['-a', `${data}.aside/.`, data]);
+  }
+  await repair(stage);
+  const texts = [];
+  const write = (count) => inPool(range(count), 2, () => {
+    const index = texts.push(randomBytes(375_000).toString('base64')) - 1;
+    return stage.transact({ put: [putOf('heavy', `k${index}`, { text: texts[index] })] });
+  });
+  try {
+    await write(240);
+    await underLoad(stage, (_, shuffled) => play(stage, shuffled, write));
+    await inPool(texts, 4, async (text, index) => stage.expect(equal((await stage.rows('heavy', `k${index}`)).map(({ tuple, count }) => [tuple.text === text, count]), [[true, 1]]), `B1: k${index} has changed`));
+  } finally {
+    await stage.kill(...nodes);
+    for (const { data } of nodes) await run('umount', ['--lazy', data]);
+  }
+};
+
+function usedOf({ data }) {
+  const { blocks, bfree, bsize } = fs.statfsSync(data);
+  return (blocks - bfree) * bsize;
+}
+
+async function fill(stage, node, percent) {
+  const used = usedOf(node);
+  await run('mount', ['-o', `remount,size=${Math.ceil((used * 100) / percent)}`, node.data]);
+  stage.note(`${node.id} has ${used >> 20} MB on a disk that is ${percent}% full`);
+}
+
+const makeRoom = (node) => run('mount', ['-o', 'remount,size=2500m', node.data]);
+
+/** Starts a node again whenever it exits, until it has been ready for 5 s. */
+async function supervise(stage, node, seconds = 90) {
+  let [exits, unreadyAt] = [0, now()];
+  stage.revive(node);
+  const isReady = await within(seconds, async () => {
+    if (!isAlive(node) && ++exits) await sleep(1000).then(() => stage.revive(node));
+    if ((await stage.send(node, 'GET', '/health/ready', undefined, { timeout: 2000 })).status !== 200) unreadyAt = now();
+    return now() - unreadyAt > 5000;
+  });
+  stage.expect(isReady, `N1: ${node.id} is not ready after ${seconds} s and ${exits} exits, with ${usedOf(node) >> 20} MB used: ${await waitsOf(stage)}`);
+  stage.note(`${node.id} exited ${exits} times, and now uses ${usedOf(node) >> 20} MB`);
+  await makeRoom(node);
+  if (!isAlive(node)) stage.dead.add(node);
+}
+
+/** The disks of `nodes` fill up until a node has exited, and get room again. */
+async function overflow(stage, nodes, write) {
+  nodes.forEach((node) => stage.dead.add(node));
+  for (const node of nodes) await fill(stage, node, 100);
+  const writing = write(40);
+  assert.ok(await within(60, () => !nodes.every(isAlive)), 'N6: no node exited');
+  await sleep(3000);
+  for (const node of nodes) await makeRoom(node);
+  await sleep(1000);
+  nodes.filter(isAlive).forEach((node) => stage.dead.delete(node));
+  await repair(stage);
+  await writing;
+}
+
+export const FULL_DISKS = {
+  'N1, N9: a node that missed a resharding returns on a disk that is 70% full': onSmallDisks(async (stage, [node], write) => {
+    await stage.kill(node);
+    await reshard(stage, 8);
+    await untilResharded(stage, 8);
+    await write(40);
+    await fill(stage, node, 70);
+    await supervise(stage, node);
+  }),
+  'N1, N9: a node goes just after a resharding, and returns much later on a disk that is 70% full': onSmallDisks(async (stage, [node], write) => {
+    await reshard(stage, 8);
+    await untilResharded(stage, 8);
+    await stage.kill(node);
+    await Promise.all([write(40), sleep(130_000)]);
+    await fill(stage, node, 70);
+    await supervise(stage, node);
+  }),
+  'N6, N9: one disk fills during a resharding, and all of them after it': onSmallDisks(async (stage, nodes, write) => {
+    await reshard(stage, 8);
+    await within(60, async () => (await shardsOf(stage)) > 2);
+    await overflow(stage, nodes.slice(0, 1), write);
+    await untilResharded(stage, 8);
+    await overflow(stage, nodes, write);
+  }),
+  'N6, N9: a resharding fills all disks, and ends once there is room': onSmallDisks(async (stage, nodes) => {
+    for (const node of nodes) await fill(stage, node, 90);
+    await reshard(stage, 8);
+    await sleep(20_000);
+    for (const node of nodes) await makeRoom(node);
+    await sleep(2000);
+    nodes.filter((node) => !isAlive(node)).forEach((node) => stage.dead.add(node));
+    stage.note(`${stage.dead.size} nodes had exited`);
+    await repair(stage);
+    await untilResharded(stage, 8);
+  }),
+};
