@@ -7,7 +7,7 @@ import { BACKUPS } from './backups.mjs';
 import { CLIENTS } from './clients.mjs';
 import { CROWDS, FLOODS } from './crowds.mjs';
 import { PROGRAMS } from './programs.mjs';
-import { CLEAN_REBOOTS, FULL_DISKS } from './recoveries.mjs';
+import { CHORES, CLEAN_REBOOTS, FULL_DISKS } from './recoveries.mjs';
 import { SPRING } from './spring.mjs';
 import { Stage } from './stage.mjs';
 import { ODDITIES, PEAK, THAWS, TURNS } from './turns.mjs';
@@ -34,6 +34,7 @@ export const SCENES = {
   peak: PEAK,
   'clean-reboots': CLEAN_REBOOTS,
   'full-disks': FULL_DISKS,
+  chores: CHORES,
 };
 
 export async function playScenes(name, dir, seed, deadline) {

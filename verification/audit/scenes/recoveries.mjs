@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import fs from 'node:fs';
 import { equal, now, range, sleep } from '../rig/basics.mjs';
-import { isAlive } from '../rig/cluster.mjs';
+import { fermata, isAlive } from '../rig/cluster.mjs';
 import { run } from '../rig/remote.mjs';
 import { inPool, Ledger, putOf, within } from './stage.mjs';
 
@@ -118,6 +118,16 @@ async function inTurn(stage, others, times) {
   }
 }
 
+/** Starts a node, and cuts its power as soon as another has logged that it is a learner. */
+async function dieAsLearner(stage, node) {
+  const mentions = () => stage.cluster.nodes.map(({ log }) => fs.readFileSync(log, 'utf8')).join().split(`learners [${node.id}]`).length;
+  const [before, deadline] = [mentions(), now() + 60_000];
+  stage.revive(node);
+  for (; mentions() === before; await sleep(5)) assert.ok(now() < deadline, `the scene never saw ${node.id} as a learner`);
+  await stage.powerOff(node);
+  await sleep(2000);
+}
+
 export const CLEAN_REBOOTS = {
   'N4: a clean reboot at several moments after a kill': withLoad([3, 3], afterPauses('kill', [2, 0.5, 5, 18, 19.5, 21, 23])),
   'N4: a clean reboot just after a stop': withLoad([3, 3], afterPauses('stop', [2, 0.5, 0, 0])),
@@ -127,6 +137,42 @@ export const CLEAN_REBOOTS = {
     await stage.kill(absent);
     await sleep(2000);
     await inTurn(stage, others, 8);
+  }),
+  'N4: a node reboots again while it starts': withLoad([3, 3], async (stage, [absent, node]) => {
+    await stage.kill(absent);
+    await sleep(2000);
+    for (const turn of range(16)) {
+      await reboot(stage, node);
+      await sleep(600 + 100 * turn);
+      await reboot(stage, node);
+      await expectService(stage, `after ${node.id} rebooted again, ${600 + 100 * turn} ms after its start`);
+    }
+  }),
+  'N4: a clean reboot after the absent node was back for a moment': withLoad([3, 3], async (stage, [absent, ...others]) => {
+    await stage.kill(absent);
+    for (const turn of range(10)) {
+      const node = stage.choices.pick(others);
+      await sleep(turn === 4 ? 25_000 : 1000);
+      stage.revive(absent);
+      await sleep(stage.choices.between(800, 2500));
+      await stage.powerOff(absent);
+      await sleep(2000);
+      await reboot(stage, node);
+      await expectService(stage, `after reboot ${turn + 1}, of ${node.id}`);
+    }
+  }),
+  'N4: a clean reboot after a dropped node died while it is being taken back': withLoad([3, 3], async (stage, [absent, node]) => {
+    await stage.kill(absent);
+    await sleep(26_000);
+    await dieAsLearner(stage, absent);
+    await reboot(stage, node);
+    await expectService(stage, 'after that reboot');
+  }),
+  'N4: a clean reboot after a replaced node died while it gets replicas again': withLoad([4, 3], async (stage, [absent, ...others]) => {
+    await stage.kill(absent);
+    await sleep(26_000);
+    await dieAsLearner(stage, absent);
+    await inTurn(stage, others, 4);
   }),
   'N4: four of five reboot in turn': withLoad([5, 5], async (stage, [absent, ...others]) => {
     await stage.kill(absent);
@@ -182,8 +228,10 @@ function usedOf({ data }) {
 }
 
 async function fill(stage, node, percent) {
-  const used = usedOf(node);
-  await run('mount', ['-o', `remount,size=${Math.ceil((used * 100) / percent)}`, node.data]);
+  let used;
+  // A disk cannot shrink below what a running node has written meanwhile.
+  const shrink = () => run('mount', ['-o', `remount,size=${Math.ceil(((used = usedOf(node)) * 100) / percent)}`, node.data]).then(() => true, () => false);
+  assert.ok(await within(20, shrink), 'the scene could not shrink a disk');
   stage.note(`${node.id} has ${used >> 20} MB on a disk that is ${percent}% full`);
 }
 
@@ -206,26 +254,27 @@ async function supervise(stage, node, seconds = 90) {
 
 /** The disks of `nodes` fill up until a node has exited, and get room again. */
 async function overflow(stage, nodes, write) {
-  nodes.forEach((node) => stage.dead.add(node));
-  for (const node of nodes) await fill(stage, node, 100);
+  for (const node of nodes) await fill(stage, node, 99.9);
   const writing = write(40);
   assert.ok(await within(60, () => !nodes.every(isAlive)), 'N6: no node exited');
   await sleep(3000);
   for (const node of nodes) await makeRoom(node);
   await sleep(1000);
-  nodes.filter(isAlive).forEach((node) => stage.dead.delete(node));
+  nodes.filter((node) => !isAlive(node)).forEach((node) => stage.dead.add(node));
   await repair(stage);
   await writing;
 }
 
 export const FULL_DISKS = {
-  'N1, N9: a node that missed a resharding returns on a disk that is 70% full': onSmallDisks(async (stage, [node], write) => {
-    await stage.kill(node);
+  'N1, N9: a node dies during a resharding, and returns on a disk that is 70% full': onSmallDisks(async (stage, [node], write) => {
     await reshard(stage, 8);
-    await untilResharded(stage, 8);
-    await write(40);
+    await within(60, async () => (await shardsOf(stage)) > 2);
+    await stage.kill(node);
+    await Promise.all([write(40), sleep(40_000)]);
+    stage.note(`it returns to ${await shardsOf(stage)} shards`);
     await fill(stage, node, 70);
     await supervise(stage, node);
+    await untilResharded(stage, 8);
   }),
   'N1, N9: a node goes just after a resharding, and returns much later on a disk that is 70% full': onSmallDisks(async (stage, [node], write) => {
     await reshard(stage, 8);
@@ -234,6 +283,16 @@ export const FULL_DISKS = {
     await Promise.all([write(40), sleep(130_000)]);
     await fill(stage, node, 70);
     await supervise(stage, node);
+  }),
+  'N9: a resharding takes at most twice the space, and gives it back': onSmallDisks(async (stage, [node]) => {
+    const megabytes = async () => parseInt((await run('du', ['-sm', `${node.data}/state`]).catch((partial) => partial)).stdout);
+    await sleep(10_000);
+    const sizes = [await megabytes()];
+    await reshard(stage, 8);
+    await untilResharded(stage, 8);
+    for (const _ of range(13)) await sleep(sizes.length > 1 ? 10_000 : 0).then(async () => sizes.push(await megabytes()));
+    stage.note(`the states took ${sizes[0]} MB before, and every 10 s afterwards ${sizes.slice(1).join(', ')}`);
+    stage.expect(sizes.at(-1) < 2 * sizes[0], `two minutes after a resharding the states take ${sizes.at(-1)} MB, and before it ${sizes[0]}`);
   }),
   'N6, N9: one disk fills during a resharding, and all of them after it': onSmallDisks(async (stage, nodes, write) => {
     await reshard(stage, 8);
@@ -253,4 +312,52 @@ export const FULL_DISKS = {
     await repair(stage);
     await untilResharded(stage, 8);
   }),
+};
+
+/** Faults in any order, among an operator's own steps. Only the first node ever loses its disk. Afterwards all that was begun must end. */
+async function doChores(stage, nodes) {
+  const { choices } = stage;
+  const running = () => nodes.filter((node) => !stage.dead.has(node));
+  const command = (...words) => stage.inTime(3, fermata(...words, '--cluster', stage.present().map(({ http }) => http).join()).catch(() => {}));
+  const spare = nodes.length > stage.cluster.replicas ? nodes.at(-1) : undefined;
+  let shards = await shardsOf(stage);
+  const steps = {
+    kill: () => stage.kill(choices.pick(running())),
+    power: () => stage.powerOff(choices.pick(running())),
+    reboot: () => reboot(stage, choices.pick(running())),
+    cut: () => stage.heal().then(() => stage.cutOff(choices.pick(nodes))),
+    heal: () => stage.heal(),
+    start: () => stage.revive(choices.pick([...stage.dead])),
+    async pause() {
+      const node = choices.pick(running());
+      stage.freeze(node);
+      await sleep(choices.between(500, 5000));
+      stage.thaw(node);
+    },
+    async wipe() {
+      await stage.powerOff(nodes[0]);
+      await stage.spoilDisk(nodes[0], 'empty');
+      stage.revive(nodes[0]);
+    },
+    async reshard() {
+      const { status } = await stage.send(choices.pick(running()), 'PUT', '/v1/admin/shards', { shards: shards + 3 }, { timeout: 2000 });
+      if (status > 0 && status < 300) shards += 3;
+    },
+    drain: () => command('drain', spare.id, ...(choices.chance(0.5) ? ['--undo'] : [])),
+    backup: () => command('backup', `${stage.cluster.dir}/n0.old`),
+  };
+  for (let step = 0; step < 36; step++) {
+    const faults = stage.dead.size < 2 && { kill: 1, power: 1, reboot: 3, pause: 1 };
+    await steps[choices.weighted({ ...faults, cut: 0.7, heal: 2, wipe: 0.7, start: 3 * stage.dead.size ** 2, reshard: 3, drain: spare ? 2 : 0, backup: 0.7 })]();
+    await sleep(choices.between(0, 2500));
+  }
+  await repair(stage);
+  if (!(await within(90, async () => (await shardsOf(stage)) >= shards))) assert.fail(`N9: only ${await shardsOf(stage)} of ${shards} shards after 90 s: ${await waitsOf(stage)}`);
+  stage.note(`it ended with ${await shardsOf(stage)} shards`);
+  if (spare) stage.expect(await stage.inTime(60, fermata('drain', spare.id, '--cluster', nodes[0].http)), 'N8: a drain has not ended a minute after the repair');
+}
+
+export const CHORES = {
+  'R6, N1, N9: faults among reshardings and backups, on three nodes': withLoad([3, 3, [], 2], doChores),
+  'R6, N1, N8, N9: faults among reshardings, drains and backups, on five nodes': withLoad([5, 3, [], 2], doChores),
 };
