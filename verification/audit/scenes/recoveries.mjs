@@ -174,6 +174,23 @@ export const CLEAN_REBOOTS = {
     await dieAsLearner(stage, absent);
     await inTurn(stage, others, 4);
   }),
+  'N4: processes crash around a clean reboot, and no other machine reboots': withLoad([3, 3], async (stage, [absent, ...others]) => {
+    const { choices } = stage;
+    const crash = (node) => stage.kill(node).then(() => stage.revive(node));
+    for (const turn of range(14)) {
+      // The absent node returns before it is dropped, so that most reboots need a token.
+      if (turn % 2 === 0) await repair(stage).then(() => stage.kill(absent)).then(() => sleep(2000));
+      const [node, holder] = choices.shuffled(others);
+      const way = choices.pick(['the holder crashes meanwhile', 'the holder stops meanwhile', 'the holder crashes afterwards', 'it crashes afterwards']);
+      await stage.stop(node);
+      await stage.powerOff(node);
+      if (way === 'the holder crashes meanwhile') await crash(holder);
+      if (way === 'the holder stops meanwhile') await stage.stop(holder).then(() => stage.revive(holder));
+      stage.revive(node);
+      if (way.endsWith('afterwards')) await sleep(choices.between(800, 2200)).then(() => crash(way.startsWith('it') ? node : holder));
+      await expectService(stage, `after reboot ${turn + 1}, of ${node.id}, where ${way}`);
+    }
+  }),
   'N4: four of five reboot in turn': withLoad([5, 5], async (stage, [absent, ...others]) => {
     await stage.kill(absent);
     await sleep(2000);
