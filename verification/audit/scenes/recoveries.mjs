@@ -168,6 +168,22 @@ export const CLEAN_REBOOTS = {
     await reboot(stage, node);
     await expectService(stage, 'after that reboot');
   }),
+  'U2: a node that died as a learner does not go on with an old disk': withLoad([3, 3], async (stage, [absent, frail, witness]) => {
+    await stage.kill(absent);
+    await sleep(26_000);
+    await dieAsLearner(stage, absent);
+    await stage.stop(frail);
+    await stage.powerOff(frail);
+    await stage.cluster.copyDisk(frail);
+    stage.revive(frail);
+    await expectService(stage, 'after that reboot');
+    await sleep(3000);
+    await stage.kill(witness);
+    await stage.powerOff(frail);
+    await stage.spoilDisk(frail, 'old');
+    stage.revive(frail, absent);
+    await sleep(15_000);
+  }),
   'N4: a clean reboot after a replaced node died while it gets replicas again': withLoad([4, 3], async (stage, [absent, ...others]) => {
     await stage.kill(absent);
     await sleep(26_000);
