@@ -36,5 +36,17 @@ And `ed741bd2` and `a5460106`, which has most fixes of what the testers found:
 | Written to disk, in kB | 19.7 (18.9 to 20.8) | 27.9 (27.8 to 28.2) | 41% more |
 | Sent between nodes, in kB | 29.7 (29.6 to 29.7) | 35.1 (35.0 to 35.3) | 18% more |
 
+And `ed741bd2` and `830449f0`, which has the fixes of a second group of testers:
+
+| For each purchase: median, and range | `ed741bd2` | `830449f0` | Change |
+| --- | --- | --- | --- |
+| CPU, in ms | 3.31 (3.29 to 3.31) | 3.54 (3.49 to 3.56) | 7% more |
+| From the last answer to the ack, p50 in ms | 10.8 (10.0 to 11.3) | 14.1 (12.5 to 14.4) | 3 ms more |
+| The same, p99 | 39 (29 to 55) | 64 (26 to 96) | The ranges overlap widely |
+| Written to disk, in kB | 19.8 (19.4 to 20.2) | 27.1 (26.7 to 27.3) | 37% more |
+| Sent between nodes, in kB | 29.8 (29.7 to 29.8) | 35.3 (35.2 to 35.4) | 19% more |
+
+A tester's load on one hot counter and one queue was about 30% slower with [matches that wait for holds](bugs/109-rewound-just-after-an-ack.md), in one run each.
+
 No run refused a purchase or broke a promise. Which fix costs what was not measured. The notes that [rewinds](bugs/01-rewind-repeats-a-call.md) now store
 for each call and fork probably explain most of the bytes. The highest sustained rate was not measured again.

@@ -105,3 +105,6 @@ Two branches that shared a queue were paused in five runs of six, and a loop tha
 Counting draws against the search's budget shortened the 40 s above to about 7. It was dropped, since a shorter search misses more repeats.
 The author of the steps rewound 11 shapes of loop in 16 ways each, with and without them. Of the 176 runs, 72 had paid twice. Now 49 of those commit without a repeat, 12 are paused, all with a new item, and 11 still pay twice, all with draws made ahead. No run that had been right was paused.
 Tidewell's purchase was never paused: not in 16 runs with a negotiation whose stock or funds vanished, nor in 26,000 purchases of the scenario `hot-item` on real nodes.
+
+A tester of the steps compared 280 rewinds on real nodes. Repeats fell from 99 to 4, and none was new. All four are of a checking loop that loses its first item, and whose requests also hold a random number from before the loop.
+No fix has been tried for that (`KnownOrderBugsTest`). A checking loop of 100 items whose requests have all changed now takes much longer to get through its rewind.
