@@ -107,4 +107,4 @@ The author of the steps rewound 11 shapes of loop in 16 ways each, with and with
 Tidewell's purchase was never paused: not in 16 runs with a negotiation whose stock or funds vanished, nor in 26,000 purchases of the scenario `hot-item` on real nodes.
 
 A tester of the steps compared 280 rewinds on real nodes. Repeats fell from 99 to 4, and none was new. All four are of a checking loop that loses its first item, and whose requests also hold a random number from before the loop.
-No fix has been tried for that (`KnownOrderBugsTest`). A checking loop of 100 items whose requests have all changed now takes much longer to get through its rewind.
+No fix has been tried for that, and three tries at a test did not show it. The tester's program made both draws on one line, which may matter. A checking loop of 100 items whose requests have all changed now takes two to three times as long to get through its rewind.

@@ -202,17 +202,6 @@ class KnownOrderBugsTest {
     assertThat(buyer.requests()).as("the calls for four orders").hasSize(4);
   }
 
-  @Test
-  @KnownBug(number = 1, failsWith = "the calls for six orders")
-  void norOneWithANumberForItsBatchThatLosesItsFirstItem() {
-    List.of("a", "b", "c", "d", "e", "f")
-        .forEach(name -> cluster.put(Orders.OPEN, new Order(name)));
-    var run = cluster.start("tellWithCodesOfABatch", SUMMARY);
-    rewind(run, () -> cluster.take(Orders.OPEN, new Order("a"), 1));
-
-    assertThat(buyer.requests()).as("the calls for six orders").hasSize(6);
-  }
-
   private void answerLate() {
     var question = shop.next();
     cluster.skip(ofMinutes(70));

@@ -164,20 +164,6 @@ final class Orders {
     flow.call(SIGN, summary);
   }
 
-  /** Likewise, but each request also holds one number for the whole batch. */
-  @Workflow
-  static void tellWithCodesOfABatch(Flow flow, Order summary) {
-    var orders = flow.readAll(OPEN);
-    long batch = flow.random(1_000_000);
-    for (var copies : orders) {
-      var coded = new Order(copies.tuple().name() + " " + flow.random(1_000_000) + " " + batch);
-      if (!flow.call(TELL, coded).equals(coded)) {
-        throw flow.abort("mixed up");
-      }
-    }
-    flow.call(SIGN, summary);
-  }
-
   /** Has the orders checked, and then waits an hour for a withdrawal. Its watcher stays. */
   @Workflow
   static void checkThenWatch(Flow flow, Order summary) {
