@@ -317,9 +317,10 @@ final class Leadership {
     return guard.toldToTakeOverIn == term - 1;
   }
 
-  boolean areAllVotersProven() {
+  boolean areVotersProvenExcept(List<String> excused) {
     return engine.voters().stream()
-        .allMatch(name -> name.equals(host.self) || follower(name).proven);
+        .allMatch(
+            name -> name.equals(host.self) || excused.contains(name) || follower(name).proven);
   }
 
   long replicationLag() {

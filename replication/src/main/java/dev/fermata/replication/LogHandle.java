@@ -124,9 +124,9 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
-  public boolean areAllVotersProven() {
+  public boolean areVotersProvenExcept(List<String> excused) {
     ProposalBatcher<C, R> batcher = batcher();
-    return batcher != null && batcher.leadership.areAllVotersProven();
+    return batcher != null && batcher.leadership.areVotersProvenExcept(excused);
   }
 
   @Override

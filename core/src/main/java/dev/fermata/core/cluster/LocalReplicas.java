@@ -63,6 +63,9 @@ public final class LocalReplicas {
   /** The bootstrap version of each replica that this process has created and not yet opened. */
   private final Map<Integer, Long> createdVersions = new TreeMap<>();
 
+  /** How many blank replicas of each group are on their way to the disk. */
+  private final Map<Integer, Integer> creationsUnderWay = new TreeMap<>();
+
   /** The new shards of this node whose replicas do not run yet, since they are being created. */
   private final Set<Integer> notYetRunning = new TreeSet<>();
 
@@ -117,6 +120,8 @@ public final class LocalReplicas {
         if (Views.isBeingCreated(info)) {
           notYetRunning.add(group);
           createIfChosen(group, info);
+        } else if (creationsUnderWay.containsKey(group)) {
+          notYetRunning.add(group);
         } else {
           open(group, info, bootstrap && Views.hasInitialMembers(info));
         }
@@ -139,7 +144,17 @@ public final class LocalReplicas {
     var created =
         Created.newBuilder().setGroup(group).setBootstrapVersion(version).setNode(self.getNode());
     var report = ControlRequest.newBuilder().setCreated(created);
-    logs.create(group, version, () -> ControlRequests.control(router, report, _ -> {}));
+    creationsUnderWay.merge(group, 1, Integer::sum);
+    logs.create(group, version, () -> onCreated(group, report));
+  }
+
+  /** If this node was thought lost, the group may have begun without waiting for the report. */
+  private void onCreated(int group, ControlRequest.Builder report) {
+    creationsUnderWay.computeIfPresent(group, (_, count) -> count > 1 ? count - 1 : null);
+    ControlRequests.control(router, report, _ -> {});
+    if (!Views.isBeingCreated(nodeState.view().getGroups(group))) {
+      follow(nodeState.view());
+    }
   }
 
   private boolean belongsHere(int group) {

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A new group begins in two phases. Its initial members first create blank replicas on disk, and
  * these run only once all have been reported. So every voter is proven from the start, and until
- * then a member that dies is simply replaced. See journal/resharding.md.
+ * then a member that dies is simply replaced. If no node can replace it, the group begins without
+ * its replica. See journal/resharding.md.
  */
 final class Resharding {
   private static final Logger LOG = LoggerFactory.getLogger(Resharding.class);
@@ -51,7 +52,7 @@ final class Resharding {
 
   /**
    * Chooses a new shard's initial members again, if the process of one has ended before all had
-   * created their replicas. With too few nodes up, the shard waits for one of them.
+   * created their replicas.
    */
   static void replaceEndedProcesses(ViewBuilder draft, Map<String, Long> starts) {
     for (int group = 0; group < draft.groups().size(); group++) {
@@ -68,7 +69,39 @@ final class Resharding {
               chosen.keySet(),
               members);
           draft.restartCreation(group, chosen);
+        } else if (draft.isOn(Formats.ADMISSIONS_BY_MAJORITY)) {
+          stopWaitingForLostMembers(draft, group, chosen);
         }
+      }
+    }
+  }
+
+  /**
+   * Lets a majority begin a group if its other members are lost. Those stay voters, and one that
+   * returns without a replica is admitted like any empty disk.
+   */
+  private static void stopWaitingForLostMembers(
+      ViewBuilder draft, int group, Map<String, Long> present) {
+    var info = draft.group(group);
+    var absent =
+        info.getInitialMembersList().stream()
+            .filter(node -> !present.containsKey(node))
+            .limit(draft.replicasPerShard() - present.size())
+            .toList();
+    if (present.size() <= absent.size()
+        || !absent.stream().allMatch(node -> draft.node(node).getLost())) {
+      return;
+    }
+    if (!present.entrySet().stream()
+        .allMatch(it -> Views.namesProcess(info, it.getKey(), it.getValue()))) {
+      var members = new LinkedHashMap<>(present);
+      absent.forEach(node -> members.put(node, 0L));
+      draft.restartCreation(group, members);
+    }
+    for (var node : absent) {
+      if (draft.group(group).getUncreatedList().contains(node)) {
+        LOG.info("Group {} begins without a replica on {}, which is lost", group, node);
+        draft.stopWaitingFor(group, node);
       }
     }
   }

@@ -47,6 +47,10 @@ final class ViewBuilder {
     return next.clearNodes().addAllNodes(nodes.values()).setVersion(version).build();
   }
 
+  boolean isOn(int format) {
+    return Formats.isOn(format, before);
+  }
+
   int replicasPerShard() {
     return next.getReplicasPerShard();
   }
@@ -283,11 +287,16 @@ final class ViewBuilder {
     var group = reportedGroup(created.getGroup());
     if (Views.isBeingCreated(group)
         && group.getBootstrapVersion() == created.getBootstrapVersion()) {
-      var left = new ArrayList<>(group.getUncreatedList());
-      left.remove(created.getNode());
-      var noted = group.toBuilder().clearUncreated().addAllUncreated(left);
-      next.setGroups(created.getGroup(), left.isEmpty() ? noted.clearBootstrapStarts() : noted);
+      stopWaitingFor(created.getGroup(), created.getNode());
     }
+  }
+
+  /** A shard that is being created may run once it waits for no node. */
+  void stopWaitingFor(int group, String node) {
+    var left = new ArrayList<>(group(group).getUncreatedList());
+    left.remove(node);
+    var noted = group(group).toBuilder().clearUncreated().addAllUncreated(left);
+    next.setGroups(group, left.isEmpty() ? noted.clearBootstrapStarts() : noted);
   }
 
   /** Whether the group is a shard that has no keys yet. */

@@ -49,6 +49,13 @@ public final class Views {
     return node(view, id).filter(NodeInfo::getUp).isPresent();
   }
 
+  /** The voters of a group that have been down for long, and that no move is replacing. */
+  public static List<String> lostVoters(View view, int group) {
+    return view.getGroups(group).getWantedList().stream()
+        .filter(voter -> node(view, voter).filter(NodeInfo::getLost).isPresent())
+        .toList();
+  }
+
   /** Whether the node is up, and neither slow nor being drained. Only such a node should lead. */
   public static boolean isInService(NodeInfo node) {
     return node.getUp() && !node.hasSlow() && !node.getDraining();

@@ -84,8 +84,8 @@ public interface Log<C, R> {
     return 0;
   }
 
-  /** On the leader: whether every other voter was proven when it last answered. */
-  default boolean areAllVotersProven() {
+  /** On the leader: whether every other voter, but for these, was proven when it last answered. */
+  default boolean areVotersProvenExcept(List<String> excused) {
     return true;
   }
 

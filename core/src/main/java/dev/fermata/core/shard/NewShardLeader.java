@@ -1,5 +1,7 @@
 package dev.fermata.core.shard;
 
+import dev.fermata.core.control.Views;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Command;
@@ -53,13 +55,13 @@ final class NewShardLeader implements Server {
   /**
    * Proposes a step of the copy. The first step waits until every voter is proven. A voter that
    * missed the group's bootstrap counts as a lost disk, so the shard could not survive another
-   * loss.
+   * loss. It does not wait for a lost node that nothing replaces, which may never return.
    */
   private void serve(CopyStep step, int pollsLeft, Consumer<CopyProgress> reply) {
     if (closed) {
       return;
     }
-    if (step.hasActivate() || step.getSequence() > 0 || shard.log.areAllVotersProven()) {
+    if (step.hasActivate() || step.getSequence() > 0 || areVotersReady()) {
       proposeInOrder(step, reply);
     } else if (pollsLeft > 0) {
       shard.loop.after(
@@ -67,6 +69,11 @@ final class NewShardLeader implements Server {
     } else {
       reply.accept(CopyProgress.getDefaultInstance());
     }
+  }
+
+  private boolean areVotersReady() {
+    var lost = Views.lostVoters(shard.router.view(), Groups.ofShard(shard.number));
+    return shard.log.areVotersProvenExcept(lost);
   }
 
   /** Steps that are sent side by side may overtake each other, so an early one waits a moment. */

@@ -10,12 +10,14 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Status;
 import dev.fermata.memory.MemoryNode;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -131,6 +133,87 @@ class SplitTest {
     fleet.cutOff.clear();
     finish(2);
     assertThat(newGroup().getReplicasList()).doesNotContain(chosen.getFirst());
+  }
+
+  /** There is no spare node, and those that die have not heard of the resharding. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "5, 1", "5, 2"})
+  void aMinorityThatDiesBeforeItCreatesItsReplicasStopsNoSplit(int replicas, int deaths) {
+    begin(Fleet.founded(1, replicas, 1, replicas), 100);
+    var dead = followers(deaths);
+    fleet.cutOff.addAll(dead);
+    reshard(3);
+    dead.forEach(fleet::kill);
+    fleet.cutOff.clear();
+    splitWithoutAndTakeBack(dead, 3);
+  }
+
+  /** They die before the new shard's first leader has heard from them. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "5, 1", "5, 2"})
+  void norDoesOneThatDiesJustAfterwards(int replicas, int deaths) {
+    begin(Fleet.founded(1, replicas, 1, replicas), 100);
+    var dead = followers(deaths);
+    var reported = new TreeSet<String>();
+    fleet.observer =
+        packet -> {
+          var node = packet.getRequest().getControl().getCreated().getNode();
+          if (dead.contains(node) && reported.add(node)) {
+            fleet.scheduler.after(1, () -> fleet.kill(node));
+          }
+        };
+    reshard(2);
+    fleet.awaitThat("they have died", () -> reported.size() == deaths);
+    splitWithoutAndTakeBack(dead, 2);
+  }
+
+  /** The others' first blank replicas are void, so they must create new ones. */
+  @Test
+  void norDoesOneThatDiesWhileTheOthersRestart() {
+    begin(Fleet.founded(1, 5, 1, 5), 100);
+    var nodes = followers(3);
+    fleet.cutOff.add(nodes.getFirst());
+    reshard(2);
+    nodes.forEach(fleet::kill);
+    nodes.stream().skip(1).forEach(fleet::start);
+    fleet.cutOff.clear();
+    splitWithoutAndTakeBack(nodes.subList(0, 1), 2);
+  }
+
+  /** The node hears that the group runs while its blank replica is still on the way to its disk. */
+  @Test
+  void aNodeThatWasThoughtLostOpensItsReplicaOnlyOnceThatIsCreated() {
+    begin(Fleet.founded(1, 5, 1, 5), 100);
+    var slow = followers(1).getFirst();
+    fleet.machines.get(slow).disk.setSyncMillis(40_000);
+    reshard(2);
+    fleet.scheduler.runFor(500);
+    fleet.cutOff.add(slow);
+    fleet.awaitThat("the shard serves", () -> Groups.shardCount(fleet.view()) == 2);
+    fleet.machines.get(slow).disk.setSyncMillis(1);
+    fleet.cutOff.clear();
+    fleet.awaitRest();
+    followers(3).stream().skip(1).forEach(fleet::kill);
+    finish(2);
+  }
+
+  private List<String> followers(int count) {
+    var leaders = fleet.view().getGroupsList().stream().map(GroupInfo::getPreferredLeader).toList();
+    return fleet.view().getGroups(Groups.CONTROL).getWantedList().stream()
+        .sorted(Comparator.comparing(leaders::contains))
+        .limit(count)
+        .toList();
+  }
+
+  /** Once they are back, the new shards must survive the loss of as many others. */
+  private void splitWithoutAndTakeBack(List<String> dead, int shards) {
+    fleet.awaitThat("all shards serve", () -> Groups.shardCount(fleet.view()) == shards);
+    dead.forEach(fleet::start);
+    fleet.awaitRest();
+    var others = newGroup().getWantedList().stream().filter(node -> !dead.contains(node));
+    others.limit(dead.size()).forEach(fleet::kill);
+    fleet.scheduler.runFor(2_000);
+    finish(shards);
   }
 
   /** Two restart as soon as the group may run, before they know that. The third is lost. */
