@@ -27,6 +27,7 @@ A replica that is told to leave while its disk names no other voter sets its sta
 
 What is left cannot be told from a sound reboot by anything that the node can read or ask, so no fix is possible while such a reboot is unattended: an old disk of a group that is still on that node alone, with no change of the view to show for it, and an old disk that knows no node that has heard of the move,
 such as one from a cluster of one with no seeds. In the second case its commits are set aside when it learns of the move.
+`KnownLimitsTest.anOldDiskOfTheOnlyReplicaLosesNothing` shows the first, and is expected to fail.
 
 Until format 8 is on, the view has no index to compare with, and two more cases remain. In both, a shard has moved away and back:
 
@@ -70,5 +71,8 @@ A tester of the core copied a node's folder, doubled the shards, replaced every 
 
 The report that ends a split now sets it too, for the shard that has split. After a resharding under an earlier format, each leader supplies it once format 8 is on.
 A report that supplies or lowers the index names the one that it replaces, so a late one cannot undo a split's. `LoneVoterTest.norIfItsShardsHaveSplit` failed before the fix.
-A gap remains if the node dies in the instant between activating the new shard and sending its report, and comes back on an old disk.
-The cost is two more fields in requests of format 8, and one more view for each shard after a first resharding, with one replica a shard only.
+
+The author of that fix noted a gap. The new shard reports the split too, without an index. If the node died before its own report, and came back on an old disk, that disk led.
+A lone voter now sends the index first, and activates the new shard only once the view has it. `norIfOnlyTheNewShardHasSaidThatTheSplitIsDone` failed before that.
+It costs one more kind of request in format 8, and each split of such a shard takes one more commit of the control group, for which the new shard's keys wait.
+The first fix costs two more fields in requests of format 8, and one more view for each shard after a first resharding, with one replica a shard only.

@@ -61,7 +61,7 @@ final class ControlLeader implements Server {
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
       case MOVED, CREATED -> edits.add(new OpenRequest(request, reply));
-      case DEPLOY, DRAIN, RESTORED, WRITE_MODE, RESHARD, SERVING_SHARDS -> {
+      case DEPLOY, DRAIN, RESTORED, WRITE_MODE, RESHARD, SERVING_SHARDS, SPLIT_SHARD -> {
         edits.add(new OpenRequest(request, reply));
         revise();
       }
@@ -194,6 +194,10 @@ final class ControlLeader implements Server {
     }
     if (request.hasCreated()) {
       draft.noteCreated(request.getCreated());
+      return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
+    }
+    if (request.hasSplitShard()) {
+      draft.noteSplitIndex(request.getSplitShard(), request.getSplitIndex());
       return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
     }
     if (request.hasServingShards()) {

@@ -307,12 +307,17 @@ final class ViewBuilder {
   /** Either half may report a split first, but only the one that has split has an index. */
   void noteServingShards(int shards, long splitIndex) {
     if (splitIndex > 0) {
-      int parent = Groups.ofShard(ShardMap.of(before).parentOf(shards - 1));
-      if (group(parent).getReplicasCount() == 1 && splitIndex > group(parent).getArrivalIndex()) {
-        next.setGroups(parent, group(parent).toBuilder().setArrivalIndex(splitIndex));
-      }
+      noteSplitIndex(ShardMap.of(before).parentOf(shards - 1), splitIndex);
     }
     next.setPendingShards(Math.clamp(groups().size() - 1L - shards, 0, next.getPendingShards()));
+  }
+
+  /** From now on, the shard's only replica does not lead on a disk from before its split. */
+  void noteSplitIndex(int shard, long splitIndex) {
+    var group = reportedGroup(Groups.ofShard(shard));
+    if (group.getReplicasCount() == 1 && splitIndex > group.getArrivalIndex()) {
+      next.setGroups(Groups.ofShard(shard), group.toBuilder().setArrivalIndex(splitIndex));
+    }
   }
 
   /** Why shards cannot be added now, or null. */

@@ -157,6 +157,26 @@ class LoneVoterTest {
     expectNoLeadAt(node);
   }
 
+  /** The new shard also reports a split, but it does not know how long its parent's log is. */
+  @Test
+  void norIfOnlyTheNewShardHasSaidThatTheSplitIsDone() {
+    String node = foundAndPickANodeWithOnlyShards();
+    int parent = Views.groupsOn(fleet.view(), node).getFirst();
+    var old = copyOf(node);
+    fleet.dropped =
+        (_, packet) ->
+            packet.getRequest().getControl().hasServingShards()
+                && packet.getRequest().getControl().getSplitIndex() > 0;
+    fleet.<Outcome<Integer>>await(then -> fleet.admin(node).reshard(8, then));
+    int child = 4 + Groups.shardOfGroup(parent);
+    fleet.awaitThat("its new shard serves", () -> Groups.shardCount(fleet.view()) > child);
+
+    rebootOn(node, old);
+    fleet.dropped = (_, _) -> false;
+    fleet.scheduler.runFor(60_000);
+    assertThat(groupsAt(node).get(parent).leader()).as("the leader of its parent").isNull();
+  }
+
   @Test
   void aSoundDiskRebootsUnattendedAfterASplit() {
     String node = foundAndPickANodeWithOnlyShards();
