@@ -10,11 +10,12 @@ If Tomcat's connector is paused just after a request's first line, it skips the 
 
 ## Fix
 
-The starter adds a valve that makes such a 400 a 503. It does so on Spring Boot 4; on 3.5 the bug remains.
+The starter adds a valve that makes such a 400 a 503. At first it did so only on Spring Boot 4, since it named the class of that version's Tomcat factory. It now finds the factory's method by name.
 
 ## Test
 
-`StarterTest.aCallThatCrossesAStopIsNotRefusedForGood`, which failed before the fix.
+`StarterTest.aCallThatCrossesAStopIsNotRefusedForGood`, which failed before the fix. `norIsItWithTheTomcatFactoryOfAnotherVersionOfSpringBoot` failed before the second.
+The build has only Spring Boot 4, so that test has a stand-in for the factory. By hand, on Spring Boot 3.5.6, the call of the first test got 400 before and 503 after.
 
 ## Cost
 

@@ -14,7 +14,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
-import org.springframework.boot.tomcat.servlet.TomcatServletWebServerFactory;
+import org.springframework.boot.web.server.WebServerFactory;
 import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import org.springframework.boot.web.servlet.ServletRegistrationBean;
 import org.springframework.context.annotation.Bean;
@@ -79,12 +79,12 @@ public final class FermataAutoConfiguration {
   }
 
   @Configuration(proxyBeanMethods = false)
-  @ConditionalOnClass(TomcatServletWebServerFactory.class)
+  @ConditionalOnClass(name = "org.apache.catalina.Valve")
   @ConditionalOnBean(annotation = FermataService.class)
   static class OnTomcat {
     @Bean
-    WebServerFactoryCustomizer<TomcatServletWebServerFactory> fermataStoppingValve() {
-      return tomcat -> tomcat.addEngineValves(new StoppingValve());
+    WebServerFactoryCustomizer<WebServerFactory> fermataStoppingValve() {
+      return StoppingValve::addTo;
     }
   }
 }

@@ -14,9 +14,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.catalina.Valve;
 import org.apache.coyote.http11.Http11NioProtocol;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.boot.tomcat.servlet.TomcatServletWebServerFactory;
+import org.springframework.boot.web.server.WebServerFactory;
 import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.http.HttpStatus;
@@ -208,6 +212,23 @@ class StarterTest {
 
       assertThat(HTTP.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(503);
     }
+  }
+
+  /** Spring Boot 3 has its Tomcat factory in another package, with this same method. */
+  public static final class OtherTomcatFactory implements WebServerFactory {
+    final List<Valve> valves = new ArrayList<>();
+
+    public void addEngineValves(Valve... more) {
+      valves.addAll(List.of(more));
+    }
+  }
+
+  @Test
+  void norIsItWithTheTomcatFactoryOfAnotherVersionOfSpringBoot() {
+    var factory = new OtherTomcatFactory();
+    context.getAutowireCapableBeanFactory().initializeBean(factory, "otherFactory");
+
+    assertThat(factory.valves).singleElement().isInstanceOf(StoppingValve.class);
   }
 
   private static void assertRefused(String why, Class<?> bean, String... properties) {
