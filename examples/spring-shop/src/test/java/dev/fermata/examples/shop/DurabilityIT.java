@@ -2,6 +2,7 @@ package dev.fermata.examples.shop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -32,6 +33,9 @@ class DurabilityIT {
   private static final int CLIENTS = 12;
   private static final int CALLS_BETWEEN_KILLS = 500;
   private static final int CALLS_TO_OVERFLOW = 3_000;
+  private static final int CALLS_WHILE_FULL = 60;
+  private static final int CALLS_WITH_ROOM = 20;
+  private static final int BYTES_OF_A_TORN_RECORD = 50;
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -89,6 +93,52 @@ class DurabilityIT {
     assertThat(confirmed).as("the calls that were lost").isEmpty();
   }
 
+  /** The disk fills in the middle of a record, and later has room again. */
+  @Test
+  @Timeout(900)
+  void noConfirmedCallIsLostToADiskThatWasFullForAWhile() throws Exception {
+    int port = ShopIT.freePorts();
+    var shop = start(port);
+    try {
+      confirmInvoices(shop, port);
+      limitFileSize(shop, String.valueOf(largestFileOfTheDatabase() + BYTES_OF_A_TORN_RECORD));
+      for (int n = 0; n < CALLS_WHILE_FULL; n++) {
+        call(port, "invoice", "ann", "t");
+      }
+      limitFileSize(shop, "unlimited");
+      confirmInvoices(shop, port);
+    } finally {
+      shop.destroyForcibly().waitFor();
+    }
+
+    int confirmedWhileFull = confirmed.size() - 2 * CALLS_WITH_ROOM;
+    confirmed.removeAll(stored());
+    assertThat(confirmed).as("the calls that were lost").isEmpty();
+    assertThat(confirmedWhileFull).isLessThan(CALLS_WHILE_FULL);
+  }
+
+  private long largestFileOfTheDatabase() throws IOException {
+    try (var files = Files.list(scratch)) {
+      var database = files.map(Path::toFile).filter(it -> it.getName().startsWith("shop."));
+      return database.filter(File::isFile).mapToLong(File::length).max().orElseThrow();
+    }
+  }
+
+  private void confirmInvoices(Process shop, int port) throws InterruptedException {
+    int wanted = confirmed.size() + CALLS_WITH_ROOM;
+    while (confirmed.size() < wanted) {
+      if (!call(port, "invoice", "ann", "t")) {
+        assertThat(shop.isAlive()).as("the shop runs; see %s", scratch).isTrue();
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  private static void limitFileSize(Process shop, String bytes) throws Exception {
+    var limit = new ProcessBuilder("prlimit", "--pid=" + shop.pid(), "--fsize=" + bytes + ":");
+    assertThat(limit.start().waitFor()).as("the exit code of prlimit").isZero();
+  }
+
   private Process start(int port, String... wrapper) throws IOException {
     var command = new ArrayList<>(List.of(wrapper));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -130,9 +180,10 @@ class DurabilityIT {
       settings.load(in);
     }
     var url = settings.getProperty("spring.datasource.url");
+    var folder = url.substring(url.indexOf("${SHOP_DATA"), url.indexOf('}') + 1);
     var keys = new HashSet<String>();
     var sql = "select call_key from approvals union select call_key from invoices";
-    try (var db = DriverManager.getConnection(url.replace("${SHOP_DATA:.}", scratch.toString()));
+    try (var db = DriverManager.getConnection(url.replace(folder, scratch.toString()));
         var statement = db.createStatement();
         var rows = statement.executeQuery(sql)) {
       while (rows.next()) {
