@@ -32,6 +32,7 @@ Every place that deletes a state, a log or a replica now has evidence that the d
 | `drain` | Tells an operator that a node may go | See bug 3. |
 
 What is left: a manifest that is cut exactly between two records looks intact, so RocksDB still deletes the newer tables. The replica notices that its state is older than its log.
+`KnownStorageBugsTest` shows the deletion, and is expected to fail. A cure would set aside every table that the manifest does not name, but each crash within a flush or a compaction leaves such tables too. That was not tried.
 
 ## Test
 

@@ -23,6 +23,7 @@ Those limits are there because any client may send an outline, and shards apply 
 ## Test
 
 `TypedTakesIT`. Two cases failed before the first fix, and three before the outlines.
+The tester's script passed when it was run again on real nodes at `5b7ccb4f`: each of its four takes took its tuple.
 
 ## Cost
 

@@ -25,7 +25,7 @@ Constants are walked twice when a program is loaded.
 
 ## What is left
 
-A program that an earlier version deployed still shares that state, until it is replaced.
+A program that an earlier version deployed still shares that state, until it is replaced. `KnownOldRuleBugsTest` shows that, and is expected to fail.
 
 ## Review
 

@@ -33,7 +33,7 @@ One small object for each container that is printed. Not measured.
 
 ## What is left
 
-- Old workflows still lose such text. If a program's static initializers make any, it is loaded a second time under the old rule, and old workflows run on that copy (`OldConstantsTest`).
+- Old workflows still lose such text (`KnownOldRuleBugsTest`, which is expected to fail). If a program's static initializers make any, it is loaded a second time under the old rule, and old workflows run on that copy (`OldConstantsTest`).
 - An old workflow that uses the JVM's message for a `toString` on null can replay differently, since that message now names `Printed`. `KnownTextBugsTest` shows it, and is expected to fail.
   The JVM makes the message from the bytecode, so a fix needs a branch before each `toString` of every program. That was not tried.
   By reading, the same holds from format 8 for the message of `getName` or `headSet` on null, which have stand-ins too.
@@ -43,5 +43,6 @@ One small object for each container that is printed. Not measured.
 A second reviewer ran about 50 expressions on the previous version, on this one, and as an old workflow. No identity got into text, and old workflows differed only in the two ways above,
 and in the hash of a `MathContext`, which had differed between JVMs. An unmodifiable view of a program's own collection had lost that collection's `toString`, which is fixed (`ExactnessTest`).
 Two small differences from Java are left, and are the same in every JVM: a *synchronized* view still ignores such a `toString`, and the message for a list given to `%d` names `Printed`.
+`KnownTextBugsTest` shows the first, and is expected to fail.
 
 A further review found that the fields were sorted in the message of any exception. That now needs a `DateTimeException` among its causes. Text like a loader's identity, and literals with quotes, held.

@@ -20,6 +20,7 @@ Each copy is written beside the old state, up to eight ran on each lane, and not
 - A replica that has been told that it needs a copy says so until it has one, so its node is not ready. A learner below the log's floor is not promoted, unless it is [a dropped voter on a proven disk](61-dropped-voter-cannot-stand-in.md).
 
 What is left: for a moment after its start, before a leader's first append, such a node can still say that it is ready. It answers nothing from its old state.
+So can any node that has merely missed entries, once a leader has pinged it. `ReadinessTest.aNodeThatReturnsIsNotReadyBeforeItHasTheEntriesThatItMissed` shows that, and is expected to fail. No fix was tried.
 A large compaction needs more room than the slack, with or without a copy.
 
 ## Test

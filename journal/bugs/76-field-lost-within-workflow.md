@@ -27,7 +27,7 @@ Completing every put at once was rejected. Two tuples that look alike to the pro
 ## Cost
 
 Each taken tuple that has fields is parsed once more. Checkpoints hold the notes, so only workflows of the third encoding (format 7) make them.
-A workflow that was started before the upgrade keeps the old rule until it ends.
+A workflow that was started before the upgrade keeps the old rule until it ends. `KnownOldRuleBugsTest` shows that, and is expected to fail.
 
 ## Review
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The outside review suspected it, and a second reviewer showed it.
 On a channel of 1,000 tuples, a workflow counts those with each of 33 numbers, and finds none. It commits if other workflows have matched on 23 other fields before.
 If they have matched on 24, it aborts as `too-costly`, although it is within the [table of limits](../../docs/writing-workflows.md#how-it-can-end). Nothing is committed, and no answer is wrong.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+A second reviewer found it.
 Three real nodes shared three cores, with heaps of 1 GB and three shards. One workflow was started that does nothing but start 1,000 of its own type after its commit, which is within the limits.
 
 In seven minutes, 20 of 39 small puts by another client got 429, 503, or no answer in 15 s, and the rest took 0.3 to 14 s. Leaders changed again and again, and the running workflows rose to 32,000.
@@ -31,10 +32,6 @@ Each child that was promised is still started, so such a program fills the disk 
 ## Cost
 
 On a busy lane, children start later. A scan passes large workflows that it has no use for at 10 MiB a second. No format or protocol changed.
-
-## Review
-
-Found by a second reviewer.
 
 ## A put was still refused now and then
 

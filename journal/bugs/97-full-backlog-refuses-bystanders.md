@@ -4,6 +4,7 @@ Fixed in part.
 
 ## How it showed
 
+The author of the memory budget noted it as a cost, and a reader of the promises found that it breaks one.
 Workflows that need none of the missing shards are promised to carry on. But once those that waited for a dead shard had filled a node's share for their ids, their homes answered 429 to every start and transaction,
 until the shard was back. With a heap of 1 GB that takes 32,000 workflows. Nothing was lost.
 
@@ -32,7 +33,3 @@ So a healthy start and a stuck one can look the same, and a home that refuses ne
 ## Cost
 
 While its backlog is full, a home parses each transaction up to twice more. The ids may take three times their share, where it was two and a half. No format or protocol changed.
-
-## Review
-
-The author of the budget noted it as a cost, and a reader of the promises found that it breaks one.

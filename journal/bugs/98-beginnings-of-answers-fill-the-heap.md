@@ -3,7 +3,7 @@
 ## How it showed
 
 On three nodes with 400 MB of heap each, an HTTP/2 service held 30,000 calls, and then answered each with 40 KB. A node ran out of memory within ten seconds.
-The author of the fix of [bug 48](48-large-answers-fill-the-heap.md) had noted the gap.
+The author of the fix of [bug 48](48-large-answers-fill-the-heap.md) found the gap.
 
 ## Cause
 
@@ -35,7 +35,10 @@ Over HTTP/1.1 more than the reserved or narrow amount can still come unasked: TL
 That excess is charged as before, and the answer is dropped if the quarter is full. Reading it later would need a TLS handler and a transport of our own.
 
 A tester of this fix lost 150 of 2,000 once calls over `h2c://`, with heaps of 256 MB and answers of up to 100 KB. Tomcat logged that it had timed out waiting for the node's window, as it did with the build from before the fix.
-That was one run, and no test shows it yet.
+That was one run.
+
+`KnownAnswerBugsTest` has two once calls that are expected to fail, both over plain HTTP/1.1: one service closes after its answer, and one gives up waiting to send it. No test has TLS, or Tomcat itself.
+Keeping such answers whatever the budget says was not chosen: nothing would bound them but the number of calls, which is this very bug.
 
 ## Test
 

@@ -12,9 +12,11 @@ The command polls a path that old nodes lack.
 
 It says that the drain goes on, and how to follow it. It still cannot wait there: an old node's overview can show no replica too early, and repeating the request could overrule an `--undo`.
 
+That is the rest of [bug 3](03-drain-during-resharding.md) in the README. A command that fails is better than one that says too early that a node may go.
+
 ## Test
 
-`DrainCommandTest.itSaysThatTheDrainGoesOnIfTheNodeIsTooOldToTell`, which failed before the fix.
+`DrainCommandTest.itSaysThatTheDrainGoesOnIfTheNodeIsTooOldToTell`, which failed before the fix. `itAlsoWaitsAtANodeThatHasNotBeenUpgraded` is expected to fail.
 
 ## Cost
 

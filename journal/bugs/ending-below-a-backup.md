@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found among the documents' own limits.
+The author of [the list of promises](../promises.md) found it among the documents' own limits.
 
 It was a documented limit ([T15](../limits/T15-ending-below-a-backup.md)). A workflow that changed no tuple, or that aborted on what it had seen, was acknowledged at a position below a backup's.
 In the restored cluster it ran again, and could end otherwise, with other calls and children after its commit.

@@ -54,6 +54,10 @@ The first two are known issue 102. `KnownLateRequestsTest` shows them.
 `LateRequestsTest` and `AfterCommitTest.theRepeatOfAResendOrOfADiscardIsConfirmedAndDoesNothing`, which fail if stamps are not given out. `AfterCommitTest.aDiscardThatFoundNoCallDoesNotMeetLaterOnes` failed until a refusal was recorded too. `RepairIT` repeats an answer.
 `ReproductionsIT` runs [late_admin_requests.py](../../verification/reproductions/late_admin_requests.py) on real nodes, where it failed before the fix.
 
+The testers' scripts were run again on real nodes at `5b7ccb4f`. The one with the thawed node passed. **The one with a proxy that holds requests still fails**, in one of its two cases.
+Its late pause gets 412. Its late schedule gets 200 and is defined, though another node had refused the same request. The command had said that an earlier try may still take effect,
+so its answer was true, but the script demands that the try is shut out. That is the third item above.
+
 ## Cost
 
 Each such request takes one more round trip to a node, and two positions. So `pause`, `resume`, `resend` and `discard` now need the control group, which they did not.

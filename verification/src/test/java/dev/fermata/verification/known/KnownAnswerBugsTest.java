@@ -1,25 +1,47 @@
 package dev.fermata.verification.known;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.admission.MemoryBudget.Use;
+import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.calls.HttpCallTransport;
 import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.loop.Threads;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** The README's known issue about a flood of answers. */
 class KnownAnswerBugsTest {
   private static final int HEAP_BYTES = 128 << 20;
+  private static final int TINY_HEAP_BYTES = 64 << 10;
   private static final int ANSWER_BYTES = 8 << 10;
+  private static final int LARGE_ANSWER_BYTES = 1 << 20;
+  private static final String ONCE = "the result of the once call";
+
+  private interface Service {
+    void answer(Socket socket, CompletableFuture<Result> ended) throws Exception;
+  }
 
   @Test
   @KnownBug(number = 98, failsWith = "an answer that the service has sent")
@@ -41,7 +63,7 @@ class KnownAnswerBugsTest {
       var post = new Post("bank", url, "pay", "w", "key", "token", "", ByteString.EMPTY, 0);
 
       // This stands for thousands of answers on their way to the log.
-      memory.open(MemoryBudget.Use.UNLOGGED_ANSWERS).add(HEAP_BYTES / 4);
+      memory.open(Use.UNLOGGED_ANSWERS).add(HEAP_BYTES / 4);
       var result = new CompletableFuture<Result>();
       loop.execute(() -> transport.send(post, result::complete));
 
@@ -51,5 +73,86 @@ class KnownAnswerBugsTest {
     } finally {
       service.stop(0);
     }
+  }
+
+  /**
+   * Netty's epoll transport reads all that a closed socket holds, whether or not it is asked to.
+   */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @KnownBug(number = 98, failsWith = ONCE + ".*no memory")
+  void aOnceCallIsNotLostIfItsServiceClosesAfterItsAnswer() throws Exception {
+    var result =
+        callOnceWithoutMemory(
+            TINY_HEAP_BYTES,
+            (socket, ended) -> {
+              socket.getOutputStream().write(head(TINY_HEAP_BYTES / 2));
+              socket.getOutputStream().write(new byte[TINY_HEAP_BYTES / 2]);
+              socket.shutdownOutput();
+              ended.copy().completeOnTimeout(Broken.STALE, 60, SECONDS).join();
+            });
+
+    assertThat(result).as(ONCE).isInstanceOf(Responded.class);
+  }
+
+  /** The service stands for a Tomcat that has timed out while it waited to send the rest. */
+  @Test
+  @KnownBug(number = 98, failsWith = ONCE)
+  void norIfItsServiceWaitsOnlyAWhileToSendItsAnswer() throws Exception {
+    var result =
+        callOnceWithoutMemory(
+            HEAP_BYTES,
+            (socket, _) -> {
+              socket.setSendBufferSize(ANSWER_BYTES);
+              socket.getOutputStream().write(head(LARGE_ANSWER_BYTES));
+              var sent = new FutureTask<>(() -> sendALargeBody(socket));
+              Thread.ofPlatform().daemon().start(sent);
+              try {
+                sent.get(1, SECONDS);
+              } catch (TimeoutException _) {
+                socket.setSoLinger(true, 0);
+              }
+            });
+
+    assertThat(result).as(ONCE).isInstanceOf(Responded.class);
+  }
+
+  /** The node has no memory for answers until the service has returned. */
+  private static Result callOnceWithoutMemory(int heapBytes, Service service) throws Exception {
+    try (var listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+        var threads = new Threads(1, Throwable::printStackTrace)) {
+      var loop = threads.loops().getFirst();
+      var memory = new MemoryBudget(heapBytes);
+      var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 8, memory);
+      var url = "http://127.0.0.1:" + listener.getLocalPort();
+      var http = HttpOptions.getDefaultInstance();
+      var post =
+          new Post("bank", url, "pay", "w", "k", "t", "", ByteString.EMPTY, 0, http, false, true);
+      var others =
+          Stream.of(Use.RESERVED_ANSWERS, Use.BEGUN_ANSWERS, Use.UNLOGGED_ANSWERS)
+              .map(memory::open)
+              .toList();
+      others.forEach(it -> it.add(heapBytes));
+      var result = new CompletableFuture<Result>();
+      loop.execute(() -> transport.send(post, result::complete));
+
+      listener.setSoTimeout(120_000);
+      try (var socket = listener.accept()) {
+        var request = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+        assertThat(request.lines().anyMatch(String::isEmpty)).isTrue();
+        service.answer(socket, result);
+      }
+      loop.execute(() -> others.forEach(MemoryBudget.Account::close));
+      return result.get(120, SECONDS);
+    }
+  }
+
+  private static boolean sendALargeBody(Socket socket) throws IOException {
+    socket.getOutputStream().write(new byte[LARGE_ANSWER_BYTES]);
+    return true;
+  }
+
+  private static byte[] head(int bodyBytes) {
+    return ("HTTP/1.1 200 OK\r\nContent-Length: " + bodyBytes + "\r\n\r\n").getBytes(UTF_8);
   }
 }

@@ -28,4 +28,20 @@ class KnownTextBugsTest {
         .as("the message that an old workflow sees")
         .contains("getOrDefault");
   }
+
+  @Test
+  @KnownBug(number = 22, failsWith = "the text of the view")
+  void aSynchronizedViewHasTheTextOfItsList() throws Program.Refused {
+    var start =
+        Start.newBuilder()
+            .setType("view")
+            .setEncoding(Encoding.LATEST.number())
+            .setInput(ByteString.copyFromUtf8("{}"));
+    var program = Program.load(Program.pack(List.of(OwnText.class)));
+    var pause = Execution.resume(program, History.newBuilder().setStart(start).build()).run(0);
+
+    assertThat(((Pause.Returned) pause).ending().getResult().toStringUtf8())
+        .as("the text of the view")
+        .contains("a basket");
+  }
 }

@@ -66,6 +66,20 @@ class KnownLimitsTest {
     assertNoStaleRead("n1");
   }
 
+  /** Only the lost disk knew of the put, so the copy looks like a sound disk after a reboot. */
+  @Test
+  @KnownBug(number = 5, failsWith = STALE)
+  void anOldDiskOfTheOnlyReplicaLosesNothing() {
+    fleet = Fleet.founded(1, 3, 1, 1);
+    var node = fleet.view().getGroups(1).getReplicas(0);
+    var old = copyOf(node);
+    put(node);
+
+    rebootOn(node, old);
+
+    assertNoStaleRead(node);
+  }
+
   @Test
   @KnownBug(number = 78, failsWith = STALE)
   void aMachineThatIsRestoredWithItsMemoryCatchesUpBeforeItVotes() {

@@ -2,12 +2,23 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Status;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Readiness probes share their survey of the replicas, but only while all is well. */
 class ReadinessTest {
+  private static final ByteString PUT =
+      ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"notes\",\"key\":\"k\",\"tuple\":{}}]}");
+
   private final Fleet fleet = Fleet.founded(1, 3, 4, 3);
 
   @Test
@@ -27,6 +38,32 @@ class ReadinessTest {
     fleet.cutOff.add("n1");
     fleet.scheduler.runFor(300);
     assertThat(whyNotReady()).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(number = 44, failsWith = "why it is not ready")
+  void aNodeThatReturnsIsNotReadyBeforeItHasTheEntriesThatItMissed() {
+    fleet.kill("n1");
+    fleet.scheduler.runFor(5_000);
+    var clients = fleet.node("n2").lane(1).clientService();
+    Outcome<Status> put = fleet.await(then -> clients.transact("put", PUT, then));
+    assertThat(put.toString()).contains("committed: true");
+
+    fleet.dropped = (to, packet) -> to.equals("n1") && isAppendOfAShard(packet);
+    fleet.start("n1");
+    for (int probe = 0; probe < 500; probe++) {
+      assertThat(whyNotReady()).as("why it is not ready").isNotEmpty();
+      fleet.scheduler.runFor(10);
+    }
+  }
+
+  private static boolean isAppendOfAShard(Packet packet) {
+    try {
+      return packet.getGroup() != Groups.CONTROL
+          && Envelope.parseFrom(packet.getReplication()).hasAppend();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private List<String> whyNotReady() {
