@@ -28,6 +28,7 @@ final class ControlRules {
       }
       case CREATED ->
           Rules.checkShard(Groups.shardOfGroup(request.getCreated().getGroup()), shards);
+      case SPLIT_SHARD -> Rules.checkShard(request.getSplitShard(), shards);
       case HEARTBEAT -> check(request.getHeartbeat().getNode());
       default -> {}
     }
