@@ -221,3 +221,12 @@ A tester who wrote none of them read every change to an existing test, up to b54
 | `ReplacedItemsTest` | New since then, and **weaker than its first version**: its `spawn` cases went with the part of bug 106 that was undone. |
 | `ExactnessTest`, `TlsEndingsTest`, `DurabilityIT`, `ShopIT` | As strict, or stricter. |
 | The load driver | [It begins no purchase after the end](bugs/purchase-after-the-end.md). Its rate, seed and checks are the same. |
+
+## A node that stops on a disk that no longer looks full
+
+Chaos moves a node to a disk with 32 MB to spare, which the load may fill before the cluster is calm. `Disks.fill` took such a stop as right only if less than 16 MB was free afterwards,
+and otherwise waited until it gave up. But RocksDB deletes a file that did not fit. A node's storage, alone on such a disk, stopped with `No space left on device` in each of 11 tries
+with flushes of 1 to 34 MB. It left 2 to 32 MB free, and the 32 MB after the largest flush. This was suspected from reading, and no run of chaos is known to have failed so.
+
+The fault now also accepts a stop if the node has newly logged that its disk failed with `No space left on device`. Any other stop on a disk with room still fails the run, and so does a stop without
+a report. No limit, timing, workload or seed changed. It has had no second reader yet.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Layout.Group;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,8 @@ import java.util.function.Consumer;
  */
 final class Disks {
   private static final Duration TO_RUN_OUT = Duration.ofSeconds(5);
+  private static final String ANY_CAUSE = "";
+  private static final String NO_SPACE = "No space left on device";
 
   private Disks() {}
 
@@ -46,16 +49,18 @@ final class Disks {
     var folder = testbed.folder(node);
     testbed.cluster.kill(node);
     folder.moveToSmallDisk();
-    long earlierFailures = diskFailures(testbed, node);
+    long earlierFailures = diskFailures(testbed, node, ANY_CAUSE);
+    long earlierOverflows = diskFailures(testbed, node, NO_SPACE);
     testbed.cluster.restart(node);
     // The load alone may fill the small disk before the node has warmed up.
     testbed.require(
-        "the cluster to recover", () -> testbed.isCalm() || hasRunOutOfSpace(testbed, node));
+        "the cluster to recover",
+        () -> testbed.isCalm() || hasRunOutOfSpace(testbed, node, earlierOverflows));
     if (testbed.cluster.isRunning(node)) {
       testbed.cluster.pause(node);
       folder.fill();
       testbed.cluster.resume(node);
-    } else if (diskFailures(testbed, node) == earlierFailures) {
+    } else if (diskFailures(testbed, node, ANY_CAUSE) == earlierFailures) {
       throw new IllegalStateException(node + " has ended without reporting that its disk failed.");
     }
     boolean stopped = Await.until(TO_RUN_OUT, () -> !testbed.cluster.isRunning(node));
@@ -66,14 +71,21 @@ final class Disks {
   }
 
   /** How many lines of the node's log say that it stops because its disk has failed. */
-  private static long diskFailures(Testbed testbed, String node) throws IOException {
+  private static long diskFailures(Testbed testbed, String node, String cause) {
     try (var lines = Files.lines(Path.of(testbed.cluster.member(node).log()), ISO_8859_1)) {
-      return lines.filter(line -> line.contains("The disk failed at")).count();
+      return lines
+          .filter(line -> line.contains("The disk failed at") && line.contains(cause))
+          .count();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  private static boolean hasRunOutOfSpace(Testbed testbed, String node) {
-    return !testbed.cluster.isRunning(node) && testbed.folder(node).isNearlyFull();
+  /** The disk need not look full afterwards, since RocksDB deletes a file that did not fit. */
+  private static boolean hasRunOutOfSpace(Testbed testbed, String node, long earlierOverflows) {
+    return !testbed.cluster.isRunning(node)
+        && (testbed.folder(node).isNearlyFull()
+            || diskFailures(testbed, node, NO_SPACE) > earlierOverflows);
   }
 
   static String trapWithEmptyDisk(Testbed testbed) {
