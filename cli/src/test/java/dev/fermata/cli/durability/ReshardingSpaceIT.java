@@ -25,19 +25,36 @@ class ReshardingSpaceIT {
   /** Enough for the sweeps, and for a few flushes. */
   private static final Duration SETTLING = Duration.ofSeconds(12);
 
+  /** The size of the text of all blobs. */
+  private static final long BLOB_BYTES = 20_000_000;
+
+  /**
+   * A shard holds each blob three times: twice for its tuple, and once for the change feed, which
+   * both halves keep. So two halves need four times the blobs, and uncompacted they take six.
+   */
+  @Test
+  void everyReplicaFreesTheTuplesThatASplitGaveAway(@TempDir Path dir) {
+    try (var cluster = LocalCluster.up(Plan.of(dir).nodes(3).shards(1).replicas(3).port(0));
+        var client = Client.of(cluster.urls())) {
+      putBlobs(client);
+      Await.sleep(SETTLING);
+
+      Await.require("two shards", () -> client.admin().reshard(2) == 2);
+      Await.sleep(SETTLING);
+
+      for (var node : cluster.members()) {
+        var states = new File(node.data(), "state");
+        Await.require(node.id() + " to free the space", () -> sizeOf(states) < 4.5 * BLOB_BYTES);
+      }
+    }
+  }
+
   @Test
   @KnownBug(number = 150, failsWith = "bytes of state after the resharding", always = false)
   void theSpaceThatASplitTakesIsGivenBack(@TempDir Path dir) {
     try (var cluster = LocalCluster.up(Plan.of(dir).nodes(1).shards(1).replicas(1).port(0));
         var client = Client.of(cluster.urls())) {
-      var random = new Random(1);
-      var bytes = new byte[150_000];
-      for (int i = 0; i < 100; i++) {
-        random.nextBytes(bytes);
-        var blob = new Blob(Base64.getEncoder().encodeToString(bytes));
-        var channel = Channels.named("blobs", Blob.class).at("k" + i);
-        client.transact("put-" + i, new Transaction().put(channel, blob, 1));
-      }
+      putBlobs(client);
       var states = new File(cluster.members().getFirst().data(), "state");
       Await.sleep(SETTLING);
       long before = sizeOf(states);
@@ -46,6 +63,17 @@ class ReshardingSpaceIT {
       Await.sleep(SETTLING);
 
       assertThat(sizeOf(states)).as("bytes of state after the resharding").isLessThan(2 * before);
+    }
+  }
+
+  private static void putBlobs(Client client) {
+    var random = new Random(1);
+    var bytes = new byte[150_000];
+    for (int i = 0; i < 100; i++) {
+      random.nextBytes(bytes);
+      var blob = new Blob(Base64.getEncoder().encodeToString(bytes));
+      var channel = Channels.named("blobs", Blob.class).at("k" + i);
+      client.transact("put-" + i, new Transaction().put(channel, blob, 1));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.Ownership;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +23,14 @@ final class OwnedKeys {
   OwnedKeys(Store store, int shard) {
     this.store = store;
     this.shard = shard;
-    var bytes = store.get(KEY);
+    this.ownership = read(store::get, shard);
+  }
+
+  static @Nullable Ownership read(Function<byte[], byte @Nullable []> store, int shard) {
+    var bytes = store.apply(KEY);
     var stored = bytes == null ? null : Stored.parse(Ownership.parser(), bytes);
     // Ignore the parent's record, which is copied with the rest of its store.
-    this.ownership = stored != null && stored.getShard() == shard ? stored : null;
+    return stored != null && stored.getShard() == shard ? stored : null;
   }
 
   /** The number of shards just after this shard's last split, or 0 if it has had none. */

@@ -33,6 +33,7 @@ import dev.fermata.core.space.Space;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state machine. While its replica leads, it also has a {@link ShardLeader}. */
@@ -193,6 +194,15 @@ public final class Shard implements StateMachine<Command, Object> {
     return () ->
         home.undecided().stream().noneMatch(attempts::contains)
             && space.holders().stream().noneMatch(holders::contains);
+  }
+
+  /**
+   * The number of shards just after a group's last split, if its sweep has ended, and otherwise 0.
+   * It needs only the stored state, so any thread may ask it of any replica.
+   */
+  public static int lastSweep(int group, Function<byte[], byte @Nullable []> state) {
+    var owned = group == Groups.CONTROL ? null : OwnedKeys.read(state, Groups.shardOfGroup(group));
+    return owned != null && owned.getSweepFrom().isEmpty() ? owned.getShards() : 0;
   }
 
   /** The write mode that was last logged. */

@@ -8,6 +8,7 @@ import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Timings;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.shard.Shard;
 import dev.fermata.http.Port;
 import dev.fermata.http.Server;
 import dev.fermata.node.calls.HttpCallTransport;
@@ -147,6 +148,7 @@ final class Node {
     metrics.watch(nodeState, lanes.getFirst().admin(), threads.loops().getFirst());
     StealMeter.start(nodeState.routing().measurements()::onSteal);
     storage.scrub(options.scrubBytesPerSecond(), BETWEEN_SCRUBS);
+    storage.compactAfter(Shard::lastSweep);
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
   }
 

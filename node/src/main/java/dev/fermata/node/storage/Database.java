@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
@@ -48,6 +50,12 @@ final class Database implements Disk.Reader, AutoCloseable {
   /** Closing waits for the calls under way, which would otherwise crash in native code. */
   private final ReentrantReadWriteLock use = new ReentrantReadWriteLock();
 
+  /**
+   * Held during a full compaction, in place of {@link #use}, so that closing can get in and end it.
+   */
+  private final ReentrantLock compacting = new ReentrantLock();
+
+  private final CompactRangeOptions compaction;
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Disk.@Nullable Damage> damage = new AtomicReference<>();
   private final AtomicBoolean stoppedCompacting = new AtomicBoolean();
@@ -64,6 +72,7 @@ final class Database implements Disk.Reader, AutoCloseable {
     this.options = options;
     db = DatabaseRecovery.open(folder, options, damageReports);
     writing = new WriteOptions().setDisableWAL(true);
+    compaction = new CompactRangeOptions().setExclusiveManualCompaction(false);
   }
 
   @Override
@@ -183,6 +192,91 @@ final class Database implements Disk.Reader, AutoCloseable {
         });
   }
 
+  /**
+   * Rewrites all files, which frees the room of all that was deleted. Reads and writes go on
+   * meanwhile. Returns whether it got to the end. A failure does not end the process: if RocksDB
+   * takes no more writes after it, the next write finds that out.
+   */
+  boolean compact() {
+    if (!beginsToCompact()) {
+      return false;
+    }
+    try {
+      try {
+        rewriteOldestBlobFiles(1);
+        db.compactRange(null, null, null, compaction);
+        return true;
+      } finally {
+        rewriteOldestBlobFiles(Tuning.REWRITTEN_BLOB_FILES);
+      }
+    } catch (RocksDBException e) {
+      if (DatabaseRecovery.isDamage(e)) {
+        onDamage(String.valueOf(e.getMessage()));
+      } else {
+        LOG.info("The compaction of {} has ended early: {}", folder, e.getMessage());
+        deleteUnusedFiles();
+      }
+      return false;
+    } finally {
+      compacting.unlock();
+    }
+  }
+
+  @SuppressWarnings("LockNotBeforeTry") // The caller unlocks.
+  private boolean beginsToCompact() {
+    use.readLock().lock();
+    try {
+      if (closed || damage.get() != null) {
+        return false;
+      }
+      compaction.setCanceled(false);
+      compacting.lock();
+      return true;
+    } finally {
+      use.readLock().unlock();
+    }
+  }
+
+  private void rewriteOldestBlobFiles(double share) throws RocksDBException {
+    db.setOptions(
+        MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(share).build());
+  }
+
+  /** RocksDB keeps a canceled compaction's output for hours, unless it is made to look for it. */
+  private void deleteUnusedFiles() {
+    try {
+      db.disableFileDeletions();
+      db.enableFileDeletions();
+    } catch (RocksDBException e) {
+      LOG.warn("Cannot delete the unused files of {}: {}", folder, e.getMessage());
+    }
+  }
+
+  /** Ends a {@link #compact} that is under way, without waiting for it. */
+  void cancelCompaction() {
+    use.readLock().lock();
+    try {
+      if (!closed) {
+        compaction.setCanceled(true);
+      }
+    } finally {
+      use.readLock().unlock();
+    }
+  }
+
+  /** Whether any compaction of it is running; false once it is closed. */
+  boolean isCompacting() {
+    try {
+      return call(() -> db.getLongProperty("rocksdb.num-running-compactions")) > 0;
+    } catch (Disk.UnreadableException _) {
+      return false;
+    }
+  }
+
+  boolean hasSnapshots() {
+    return !snapshots.isEmpty();
+  }
+
   /** A compaction that meets the damage would make all later writes fail. */
   void stopCompactingIfDamaged() {
     use.readLock().lock();
@@ -297,6 +391,7 @@ final class Database implements Disk.Reader, AutoCloseable {
         closeDb();
       }
       writing.close();
+      compaction.close();
       if (withoutCompactions != null) {
         withoutCompactions.close();
       }
@@ -307,8 +402,17 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   private void closeDb() {
     closed = true;
-    snapshots.forEach(db::releaseSnapshot);
-    snapshots.clear();
-    db.close();
+    if (compacting.isLocked()) {
+      compaction.setCanceled(true);
+      db.cancelAllBackgroundWork(false); // It may be waiting for one of RocksDB's own compactions.
+    }
+    compacting.lock();
+    try {
+      snapshots.forEach(db::releaseSnapshot);
+      snapshots.clear();
+      db.close();
+    } finally {
+      compacting.unlock();
+    }
   }
 }

@@ -66,7 +66,13 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     public void close() {}
   }
 
-  private record Generation(int group, long age, long number, Database database) {}
+  record Generation(int group, long age, long number, Database database) {
+    /** See {@link Storage.Sweeps}. It is 0 for an unfinished copy, whose head is written last. */
+    int lastSweep(Storage.Sweeps sweeps) {
+      int sweep = sweeps.last(group, key -> database.get(Keys.of(group, number, key)));
+      return sweep > 0 && database.get(Keys.head(group)) != null ? sweep : 0;
+    }
+  }
 
   private final Path folder;
   private final Options options;
@@ -294,6 +300,10 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
 
   long bytes(int group) {
     return generationsOf(group).stream().mapToLong(generation -> generation.database.bytes()).sum();
+  }
+
+  List<Generation> generations() {
+    return groups.values().stream().flatMap(List::stream).toList();
   }
 
   List<Database> all() {

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
   private final StateDatabases state;
   private final boolean foundReplicas;
   private final Scrubber scrubber;
+  private final Compactor compactor;
   private final DiskThread<Change> logSyncs;
   private final DiskThread<Change> stateWrites;
   private final DiskThread<Integer> stateFlushes;
@@ -62,6 +64,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
     state = new StateDatabases(folder.resolve("state"), tuning.state, damageReports, deleter);
     foundReplicas = !log.isEmpty() || !state.all().isEmpty();
     scrubber = new Scrubber(log, state, records);
+    compactor = new Compactor(state, roomForCopies, this::spareBytes);
     // The folders may be new, so their directory entries must be made durable.
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
@@ -162,6 +165,21 @@ public final class Storage implements NodeRecords, AutoCloseable {
     scrubber.start(bytesPerSecond, betweenPasses);
   }
 
+  /** Tells from a group's state when much of it has been deleted. */
+  public interface Sweeps {
+    /**
+     * A number that names the last sweep. It is 0 if there has been none, or one is under way.
+     *
+     * @param state looks up a key of the state machine
+     */
+    int last(int group, Function<byte[], byte @Nullable []> state);
+  }
+
+  /** Begins to give back, in the background, the room of what each sweep has deleted. */
+  public void compactAfter(Sweeps sweeps) {
+    compactor.start(sweeps);
+  }
+
   /**
    * What scrubs and reads have found.
    *
@@ -230,6 +248,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
     deleter.close();
     log.close();
     state.close();
+    compactor.close();
     tuning.close();
     try {
       lock.close();

@@ -30,6 +30,9 @@ final class Tuning implements AutoCloseable {
 
   static final int MIN_BLOB_BYTES = 3 << 10;
 
+  /** The share of the blob files, oldest first, whose live values a usual compaction moves. */
+  static final double REWRITTEN_BLOB_FILES = 0.25;
+
   private static final long MB = 1 << 20;
 
   /** Deletion is no longer rate-limited once obsolete files are this many times the live ones. */
@@ -65,7 +68,7 @@ final class Tuning implements AutoCloseable {
           .setMinBlobSize(MIN_BLOB_BYTES)
           .setBlobCompressionType(BLOB_COMPRESSION)
           .setEnableBlobGarbageCollection(true)
-          .setBlobGarbageCollectionAgeCutoff(0.25)
+          .setBlobGarbageCollectionAgeCutoff(REWRITTEN_BLOB_FILES)
           .setTableFormatConfig(
               // Most reads are of absent keys, and filters kept in memory answer those cheaply.
               table().setFilterPolicy(filter).setCacheIndexAndFilterBlocks(false));

@@ -22,7 +22,7 @@ public final class Keys {
     return ByteBuffer.allocate(PREFIX_BYTES).putInt(group).putLong(number).array();
   }
 
-  static byte[] of(int group, long generation, byte[] key) {
+  public static byte[] of(int group, long generation, byte[] key) {
     return ByteBuffer.allocate(PREFIX_BYTES + key.length)
         .putInt(group)
         .putLong(generation)
