@@ -145,6 +145,11 @@ public final class Authority {
   }
 
   private void create() throws GeneralSecurityException, IOException, OperatorCreationException {
+    if (folder.has(Folder.AUTHORITY_KEY) || folder.has(Folder.TOKENS_KEY)) {
+      throw new IllegalArgumentException(
+          "%s has an authority's keys, but no %s. Copy it back from a host's folder, or use an empty folder for a new authority."
+              .formatted(folder.path(), Folder.AUTHORITY));
+    }
     var keys = newKeys();
     var name = new X500Principal("CN=Fermata cluster " + randomHex(4));
     var ids = new JcaX509ExtensionUtils();
@@ -158,7 +163,7 @@ public final class Authority {
                 ids.createSubjectKeyIdentifier(keys.getPublic()));
     folder.write(Folder.TOKENS_KEY, randomHex(Tokens.KEY_BYTES) + "\n");
     folder.write(Folder.AUTHORITY_KEY, Pem.of("PRIVATE KEY", keys.getPrivate().getEncoded()));
-    // This file is written last, so that an interrupted creation is done again.
+    // This file is written last, so that an interrupted creation is never taken for a whole one.
     folder.write(Folder.AUTHORITY, sign(own, keys.getPrivate()));
   }
 

@@ -64,4 +64,12 @@ record Folder(Path path) {
   Revocations revocations() {
     return Revocations.parse(Files.notExists(path.resolve(REVOKED)) ? "" : read(REVOKED));
   }
+
+  Revocations requiredRevocations() {
+    if (Files.notExists(path.resolve(REVOKED))) {
+      throw new IllegalStateException(
+          path.resolve(REVOKED) + " is missing. Copy it again, or make it empty to revoke nothing.");
+    }
+    return Revocations.parse(read(REVOKED));
+  }
 }

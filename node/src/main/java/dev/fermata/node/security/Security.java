@@ -55,7 +55,7 @@ public final class Security {
    */
   public synchronized List<String> reload(String host) {
     var problems = new ArrayList<String>();
-    attempt(problems, () -> revocations = folder.revocations());
+    attempt(problems, this::reloadRevocations);
     tokens = tokens.revoking(revocations.holders());
     attempt(problems, () -> tokens = new Tokens(folder.tokensKey(), revocations.holders()));
     attempt(problems, () -> use(tls.identity()));
@@ -69,6 +69,12 @@ public final class Security {
         });
     problems.addAll(warnings());
     return problems;
+  }
+
+  /** A list can be missing because its folder is being replaced, so only an empty one lifts all. */
+  private void reloadRevocations() {
+    boolean revokesAny = !revocations.holders().isEmpty() || !revocations.certificates().isEmpty();
+    revocations = revokesAny ? folder.requiredRevocations() : folder.revocations();
   }
 
   /** Returns problems with the revocation list that do not keep it from being used. */

@@ -81,6 +81,28 @@ class ReloadTest {
   }
 
   @Test
+  void aListThatIsMissingRevokesNoLess() throws IOException {
+    authority.revokeHolder("ann");
+    assertThat(security.reload(HOST)).isEmpty();
+    Files.delete(folder.resolve("revoked"));
+
+    var problems = security.reload(HOST);
+    assertThat(accepts()).isFalse();
+    assertThat(problems).singleElement().asString().contains("is missing");
+  }
+
+  @Test
+  void anAuthorityThatLacksItsCertificateKeepsItsKeys() throws IOException {
+    var key = dir.resolve("ours/authority.key");
+    var before = Files.readString(key);
+    Files.delete(authority.certificate());
+
+    assertThatThrownBy(() -> authority.certify("db2.example", YEAR))
+        .hasMessageContaining("Copy it back");
+    assertThat(key).hasContent(before);
+  }
+
+  @Test
   void aLineThatMeansNothingIsReported() throws IOException {
     Files.writeString(folder.resolve("revoked"), "bob, eve\nann # left in May\n");
     assertThat(security.reload(HOST)).singleElement().asString().contains("neither");
