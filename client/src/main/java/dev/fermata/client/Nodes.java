@@ -33,6 +33,9 @@ final class Nodes implements AutoCloseable {
   /** A try gets this long, however little patience is left. */
   private static final Duration SHORTEST_TRY = Duration.ofSeconds(2);
 
+  /** A poll that fails sooner was refused, and not held. */
+  private static final Duration SHORTEST_HOLD = Duration.ofMillis(500);
+
   private static final long FIRST_PAUSE_MILLIS = 20;
   private static final int MAX_DOUBLINGS = 6;
 
@@ -106,8 +109,12 @@ final class Nodes implements AutoCloseable {
   private final class Call {
     final CompletableFuture<byte[]> answer = new CompletableFuture<>();
 
-    private final Request request;
-    private final long beganNanos;
+    private Request request;
+
+    /** When the patience began to run. The time for which nodes held a poll moves it on. */
+    private long beganNanos;
+
+    private long triedAtNanos;
     private volatile Future<?> attempt = answer;
 
     /** How many of the given nodes were tried. An attempt at the home comes on top of those. */
@@ -169,6 +176,7 @@ final class Nodes implements AutoCloseable {
 
     private void follow(Endpoint node, CompletableFuture<HttpResponse<byte[]>> response) {
       attempt = response;
+      triedAtNanos = System.nanoTime();
       if (answer.isDone()) {
         response.cancel(true);
       }
@@ -213,6 +221,7 @@ final class Nodes implements AutoCloseable {
 
     private void retry(Endpoint node, String why, long retryAfterMillis) {
       endpoints.failed(node);
+      deductWaiting();
       var trouble = node.url + ": " + why;
       var pause = Duration.ofMillis(backoffMillis() + retryAfterMillis);
       var spent = spent();
@@ -227,6 +236,16 @@ final class Nodes implements AutoCloseable {
         delayListener.accept(trouble);
       }
       Futures.after(pause, this::tryNext);
+    }
+
+    /** What a failed poll has waited comes off its wait, and not off the patience. */
+    private void deductWaiting() {
+      var tried = Duration.ofNanos(System.nanoTime() - triedAtNanos);
+      if (!patience.isZero() && tried.compareTo(SHORTEST_HOLD) >= 0) {
+        var held = Collections.min(List.of(tried, request.pollWait()));
+        request = request.afterWaiting(held);
+        beganNanos += held.toNanos();
+      }
     }
 
     /** Each node is tried at once. Only when all have failed does it pause, longer each time. */

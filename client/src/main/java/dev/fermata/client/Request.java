@@ -1,5 +1,6 @@
 package dev.fermata.client;
 
+import java.util.regex.Pattern;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,22 @@ record Request(
     Duration timeout,
     @Nullable String workflow) {
 
+  private static final Pattern WAIT = Pattern.compile("(?<=[?&]wait=)[0-9]{1,18}(?=ms)");
+
   static Request get(String path, Duration timeout) {
     return new Request("GET", path, "application/json", new byte[0], timeout, null);
+  }
+
+  /** How long a node may hold this request, which is zero unless it is a poll. */
+  Duration pollWait() {
+    var wait = WAIT.matcher(path);
+    return wait.find() ? Duration.ofMillis(Long.parseLong(wait.group())) : Duration.ZERO;
+  }
+
+  /** The rest of a poll that has already been held for a part of its wait. */
+  Request afterWaiting(Duration held) {
+    var rest = WAIT.matcher(path).replaceFirst(Long.toString(pollWait().minus(held).toMillis()));
+    return new Request(method, rest, type, body, timeout.minus(held), workflow);
   }
 
   Request withTimeout(Duration other) {

@@ -1,5 +1,7 @@
 package dev.fermata.client;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
@@ -24,16 +26,32 @@ final class Transport implements AutoCloseable {
   static final Duration TO_CONNECT = Duration.ofSeconds(1);
   private static final Duration TO_CONNECT_WITH_TLS = Duration.ofSeconds(3);
 
+  /** A node that has sent nothing for so long, and lets a request time out, gets new connections. */
+  private static final Duration UNTIL_RECONNECTING = Duration.ofSeconds(5);
+
+  /** Bounds the addresses that come and go over the years. */
+  private static final int MAX_LINKS = 8_192;
+
+  /** The HTTP client through which a node is reached, and when that node last sent anything. */
+  private record Link(HttpClient http, AtomicLong heardAtNanos) {
+    Link(HttpClient http) {
+      this(http, new AtomicLong(System.nanoTime()));
+    }
+  }
+
   private final Credentials credentials;
-  private final HttpClient http;
+  private final HttpClient.Builder builder;
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private volatile HttpClient newest;
+  private boolean closed;
 
   Transport(Credentials credentials, boolean tls) {
     this.credentials = credentials;
-    var builder = HttpClient.newBuilder().connectTimeout(tls ? TO_CONNECT_WITH_TLS : TO_CONNECT);
+    this.builder = HttpClient.newBuilder().connectTimeout(tls ? TO_CONNECT_WITH_TLS : TO_CONNECT);
     if (tls && credentials.authority() != null) {
       builder.sslContext(Credentials.trusting(credentials.authority()));
     }
-    this.http = builder.build();
+    this.newest = builder.build();
   }
 
   static boolean isTls(String url) {
@@ -51,7 +69,15 @@ final class Transport implements AutoCloseable {
         built.header("Authorization", "Bearer " + credentials.token());
       }
       var heardAtNanos = new AtomicLong(System.nanoTime());
-      var response = http.sendAsync(built.build(), headers -> collecting(heardAtNanos));
+      var link = linkTo(url);
+      var response = link.http.sendAsync(built.build(), headers -> collecting(heardAtNanos, link));
+      Futures.whenDone(
+          response,
+          () -> {
+            if (hasTimedOut(response, heardAtNanos, request.timeout())) {
+              reconnectIfSilent(url, link);
+            }
+          });
       // The JDK's timeout ends when the headers arrive.
       cancelOnceStalled(response, heardAtNanos, request.timeout());
       return response;
@@ -60,13 +86,46 @@ final class Transport implements AutoCloseable {
     }
   }
 
-  private static BodySubscriber<byte[]> collecting(AtomicLong heardAtNanos) {
+  private Link linkTo(String url) {
+    if (links.size() >= MAX_LINKS) {
+      links.clear();
+    }
+    return links.computeIfAbsent(url, any -> new Link(newest));
+  }
+
+  /** The JDK's timer may be a little early, and a stalled response is cancelled. */
+  private static boolean hasTimedOut(
+      CompletableFuture<?> response, AtomicLong heardAtNanos, Duration timeout) {
+    return response.isCompletedExceptionally()
+        && System.nanoTime() - heardAtNanos.get() >= timeout.toNanos() / 10 * 9;
+  }
+
+  /**
+   * The JDK keeps an HTTP/2 connection whose requests time out, and cannot be told to close it. So
+   * the node is reached through a client that has none to it. The old one ends when it is garbage.
+   */
+  private synchronized void reconnectIfSilent(String url, Link link) {
+    long silentNanos = System.nanoTime() - link.heardAtNanos.get();
+    if (!closed && link.equals(links.get(url)) && silentNanos >= UNTIL_RECONNECTING.toNanos()) {
+      if (link.http.equals(newest)) {
+        newest = builder.build();
+      }
+      links.put(url, new Link(newest));
+    }
+  }
+
+  private static BodySubscriber<byte[]> collecting(AtomicLong heardAtNanos, Link link) {
     var body = new ByteArrayOutputStream();
-    heardAtNanos.set(System.nanoTime());
+    Runnable heard =
+        () -> {
+          heardAtNanos.set(System.nanoTime());
+          link.heardAtNanos.set(System.nanoTime());
+        };
+    heard.run();
     return BodySubscribers.mapping(
         BodySubscribers.ofByteArrayConsumer(
             chunk -> {
-              heardAtNanos.set(System.nanoTime());
+              heard.run();
               chunk.ifPresent(body::writeBytes);
             }),
         end -> body.toByteArray());
@@ -100,9 +159,15 @@ final class Transport implements AutoCloseable {
         .formatted(failure.getMessage());
   }
 
-  /** Before Java 21 an HTTP client cannot be closed, and ends when it is garbage. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    closed = true;
+    shutDown(newest);
+    links.values().stream().map(Link::http).distinct().forEach(Transport::shutDown);
+  }
+
+  /** Before Java 21 an HTTP client cannot be closed, and ends when it is garbage. */
+  private static void shutDown(HttpClient http) {
     if (Runtime.version().feature() >= 21) {
       try {
         HttpClient.class.getMethod("shutdownNow").invoke(http);

@@ -1,5 +1,6 @@
 package dev.fermata.client;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -168,6 +169,30 @@ class ClientTest {
           .withThrowableThat()
           .withCauseInstanceOf(UnknownOutcomeException.class);
     }
+  }
+
+  /** Each of the first two tries is held for longer than the patience, and then loses its node. */
+  @Test
+  void theTimeForWhichAPollWasHeldUsesUpNoPatience() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/", HttpExchange::close);
+    server.createContext(
+        "/v1/workflows/",
+        exchange -> {
+          queries.add(exchange.getRequestURI().getRawQuery());
+          boolean stops = queries.size() <= 2;
+          LockSupport.parkNanos(Duration.ofSeconds(stops ? 3 : 0).toNanos());
+          exchange.sendResponseHeaders(stops ? 503 : 200, 0);
+          exchange.getResponseBody().write(RUNNING.getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    nodes.add(server);
+    var url = "http://127.0.0.1:" + server.getAddress().getPort();
+    try (var client = Client.of(List.of(url), Duration.ofSeconds(2))) {
+      assertThat(client.await("a", Duration.ofSeconds(50)).id()).isEqualTo("a/b c");
+    }
+    assertThat(Long.parseLong(queries.get(2).replaceAll("\\D", ""))).isBetween(1L, 44_000L);
   }
 
   @Test

@@ -1,5 +1,13 @@
 package dev.fermata.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
+import java.util.HexFormat;
+import java.net.http.HttpClient;
+import java.net.Socket;
+import java.net.ServerSocket;
+import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -31,6 +39,47 @@ class TransportTest {
           .succeedsWithin(Duration.ofSeconds(60));
     } finally {
       server.stop(0);
+    }
+  }
+
+  /** So it looks when a firewall has forgotten a connection, and lets new ones through. */
+  @Test
+  void anHttp2ConnectionThatHasFallenSilentIsLeft() throws IOException {
+    var sockets = new CopyOnWriteArrayList<Socket>();
+    try (var server = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+        var transport = new Transport(Credentials.NONE, false)) {
+      new Thread(() -> answerOnceOnEachConnection(server, sockets)).start();
+      var url = "http://127.0.0.1:" + server.getLocalPort();
+      assertThat(transport.send(url, Request.get("/", Duration.ofSeconds(20))).join().version())
+          .isEqualTo(HttpClient.Version.HTTP_2);
+
+      boolean answered = false;
+      for (int tries = 0; tries < 10 && !answered; tries++) {
+        var response = transport.send(url, Request.get("/", Duration.ofSeconds(3)));
+        answered = response.handle((answer, failure) -> answer != null).join();
+      }
+      assertThat(answered).isTrue();
+    } finally {
+      for (var socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static void answerOnceOnEachConnection(ServerSocket server, List<Socket> sockets) {
+    var upgrade = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n\r\n";
+    var settingsAndOk = HexFormat.of().parseHex("000000040000000000" + "00000101050000000188");
+    try {
+      while (true) {
+        var socket = server.accept();
+        sockets.add(socket);
+        if (socket.getInputStream().read(new byte[4096]) > 0) {
+          socket.getOutputStream().write(upgrade.getBytes(US_ASCII));
+          socket.getOutputStream().write(settingsAndOk);
+        }
+      }
+    } catch (IOException closed) {
+      // The test is over.
     }
   }
 
