@@ -1,5 +1,6 @@
 package dev.fermata.cli.durability;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
@@ -134,6 +135,58 @@ class PostgresMirrorIT {
           () -> contentOf(log().toFile()).contains("PostgreSQL does not answer"));
       assertThat(mirrors).allMatch(Process::isAlive);
     }
+  }
+
+  /** A lock holds the first mirrors inside their transactions until they have been frozen. */
+  @Test
+  void aMirrorThatFreezesInATransactionIsOvertaken() throws Exception {
+    var serving = new AtomicBoolean();
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          boolean answers = serving.get() && exchange.getRequestURI().getPath().equals("/v1/reads");
+          var body = "{\"position\": \"b\", \"results\": [[]]}".getBytes(UTF_8);
+          exchange.sendResponseHeaders(answers ? 200 : 503, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    node.start();
+    var urls = List.of("http://127.0.0.1:" + node.getAddress().getPort());
+    try (var postgres = new Postgres(database);
+        var connection = DriverManager.getConnection(postgres.url());
+        var statement = connection.createStatement()) {
+      startMirrors(postgres, urls);
+      awaitRowForEachChannel(postgres, "SELECT channel FROM fermata_positions");
+      connection.setAutoCommit(false);
+      statement.execute("LOCK TABLE fermata_tuples");
+      serving.set(true);
+      awaitRowForEachChannel(postgres, "SELECT pid FROM pg_locks WHERE NOT granted");
+      for (var mirror : mirrors) {
+        var freeze = new ProcessBuilder("sh", "-c", "kill -STOP " + mirror.pid());
+        assertThat(freeze.start().waitFor()).isZero();
+      }
+      connection.commit();
+
+      startMirrors(postgres, urls);
+      CHANNELS.forEach(channel -> awaitPosition(postgres, channel, "a"));
+      killMirrors();
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  private static void awaitRowForEachChannel(Postgres postgres, String sql) {
+    Await.require(
+        "the rows of " + sql,
+        () -> {
+          try {
+            return postgres.query(sql).size() == CHANNELS.size();
+          } catch (SQLException _) {
+            return false; // The table is not there yet.
+          }
+        });
   }
 
   private void compare(Postgres postgres, Client client, String channel)

@@ -60,7 +60,7 @@ public final class Mirror {
       var settings = new Properties();
       settings.setProperty("socketTimeout", Long.toString(patience.toSeconds()));
       try (var connection = DriverManager.getConnection(jdbcUrl, settings)) {
-        var table = MirrorTable.open(connection, channel);
+        var table = MirrorTable.open(connection, channel, patience.dividedBy(2));
         while (true) {
           advance(table);
           patience = FIRST_PATIENCE;

@@ -1,5 +1,6 @@
 package dev.fermata.mirror;
 
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.client.ChangePage;
 import dev.fermata.client.Snapshot;
@@ -34,6 +35,19 @@ final class MirrorTable {
         ON fermata_tuples (channel, key, jsonb_hash(tuple))
       """;
 
+  /**
+   * A mirror that is frozen, or has lost its power, keeps its transaction's locks. Its connection
+   * is known by its name, and ending that only rolls the transaction back.
+   */
+  private static final String END_SILENT_MIRRORS =
+      """
+      SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+      WHERE application_name = current_setting('application_name')
+        AND datname = current_database() AND usename = session_user
+        AND xact_start IS NOT NULL AND wait_event_type = 'Client'
+        AND state_change < now() - ?::interval
+      """;
+
   private static final String ADD =
       """
       MERGE INTO fermata_tuples AS t
@@ -53,16 +67,21 @@ final class MirrorTable {
     this.channel = channel;
   }
 
-  static MirrorTable open(Connection connection, String channel) throws SQLException {
-    connection.setAutoCommit(false);
-    try (var create = connection.createStatement()) {
-      create.execute(CREATE);
-    }
-    connection.commit();
+  /** Takes over from any mirror of this channel that has been silent in a transaction so long. */
+  static MirrorTable open(Connection connection, String channel, Duration silence)
+      throws SQLException {
     var table = new MirrorTable(connection, channel);
+    table.finds("SELECT set_config('application_name', 'mirror ' || md5(?), false)", channel);
+    table.finds(END_SILENT_MIRRORS, silence.toString());
+    // Creating the index waits for every channel's writers, even if it exists.
+    if (!table.finds("SELECT WHERE to_regclass('fermata_tuples_by_key') IS NOT NULL")) {
+      try (var create = connection.createStatement()) {
+        create.execute(CREATE);
+      }
+    }
     table.update(
         "INSERT INTO fermata_positions VALUES (?, ?) ON CONFLICT DO NOTHING", channel, NOT_LOADED);
-    connection.commit();
+    connection.setAutoCommit(false);
     return table;
   }
 
@@ -124,10 +143,23 @@ final class MirrorTable {
 
   private int update(String sql, String... values) throws SQLException {
     try (var statement = connection.prepareStatement(sql)) {
-      for (int i = 0; i < values.length; i++) {
-        statement.setString(i + 1, values[i]);
-      }
-      return statement.executeUpdate();
+      return bound(statement, values).executeUpdate();
     }
+  }
+
+  /** Runs a query, and says whether it has found a row. */
+  private boolean finds(String sql, String... values) throws SQLException {
+    try (var statement = connection.prepareStatement(sql);
+        var rows = bound(statement, values).executeQuery()) {
+      return rows.next();
+    }
+  }
+
+  private static PreparedStatement bound(PreparedStatement statement, String... values)
+      throws SQLException {
+    for (int i = 0; i < values.length; i++) {
+      statement.setString(i + 1, values[i]);
+    }
+    return statement;
   }
 }
