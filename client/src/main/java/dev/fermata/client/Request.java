@@ -1,7 +1,7 @@
 package dev.fermata.client;
 
-import java.util.regex.Pattern;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

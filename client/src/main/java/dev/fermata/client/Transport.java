@@ -1,7 +1,5 @@
 package dev.fermata.client;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
@@ -15,8 +13,10 @@ import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -26,7 +26,9 @@ final class Transport implements AutoCloseable {
   static final Duration TO_CONNECT = Duration.ofSeconds(1);
   private static final Duration TO_CONNECT_WITH_TLS = Duration.ofSeconds(3);
 
-  /** A node that has sent nothing for so long, and lets a request time out, gets new connections. */
+  /**
+   * A node that has sent nothing for so long, and lets a request time out, gets new connections.
+   */
   private static final Duration UNTIL_RECONNECTING = Duration.ofSeconds(5);
 
   /** Bounds the addresses that come and go over the years. */

@@ -1,19 +1,19 @@
 package dev.fermata.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
-import java.util.HexFormat;
-import java.net.http.HttpClient;
-import java.net.Socket;
-import java.net.ServerSocket;
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 

@@ -120,6 +120,15 @@ class WorkflowsIT {
     assertThat(http.ending("twice").at("/result/approval").asText()).isEqualTo("boss");
   }
 
+  /** Generated clients send text so. This text is itself JSON, which lets the purchase read it. */
+  @Test
+  void textThatIsSentAsAJsonStringIsUnwrapped() {
+    var path = awaitingApproval("wrapped", purchase("wrapped")) + "?format=text";
+    var wrapped = "'" + APPROVED.replace("'", "\\'") + "'";
+    http.send("POST", path, wrapped, "Content-Type", "application/json").join().is(200);
+    assertThat(http.ending("wrapped").at("/result/approval").asText()).isEqualTo("boss");
+  }
+
   @Test
   void aReplyCanRecordAFailure() {
     http.post(awaitingApproval("failed", purchase("failed")) + "?status=500", "oops").is(200);

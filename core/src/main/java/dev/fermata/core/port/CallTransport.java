@@ -116,7 +116,8 @@ public interface CallTransport {
    *
    * @param headers those of a success may be left out unless the request's options ask for them,
    *     but not a {@code Content-Type} that names another charset than UTF-8
-   * @param truncated this may be only the body's beginning: it was too large, or has no proven end
+   * @param truncated this may be only the body's beginning: it was too large, or has no proven end.
+   *     A compressed body counts as such too
    * @param tokenRejected it is a 401 to an access token, and the next request will have a new one
    */
   record Responded(

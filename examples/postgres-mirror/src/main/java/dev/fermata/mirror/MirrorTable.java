@@ -1,12 +1,12 @@
 package dev.fermata.mirror;
 
-import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.client.ChangePage;
 import dev.fermata.client.Snapshot;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 
 /**
  * One channel's rows in PostgreSQL, and the position that they stand at.

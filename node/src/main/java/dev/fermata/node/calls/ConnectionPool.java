@@ -25,7 +25,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private final Connector connector;
   private final LaneLoop loop;
   private final IntSupplier spareSockets;
-  private final StreamLimit streamLimit = new StreamLimit();
+  private final StreamLimit streamLimit;
   private final Deque<PendingCall> waiting = new ArrayDeque<>();
 
   /** Repeated calls. They are sent first, since behind a long queue they would always go stale. */
@@ -40,7 +40,13 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private int dialling;
   private boolean dispatchIsDue;
 
-  ConnectionPool(Target target, Connector connector, LaneLoop loop, IntSupplier spareSockets) {
+  ConnectionPool(
+      Target target,
+      Connector connector,
+      LaneLoop loop,
+      IntSupplier spareSockets,
+      StreamLimit streamLimit) {
+    this.streamLimit = streamLimit;
     this.target = target;
     this.connector = connector;
     this.loop = loop;

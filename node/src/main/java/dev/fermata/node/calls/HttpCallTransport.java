@@ -34,6 +34,9 @@ public final class HttpCallTransport implements CallTransport {
   private final Map<Owner, ConnectionPool> pools = new HashMap<>();
   private final Map<OAuthClient, AccessTokens> tokens = new HashMap<>();
 
+  /** These outlive the pools, since a limit is learnt only by losing calls. */
+  private final Map<Target, StreamLimit> streamLimits = new HashMap<>();
+
   /** For a transport that reads all answers at once. */
   public HttpCallTransport(LaneLoop loop, ServiceHeaders headers, int maxSockets) {
     this(loop, headers, maxSockets, new MemoryBudget(Long.MAX_VALUE));
@@ -144,7 +147,11 @@ public final class HttpCallTransport implements CallTransport {
   private ConnectionPool open(Owner owner) {
     var pool =
         new ConnectionPool(
-            owner.origin(), owner.narrow() ? narrowConnector : connector, loop, this::spareSockets);
+            owner.origin(),
+            owner.narrow() ? narrowConnector : connector,
+            loop,
+            this::spareSockets,
+            streamLimits.computeIfAbsent(owner.origin(), _ -> new StreamLimit()));
     sweepLater(owner, pool);
     return pool;
   }

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a call, from when it is queued for a connection until its single result. */
@@ -45,6 +46,10 @@ final class PendingCall {
   private static final Set<String> UNRECORDED =
       Set.of("set-cookie", "connection", "keep-alive", "transfer-encoding");
 
+  /** No call asks for these codings, and none is unpacked. */
+  private static final Pattern COMPRESSION =
+      Pattern.compile("(?i)\\b(gzip|deflate|compress|br|zstd)\\b");
+
   final Post post;
   final boolean repeat;
   final RequestHeaders requestHeaders;
@@ -60,6 +65,7 @@ final class PendingCall {
   private ByteString answer = ByteString.EMPTY;
   private List<HttpHeader> headers = List.of();
   private int status;
+  private boolean compressed;
   private boolean sent;
   private int refusals;
   private boolean over;
@@ -185,6 +191,7 @@ final class PendingCall {
       int status,
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
     this.status = status;
+    compressed = isCompressed(all);
     if (Retries.isSuccess(status) && !post.http().getReadsHeaders()) {
       headers = typeWithCharset(all);
       return;
@@ -207,6 +214,17 @@ final class PendingCall {
     headers = kept;
   }
 
+  private static boolean isCompressed(
+      Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
+    for (var header : all) {
+      if (AsciiString.contentEqualsIgnoreCase(header.getKey(), "content-encoding")
+          && COMPRESSION.matcher(header.getValue()).find()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static List<HttpHeader> typeWithCharset(
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
     for (var header : all) {
@@ -222,7 +240,8 @@ final class PendingCall {
   }
 
   void answered(boolean mayBeCut) {
-    var whole = new Responded(status, answer, headers, mayBeCut, false);
+    boolean isInDoubt = mayBeCut || (compressed && !answer.isEmpty());
+    var whole = new Responded(status, answer, headers, isInDoubt, false);
     if (over || !knownToGate || atGate || gate.mayPass()) {
       finish(whole);
     } else if (post.once()) {

@@ -2,14 +2,17 @@ package dev.fermata.node.calls;
 
 /**
  * Learns how many calls an HTTP/2 connection to one address may carry in total. Some servers send
- * GOAWAY after a fixed number and drop the calls in flight, which loses at-most-once calls. Once
- * that has been seen, connections are retired at half that number.
+ * GOAWAY after a fixed number and drop the calls in flight, which loses at-most-once calls. So a
+ * connection is retired before the usual number, or at half of a lower one that has been seen.
  */
 final class StreamLimit {
   /** A GOAWAY after fewer calls than this is ignored: the server was probably shutting down. */
   private static final int MIN_LIMIT = 100;
 
-  private int calls = Integer.MAX_VALUE;
+  /** Below the 1,000 that nginx allows by default. */
+  private static final int FIRST_LIMIT = 900;
+
+  private int calls = FIRST_LIMIT;
 
   boolean isUsedUpBy(int asked) {
     return asked >= calls;

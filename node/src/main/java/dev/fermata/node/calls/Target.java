@@ -40,7 +40,7 @@ public record Target(
       }
       boolean secure = scheme.equals("https") || scheme.equals("h2");
       int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
-      var path = url.getRawPath().replaceAll("/+$", "");
+      var path = printable(url.getRawPath().replaceAll("/+$", ""));
       return new Target(
           url.getHost(),
           port,

@@ -129,8 +129,21 @@ final class ClientRoutes {
       var _ = Json.parse(exchange.body());
     }
     var charset = isJson ? "" : DeclaredCharsets.of(exchange.header(HttpHeaderNames.CONTENT_TYPE));
-    clientService.reply(
-        exchange.subject(), status, exchange.body(), charset, withReceipt(exchange));
+    var body = format != null && charset.isEmpty() ? textOf(exchange) : exchange.body();
+    clientService.reply(exchange.subject(), status, body, charset, withReceipt(exchange));
+  }
+
+  /** A generated client sends every body as JSON, and so a text as a JSON string. */
+  private static ByteString textOf(Exchange exchange) {
+    var type = String.valueOf(exchange.header(HttpHeaderNames.CONTENT_TYPE));
+    try {
+      return type.matches("(?i)application/json\\s*(;.*)?")
+              && Json.parse(exchange.body()) instanceof Json.Text(var text)
+          ? ByteString.copyFromUtf8(text)
+          : exchange.body();
+    } catch (Json.Malformed _) {
+      return exchange.body();
+    }
   }
 
   static Consumer<Outcome<Receipt>> withReceipt(Exchange exchange) {

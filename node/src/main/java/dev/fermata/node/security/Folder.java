@@ -68,7 +68,8 @@ record Folder(Path path) {
   Revocations requiredRevocations() {
     if (Files.notExists(path.resolve(REVOKED))) {
       throw new IllegalStateException(
-          path.resolve(REVOKED) + " is missing. Copy it again, or make it empty to revoke nothing.");
+          path.resolve(REVOKED)
+              + " is missing. Copy it again, or make it empty to revoke nothing.");
     }
     return Revocations.parse(read(REVOKED));
   }

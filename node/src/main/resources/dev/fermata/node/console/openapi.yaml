@@ -219,7 +219,7 @@ paths:
           schema: { type: integer, minimum: 200, maximum: 599, default: 200 }
         - name: format
           in: query
-          description: Without this, a success must be JSON, or be empty with the status 204.
+          description: Without this, a success must be JSON, or be empty with the status 204. With it the body is text, or a JSON string of that text if its type is `application/json`.
           schema: { type: string, enum: [text] }
       requestBody:
         content:

@@ -72,10 +72,11 @@ class HttpCallTransportTest {
     seen.add(request);
     var response = request.response();
     switch (request.path().substring("/base/".length())) {
-      case "echo" -> response.end(body);
+      case "echo", "caf%C3%A9/echo" -> response.end(body);
       case "sized" ->
           response.putHeader("content-length", "100").putHeader("set-cookie", "a=b").end();
       case "latin" -> response.putHeader("Content-Type", "text/csv; charset=latin1").end(body);
+      case "packed" -> response.putHeader("Content-Encoding", "gzip").end(body);
       case "last" -> response.putHeader("connection", "close").end(body);
       case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
       case "huge" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES + 1]));
@@ -412,6 +413,18 @@ class HttpCallTransportTest {
   void aSuccessKeepsTheHeaderThatNamesItsCharset(String scheme) {
     assertThat(DeclaredCharsets.of(((Responded) call(scheme, "latin")).headers()))
         .isEqualTo("ISO-8859-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void aCompressedBodyIsNotTakenForTheAnswer(String scheme) {
+    assertThat(((Responded) call(scheme, "packed")).truncated()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void aBaseUrlThatIsNotAsciiIsPercentEncoded(String scheme) {
+    assertThat(call("service", url(scheme) + "café", "echo", 10_000).join()).isEqualTo(ECHO);
   }
 
   @Test

@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -155,6 +156,52 @@ class OddServicesTest {
   }
 
   /** So does nginx, after a thousand requests. */
+  @Test
+  void aServerThatTakesAThousandOnAConnectionLosesNone() {
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              if (request.streamId() == 2_001) {
+                request.connection().goAway(0, 1_999);
+              }
+              if (request.streamId() <= 1_999) {
+                echo(request);
+              }
+            });
+    var calls = IntStream.range(0, 2_000).mapToObj(_ -> call(url, "echo", BODY)).toList();
+    assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+  }
+
+  /**
+   * The server closes every connection in between, and the pause lets the empty pool be dropped.
+   */
+  @Test
+  void aLowerLimitIsRememberedThroughAPause() throws InterruptedException {
+    var connections = new CopyOnWriteArraySet<HttpConnection>();
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              connections.add(request.connection());
+              if (request.streamId() == 799) {
+                request.connection().goAway(0, 599);
+              }
+              if (request.streamId() <= 599) {
+                echo(request);
+              }
+            });
+    IntStream.range(0, 400)
+        .mapToObj(_ -> call(url, "echo", BODY))
+        .toList()
+        .forEach(CompletableFuture::join);
+    connections.forEach(HttpConnection::close);
+    Thread.sleep(1_500);
+
+    var calls = IntStream.range(0, 400).mapToObj(_ -> call(url, "echo", BODY)).toList();
+    assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+  }
+
   @Test
   void aServerThatTakesOnlySoManyOnAConnectionLosesCallsOnlyOnce() {
     var url =

@@ -166,7 +166,8 @@ class SilentServicesTest {
     var result = new CompletableFuture<Result>();
     loop.execute(
         () -> {
-          var pool = new ConnectionPool(target, new Connector(loop), loop, () -> -1);
+          var pool =
+              new ConnectionPool(target, new Connector(loop), loop, () -> -1, new StreamLimit());
           pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete));
           pool.connected(channel, false);
         });
