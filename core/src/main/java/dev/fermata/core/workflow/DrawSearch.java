@@ -93,10 +93,14 @@ final class DrawSearch {
   /** The best keys so far, and their rehearsal. */
   private Map<Identity, ByteString> best = new HashMap<>();
 
-  /** Whether other draws have made the program end sooner or later. Only then are steps tried. */
+  /**
+   * Whether the program may stop at a new call, or other draws have made it end sooner or later.
+   * Only then are steps tried.
+   */
   private boolean needsSteps;
 
   private Iterator<List<OtherLines.Item>> steps = Collections.emptyIterator();
+  private @Nullable BulkSteps bulkSteps;
   private @Nullable Rehearsal stepsFrom;
 
   /**
@@ -104,6 +108,9 @@ final class DrawSearch {
    * are not charged, so that they pause no workflow whose requests have merely changed.
    */
   private long refund;
+
+  /** Whether the steps may use the whole budget, and the search is cut short if that runs out. */
+  private boolean mustFinishSteps;
 
   private boolean hasMoves;
   private boolean hasBegun;
@@ -155,7 +162,7 @@ final class DrawSearch {
         rehearsal.pageCache().found(page);
       } else if (rehearsal.cost() >= budget) {
         budget = 0;
-        isCutShort = refund == 0;
+        isCutShort = refund == 0 || mustFinishSteps;
         running = null;
       } else if (!rehearsal.next(wallMillis, this::answerFor)) {
         budget -= rehearsal.cost();
@@ -249,6 +256,7 @@ final class DrawSearch {
         cutOff.stream()
             .filter(call -> isMissing(call) && operations.contains(call.getOperation()))
             .toList();
+    needsSteps = mayStopAtANewCall(missing.size());
     proposals.propose(missing, this::isMissing);
     var otherLines = otherLines();
     otherLines.propose(missing, this::isMissing);
@@ -266,6 +274,13 @@ final class DrawSearch {
           return keys == null ? shiftOf(otherLines.next()) : new Shift(keys, List.of());
         };
     nextShift();
+  }
+
+  /** If its very first call is new, no shift can show that by making it stop sooner. */
+  private boolean mayStopAtANewCall(int missing) {
+    var open = standing.calls.values().stream().filter(this::isNew).toList();
+    boolean oneInEachBranch = open.stream().map(Call::path).distinct().count() == open.size();
+    return standing.isStopped() || (oneInEachBranch && (open.size() == 1 || open.size() < missing));
   }
 
   private OtherLines otherLines() {
@@ -341,10 +356,34 @@ final class DrawSearch {
     if (stepsFrom != standing) {
       refund = stepsFrom == null ? Math.max(1, budget) : 0;
       stepsFrom = standing;
+      mustFinishSteps = stopsAtItsFirstNewCall();
       steps = otherLines().forOpenCalls(missingInTurn());
+      bulkSteps = new BulkSteps(sites, standing, this::isNew);
     }
-    boolean mayGoOn = refund == 0 || refund - budget < refund / UNCHARGED_SHARE;
-    return mayGoOn && steps.hasNext() ? shiftOf(steps.next()) : null;
+    boolean mayGoOn = refund == 0 || mustFinishSteps || refund - budget < refund / UNCHARGED_SHARE;
+    if (!mayGoOn) {
+      return null;
+    }
+    return shiftOf(steps.hasNext() ? steps.next() : Objects.requireNonNull(bulkSteps).next());
+  }
+
+  /**
+   * Whether a loop has made only old calls so far, and stops at a new one. Nothing then suggests
+   * that its requests have changed, so it has likelier lost many items in a row.
+   */
+  private boolean stopsAtItsFirstNewCall() {
+    var open = standing.calls.values().stream().filter(this::isNew).toList();
+    if (open.size() != 1) {
+      return false;
+    }
+    var call = open.getFirst();
+    int lastCutOff = cutOff.stream().mapToInt(CallNote::getOrder).max().orElse(0);
+    return standing.calls.values().stream()
+            .dropWhile(it -> it.place() != call.place())
+            .skip(1)
+            .noneMatch(it -> it.path() == call.path() && it.operation() == call.operation())
+        && notes.calls().stream()
+            .noneMatch(it -> it.getOperation() == call.operation() && it.getOrder() > lastCutOff);
   }
 
   /** The missing calls in their old order, from the one after the last that has come back. */
