@@ -304,6 +304,8 @@ final class BranchScheduler {
             branch,
             calling.event(),
             Replies.to(calling, answer, branch.location(), interpreter.encoding()));
+        boolean onlyReturned = branch.outcome instanceof Reply.Value && !interpreter.hasActed();
+        interpreter.cutOffCalls().bystanders().answered(branch, awaited.getCall(), onlyReturned);
       }
       case Wait.Matching matching -> {
         journal.record(branch, matching.event().setVerb(Event.Verb.EXPIRE));

@@ -22,9 +22,6 @@ final class BulkSteps {
   /** How many more calls than items may have come before the new call, the likeliest first. */
   private static final List<Integer> EXTRA_CALLS = List.of(0, 1, -1, 2);
 
-  /** An item may draw once at a line, or twice, as it does for a UUID. */
-  private static final List<Integer> DRAWS_OF_AN_ITEM = List.of(1, 2);
-
   /** From the first item on, each takes the keys of the one that is so far behind it. */
   private record Step(int firstItem, int distance, int drawsOfAnItem) {}
 
@@ -41,8 +38,11 @@ final class BulkSteps {
     }
     fewestKeys = inBulk.stream().mapToInt(site -> site.keys().size()).min().orElse(0);
     for (int extra : EXTRA_CALLS) {
-      for (int draws : DRAWS_OF_AN_ITEM) {
-        addSteps(passed.size() - extra, draws);
+      // An item may draw several times at one line, as it does for a UUID.
+      for (int draws = 1; draws <= RecentDraws.MAX_DRAWS; draws++) {
+        if (fewestKeys % draws == 0) {
+          addSteps(passed.size() - extra, draws);
+        }
       }
     }
   }

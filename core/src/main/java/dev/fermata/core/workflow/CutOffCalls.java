@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *       also starts again if it would leave a new branch no time, or if it was for another item of
  *       a loop.
  *   <li>A timer that had beaten a call which nobody cancelled does not start again if that call
- *       would then overtake it.
+ *       would then overtake it. {@link Bystanders} cannot, nor can the call of a branch that is gone.
  *   <li>A sleep that was for other {@link LoopItems} starts again, unless it may be in a race.
  *   <li>A call that had lost a race waits while one of the {@link Winners} is on its way.
  * </ul>
@@ -80,6 +80,7 @@ final class CutOffCalls {
   private final Map<ByteString, List<Held>> losers = new HashMap<>();
 
   private final Winners winners;
+  private final Bystanders bystanders;
 
   /** The calls that wait for the winners of their races. */
   private final List<Held> outrun = new ArrayList<>();
@@ -106,6 +107,11 @@ final class CutOffCalls {
     this.names = names;
     this.secret = secret;
     winners = new Winners(calls, names);
+    bystanders = new Bystanders(notes);
+  }
+
+  Bystanders bystanders() {
+    return bystanders;
   }
 
   Winners winners() {
@@ -246,9 +252,36 @@ final class CutOffCalls {
         && !(call.getProgram() != 0 && isCancelled(key));
   }
 
-  private boolean wasOutlasted(ByteString timer) {
-    return notes.match(endOf(timer)) != null
-        && notes.calls().stream().anyMatch(call -> outlasted(call, timer));
+  private List<CallNote> outlasting(ByteString timer) {
+    return notes.match(endOf(timer)) == null
+        ? List.of()
+        : notes.calls().stream().filter(call -> outlasted(call, timer)).toList();
+  }
+
+  /** Whether nobody heeds the call, and no parent of its branch can end before this one does. */
+  private boolean isOfABystander(CallNote call, Branch waiter) {
+    var maker = call.getProgram() == 0 ? names.living(call.getPath()) : null;
+    return maker != null
+        && maker.parent != null
+        && waiter.isWithin(maker.parent.number())
+        && bystanders.isUnheeded(call);
+  }
+
+  /** Whether this run has neither made the call, nor started the branch that had made it. */
+  private boolean isDropped(CallNote call) {
+    return call.getProgram() == 0
+        && call.getPath() != 0
+        && !names.isUsed(call.getCall())
+        && !names.hasStarted(call.getPath())
+        && notes.match(Keys.number(call.getCall())) == null;
+  }
+
+  /** Should a new branch ask for a dropped call after all, its answer still follows the timer. */
+  private void countAsLosers(List<CallNote> dropped, ByteString timer) {
+    for (var call : dropped) {
+      var note = MatchNote.newBuilder().setMatch(Keys.number(call.getCall())).setCancelled(true);
+      notes.add(note.setAfter(timer).build());
+    }
   }
 
   private boolean lostTo(ByteString call, ByteString timer) {
@@ -289,7 +322,18 @@ final class CutOffCalls {
               && call.getOrder() <= end.getLastOrder()
               && !lostTo(call.getCall(), key);
         };
-    return isHeard && anyWithin(root, isOldRival) && wasOutlasted(key);
+    if (!isHeard || !anyWithin(root, isOldRival)) {
+      return false;
+    }
+    // Nothing says whether a match has outlasted the timer too.
+    boolean mayMatch =
+        anyWithin(
+            root,
+            it ->
+                it != timer.branch()
+                    && it.waitingFor instanceof Wait.Matching match
+                    && match.involvesSpace());
+    return outlasting(key).stream().anyMatch(it -> mayMatch || !isOfABystander(it, timer.branch()));
   }
 
   private boolean hasExpired(ByteString timer) {
@@ -329,6 +373,7 @@ final class CutOffCalls {
       if (offer != null && offer.answeredAs() <= calls.answeredAs(key)) {
         return accept(offer);
       } else if (intent.getKind() == Intent.Kind.TIMER && leavesNoTime(branch, wait, key)) {
+        countAsLosers(outlasting(key), key);
         retire(key);
         branch.replacedTimers =
             Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
@@ -418,9 +463,15 @@ final class CutOffCalls {
     while (root.parent != null) {
       root = root.parent;
     }
-    return anyWithin(top, it -> it != branch && isNewAndCalling(it))
-        && !anyWithin(root, it -> it != branch && mayOvertake(it, timer))
-        && !wasOutlasted(timer);
+    if (!anyWithin(top, it -> it != branch && isNewAndCalling(it))
+        || anyWithin(root, it -> it != branch && mayOvertake(it, timer))) {
+      return false;
+    }
+    // An old branch that waits for a new one may yet start the branch of a late call.
+    var late = outlasting(timer);
+    return late.isEmpty()
+        || (late.stream().allMatch(this::isDropped)
+            && !anyWithin(root, it -> !branch.isWithin(it.number()) && !isNewAndCalling(it)));
   }
 
   private static boolean anyWithin(Branch top, Predicate<Branch> test) {

@@ -534,8 +534,9 @@ public final class Execution {
   private static Pause pauseAsRepeat(Rehearsal.Call call) {
     var detail =
         ("After a rewind, it was about to make the call %s again, with other values from now() or"
-                + " random(). The old values cannot be given back. Nothing was sent twice or"
-                + " committed. Resume the workflow to let it make that call, or cancel it.")
+                + " random(). The old values cannot be given back. That call was not sent, and"
+                + " nothing was committed. Resume the workflow to let it make that call, or cancel"
+                + " it.")
             .formatted(call.text());
     return new Stop(Stop.POSSIBLE_REPEAT, detail).pause(true);
   }
@@ -544,8 +545,8 @@ public final class Execution {
     var detail =
         ("After a rewind, it was about to make the call %s, which may repeat an earlier one with"
                 + " other values from now() or random(). The workflow is too long to find that out."
-                + " Nothing was sent twice or committed. Resume the workflow to let it make this"
-                + " call and others like it, or cancel it.")
+                + " That call was not sent, and nothing was committed. Resume the workflow to let it"
+                + " make this call and others like it, or cancel it.")
             .formatted(Rehearsal.textOf(call));
     return new Stop(Stop.POSSIBLE_REPEAT, detail).pause(true);
   }

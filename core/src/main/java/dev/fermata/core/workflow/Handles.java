@@ -20,7 +20,7 @@ final class Handles {
 
     @Override
     public void cancel() {
-      interpreter.tree().cancel(List.of(branch));
+      interpreter.cancel(List.of(branch));
     }
   }
 
@@ -40,7 +40,7 @@ final class Handles {
 
     @Override
     public void cancel() {
-      interpreter.tree().cancel(members);
+      interpreter.cancel(members);
     }
   }
 }

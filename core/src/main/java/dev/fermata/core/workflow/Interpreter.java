@@ -54,6 +54,9 @@ final class Interpreter {
   private long privateChannels;
   private long computeUnits;
   private @Nullable Branch running;
+
+  /** Whether the branch that ran last has used its flow, or cancelled another, in that step. */
+  private boolean hasActed;
   private @Nullable Branch returnedRoot;
 
   /** How many reads of the space have been journaled since the last answer. */
@@ -161,6 +164,7 @@ final class Interpreter {
     var routine = Objects.requireNonNull(branch.routine);
     branch.waitingFor = null;
     running = branch;
+    hasActed = false;
     var frames = Frames.current();
     long spentBefore = frames.spent();
     Supplier<Step> next = () -> reply == null ? routine.start() : routine.resume(reply);
@@ -205,7 +209,17 @@ final class Interpreter {
     if (running == null) {
       throw new IllegalStateException("A flow can be used only by a branch that is running.");
     }
+    hasActed = true;
     return running;
+  }
+
+  boolean hasActed() {
+    return hasActed;
+  }
+
+  void cancel(List<Branch> members) {
+    hasActed = true;
+    tree.cancel(members);
   }
 
   /** Suspends the running branch as soon as the API method that it called returns. */

@@ -65,6 +65,7 @@ public final class Notes {
   private final NoteBatch.Builder undrained = NoteBatch.newBuilder();
   private int count;
   private int lastOrder;
+  private int lastOrderAtATimersEnd;
   private boolean enabled;
   private boolean full;
   private boolean fullFromTheStart;
@@ -194,6 +195,11 @@ public final class Notes {
     return matches.get(identity);
   }
 
+  /** No call after the one of this order has been awaited while a timer ended. */
+  int lastOrderAtATimersEnd() {
+    return lastOrderAtATimersEnd;
+  }
+
   void add(MatchNote match) {
     if (hasRoom() && !match.equals(matches.get(match.getMatch()))) {
       index(match);
@@ -284,6 +290,9 @@ public final class Notes {
   private void index(MatchNote match) {
     count++;
     matches.put(match.getMatch(), match);
+    if (!match.getCancelled()) {
+      lastOrderAtATimersEnd = Math.max(lastOrderAtATimersEnd, match.getLastOrder());
+    }
   }
 
   private void index(CallNote call) {

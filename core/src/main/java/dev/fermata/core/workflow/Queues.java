@@ -95,6 +95,9 @@ final class Queues {
 
   private void remove(Branch branch, boolean cancelled) {
     var wait = branch.waitingFor;
+    if (wait instanceof Wait.Joining joining) {
+      cutOffCalls.bystanders().joined(branch, joining.members());
+    }
     if (branch.parkedAs == 0 || wait == null) {
       return;
     }
