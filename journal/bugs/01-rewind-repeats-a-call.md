@@ -38,6 +38,11 @@ Format 8 adds three things:
   So the search knew only the draws up to there. And each proposal moved all draws of a line, which made an earlier item fail its check before the call in question was reached.
   If other draws have made a rehearsal end sooner or later, the search now ends with steps: only the new calls take the last draws of each missing call, and after each success it begins again with the call that has come into sight. The evidence must be the same as ever.
   Steps count against the budget only once one has saved a call, so they do not use it up for a loop whose requests have merely changed. Nothing new is stored, and a replay does not search.
+- **Steps are also tried if the program may stop at its very first call.** A tester of the steps found two loops that still paid twice: one whose requests hold a number for the batch and which loses its first item, and one that skips items by chance.
+  Both draw for two purposes at one line, so no shift moved the item's number alone. And since the first call was already the new one, no shift made the rehearsal end sooner, which was the only sign that steps are needed.
+  Now it is enough that the rehearsal fails, or that no branch makes a second new call (`DrawSearch.mayStopAtANewCall`). The pause that followed such a repeat said "Nothing was sent twice". It now speaks only of the call that it has stopped.
+- **`BulkSteps` serves a checking loop that draws for all its items ahead.** The items before the new call keep their draws, and all later ones take those of ever farther neighbours.
+- **Steps for a loop's first new call may use the whole budget**, and the workflow is paused if that runs out. They used to end without a pause after a quarter of it, so a list of 240 that lost 118 in a row paid the rest twice.
 - **A checkpoint is put off** while cut-off calls with draws are open, since a rehearsal cannot go back behind one. It is never put off beyond the usual 1,000 events.
 - **A call that no whole search has examined pauses the workflow**, if it follows a draw that a missing call of its operation did not follow. That is so if the budget has run out, or if a checkpoint that could not be put off hides the draw.
   One resume lets all such calls of the run go. To load an earlier checkpoint in place of that pause was weighed and not built: it would replay more than 1,000 events, for each call near a checkpoint.
@@ -52,11 +57,14 @@ These concern requests that hold `now()` or `random()`, in a loop or in a fork t
   A pause in their place would hit any program that shuffles a long list and then makes a changed call.
 - The search tries shifts, and the last 12 draws before each missing call. It misses values that were drawn farther ahead and are now needed in another order, and two values of one kind that have changed places.
   To try all orders takes exponential time, and nothing else says what a program computes from a draw.
-- A loop that checks its answers, and draws for all its items ahead, repeats calls with no pause. No draw lies between its calls, so a step has none to move. `KnownOrderBugsTest` shows it, and is expected to fail. No fix was tried for that.
-  Steps that have saved no call yet also end without a pause, after a quarter of the budget. By their cost, that takes dozens of items in a row gone from a long list. It has no test.
+- A loop that checks its answers, and draws for all its items ahead, repeats calls with no pause unless its nth call takes the nth item's draws, give or take a call or two. Each further guess costs a rehearsal for every item.
+- After a run's first new call of an operation, steps that have saved no call still end without a pause, after a quarter of the budget. That takes dozens of items in a row gone from a long list.
+  Such a run looks like a loop whose requests have all changed, and by the cost of the steps a pause would stop those from some 80 items on.
 - An item that keeps no value of its own among its first 12 is a new item.
 - A search ends after 100,000 moves, and later ones of the same run sooner. The workflow is then paused, but not for the first draw at a line in a `forkEach` whose item is no bare number.
   So an index that is wrapped in a record is searched for only as far as the budget goes.
+
+`KnownDrawBugsTest` shows the notes, the order, and both checking loops, and is expected to fail.
 
 A workflow that took notes under format 7 keeps that format's hashes of items. One from before has no notes on what a rewind cut off before the upgrade.
 
@@ -68,6 +76,7 @@ Two histories cannot be told apart: an item whose request has changed, and a new
 times among failovers, and fails if a service sees a once request more often than one run made it. It found that the first version of this fix gave
 a removed item's random numbers to a new item. The simulation has such programs too (`Improvisations`), and `SENT_ONCE` fails on the old code.
 `ShiftedDrawsTest` has loops, indexes, draws in bulk, draws for only some items, recursions, a first item apart, loops that check their answers, and the three pauses. `RewindsTest.itemsThatDifferOnlyFarInsideAreToldApart` and `RewindAfterUpgradeTest` have the rest.
+`ReceiptsTest` has the batch, the skipping, the draws made ahead and the long gap. Each of its cases pays twice without the fixes.
 
 ## Cost
 
@@ -81,6 +90,7 @@ On three nodes that shared two busy cores, a loop of 600 calls that had all chan
 That was seen with a script on real nodes, and has no test in the project.
 A search that cannot finish now pauses a workflow that may have been right: a loop in which all requests had changed went on with 140 items and was paused with 200. If each also held a changed answer, it went on with 20 and was paused with 28.
 Steps take a few rehearsals for each item that has moved: a loop that checks its answers got its values back with 60 items, and is paused with 160. Steps that save nothing can add a quarter of the budget to each search.
+The whole budget for a first new call can pause a checking loop that was right. With one item replaced in the middle, one of 170 items with three draws each is now paused, and went on before. One of 320 with one draw each still goes on.
 After a rewind, a sandbox may replay up to 1,000 events at each load, where it had a checkpoint at each wait.
 The rewind of a workflow from before format 7 can replay more than 1,000 events.
 
@@ -107,4 +117,7 @@ The author of the steps rewound 11 shapes of loop in 16 ways each, with and with
 Tidewell's purchase was never paused: not in 16 runs with a negotiation whose stock or funds vanished, nor in 26,000 purchases of the scenario `hot-item` on real nodes.
 
 A tester of the steps compared 280 rewinds on real nodes. Repeats fell from 99 to 4, and none was new. All four are of a checking loop that loses its first item, and whose requests also hold a random number from before the loop.
-No fix has been tried for that, and three tries at a test did not show it. The tester's program made both draws on one line, which may matter. A checking loop of 100 items whose requests have all changed now takes two to three times as long to get through its rewind.
+That is fixed, as above. It takes both draws on one line. A checking loop of 100 items whose requests have all changed now takes two to three times as long to get through its rewind.
+
+The author of that fix ran the tester's shapes and 17 more in memory, before and after it, with the same random numbers. Of 666 rewinds of six items, 59 had paid twice. Now 49 of those commit, and 10 with a new item are paused.
+Of 370 rewinds of 24 items, 41 had paid twice, and of 1,200 that choose by chance, five. None does now, and none that had been right is paused. The rewinds of 24 items took about 30% longer in all, in one run.

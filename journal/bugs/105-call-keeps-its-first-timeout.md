@@ -46,7 +46,7 @@ One that never got a connection could safely be sent, but is `LOST` too. A call 
 
 ## Test
 
-`ChangedTimeoutsTest`, and `KnownOrderBugsTest.aCallGetsTheLongerTimeoutThatARewindHasGivenIt`. `soDoesAOnceCallThatItsServiceHadNotAccepted` shows what is left, and is expected to fail.
+`ChangedTimeoutsTest`, and `KnownOrderBugsTest.aCallGetsTheLongerTimeoutThatARewindHasGivenIt`. `soDoesAOnceCallThatItsServiceHadNotAccepted` shows what is left, and is expected to fail. So does `KnownRaceBugsTest`, for a service that knows of the timeout, and for a new call beside it.
 
 ## Cost
 

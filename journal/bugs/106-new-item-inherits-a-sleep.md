@@ -39,7 +39,7 @@ Starting all of those again was tried for forks, and paid twice.
 ## Test
 
 `ReplacedItemsTest`, `KnownOrderBugsTest.anItemThatReplacesAnotherInALoopTakesItsWholeSleep` and `KnownRewindBugsTest.anItemThatReplacesTheOnlyItemOfAForkTakesItsWholeSleep`.
-`KnownOrderBugsTest.soDoesOneInALoopThatCounts` and `aNewItemTakesItsWholeSleepWhileAnotherBranchWaits` show what is left, and are expected to fail.
+`KnownOrderBugsTest.soDoesOneInALoopThatCounts` and `aNewItemTakesItsWholeSleepWhileAnotherBranchWaits` show what is left, and are expected to fail. So does `KnownRaceBugsTest`, for equal first values and for a match's timeout.
 
 ## Cost
 

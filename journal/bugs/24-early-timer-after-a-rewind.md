@@ -69,13 +69,20 @@ The tester's case of a timer that expires after the rewind still fails, since it
 - The only supplier had answered late, and a rewind replaced it with a quick one. The old call had outlasted the timeout, so the new one got no time, though no branch would ask for the old one.
 - A slow call in a branch that touches no channel was taken for a rival. So a sleep after a new call took no time, and a timeout ended before its call was sent.
 
-No repair was tried. When the timer is due, nothing says whether a branch will yet ask for the old call, or what it will do with the answer, and a wrong guess pays twice.
-The fix stays, since that bug was worse. `KnownOrderBugsTest` shows the supplier and the sleep, and is expected to fail.
+Both are repaired for the cases that were shown, without a guess about what a branch will do:
+
+- **A call whose branch is gone does not count**, if every branch but the timer's own and its parents is new and waits for a call. A new branch might still ask for the old call. So that is noted as a loser of the timer, and its answer waits as a cancelled call's does.
+- **A call does not count if nobody heeded its answer** in the old run (`Bystanders`): its branch did nothing but return, and was never joined. A join that was cancelled counts as a join, and a `cancel()` as doing something.
+
+`LatecomersTest` fails without them. It also has five guards, in which the late call is a rival after all. The cost is up to two more notes for a branch whose call was open when a timer ended, under format 8.
 
 ## What is left
 
 An expired timeout leaves no time for a changed call, nor for a new branch while an older one could overtake it.
-`KnownRewindBugsTest` shows the changed call, and is expected to fail.
+`KnownRewindBugsTest` shows the changed call, and is expected to fail. A new item that has half the values of one that is gone takes over its branch, so its call counts as changed. That is so for the `Copies` of a tuple with one field (`KnownOrderBugsTest`).
+
+A slow call is still taken for a rival if it is open at the rewind, if its branch goes on or is joined, if the parent of that is not the timer's branch or above it, or if another branch waits for a shared tuple. Nothing then shows that it is harmless, and a wrong guess pays twice.
+`KnownRaceBugsTest` shows those, and the older branch.
 
 The loops and forks in which a new item still keeps another's sleep are [bug 106](106-new-item-inherits-a-sleep.md#what-is-left). A call whose timeout alone has changed is [bug 105](105-call-keeps-its-first-timeout.md).
 

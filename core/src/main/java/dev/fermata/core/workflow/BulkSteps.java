@@ -79,7 +79,8 @@ final class BulkSteps {
     if (own.size() > 1
         && own.getLast() < passed.getLast().drawsBefore()
         && passed.stream()
-            .noneMatch(it -> own.getFirst() < it.drawsBefore() && it.drawsBefore() <= own.getLast())) {
+            .noneMatch(
+                it -> own.getFirst() < it.drawsBefore() && it.drawsBefore() <= own.getLast())) {
       inBulk.add(new Site(site.number(), own.stream().map(all::get).toList(), site.keys()));
     }
   }

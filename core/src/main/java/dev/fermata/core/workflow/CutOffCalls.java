@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  *       also starts again if it would leave a new branch no time, or if it was for another item of
  *       a loop.
  *   <li>A timer that had beaten a call which nobody cancelled does not start again if that call
- *       would then overtake it. {@link Bystanders} cannot, nor can the call of a branch that is gone.
+ *       would then overtake it. {@link Bystanders} cannot, nor can the call of a branch that is
+ *       gone.
  *   <li>A sleep that was for other {@link LoopItems} starts again, unless it may be in a race.
  *   <li>A call that had lost a race waits while one of the {@link Winners} is on its way.
  * </ul>

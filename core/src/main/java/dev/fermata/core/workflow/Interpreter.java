@@ -57,6 +57,7 @@ final class Interpreter {
 
   /** Whether the branch that ran last has used its flow, or cancelled another, in that step. */
   private boolean hasActed;
+
   private @Nullable Branch returnedRoot;
 
   /** How many reads of the space have been journaled since the last answer. */

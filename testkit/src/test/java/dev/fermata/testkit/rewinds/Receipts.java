@@ -56,7 +56,8 @@ final class Receipts {
     var due = flow.read(DUE).invoices();
     var codes = new ArrayList<String>();
     for (int i = 0; i < due.size(); i++) {
-      codes.add(way.name().equals("three each") ? code(flow) + code(flow) + code(flow) : code(flow));
+      codes.add(
+          way.name().equals("three each") ? code(flow) + code(flow) + code(flow) : code(flow));
     }
     if (way.name().equals("after a fee")) {
       pay(flow, -1, "fee");

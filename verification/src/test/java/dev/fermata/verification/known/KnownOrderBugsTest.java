@@ -159,6 +159,7 @@ class KnownOrderBugsTest {
     assertThat(run.isRunning()).as("a call with a timeout of four hours still waits").isTrue();
   }
 
+  /** Both items have one copy, which is half of their values. So this counts as a changed call. */
   @Test
   @KnownBug(number = 24, failsWith = "the first answer")
   void aNewBranchGetsItsTimeThoughTheOneThatItReplacesWasLate() {
@@ -172,7 +173,6 @@ class KnownOrderBugsTest {
   }
 
   @Test
-  @KnownBug(number = 24, failsWith = "a minute after the new notice")
   void aSleepAfterANewCallTakesItsWholeTimeBesideASlowCallThatIsNoRival() {
     var run = cluster.start("tellTwice", SUMMARY);
     answerLate();
@@ -193,7 +193,6 @@ class KnownOrderBugsTest {
   }
 
   @Test
-  @KnownBug(number = 1, failsWith = "the calls for four orders")
   void norDoesOneThatDrawsForAllItsItemsAhead() {
     List.of("a", "b", "c", "d").forEach(name -> cluster.put(Orders.OPEN, new Order(name)));
     var run = cluster.start("tellWithCodesDrawnAhead", SUMMARY);
