@@ -198,16 +198,32 @@ public final class Triggers {
           } else if (old.paused()) {
             deleteOnceStarted(session, fence, old, deadline, then);
           } else {
-            var paused =
-                new Definition(
-                    name, session.randomId(), old.spec(), true, loop.wallMillis(), old.eras());
-            var body = fence.transaction().take(Definition.ALL, old.match());
-            commit(
-                session,
-                body.put(Definition.ALL, paused.tuple(), 1),
-                () -> deleteOnceStarted(session, fence, paused, deadline, then),
-                then);
+            pauseAndDelete(session, fence, old, deadline, then);
           }
+        });
+  }
+
+  /** The pause keeps the times that are owed, since the delete may fail and be given up. */
+  private void pauseAndDelete(
+      Session session,
+      TriggerFence fence,
+      Definition old,
+      long deadline,
+      Consumer<Outcome<Json>> then) {
+    long now = loop.wallMillis();
+    findOwedEras(
+        session,
+        old,
+        old.spec(),
+        now,
+        eras -> {
+          var paused = new Definition(old.name(), session.randomId(), old.spec(), true, now, eras);
+          var body = fence.transaction().take(Definition.ALL, old.match());
+          commit(
+              session,
+              body.put(Definition.ALL, paused.tuple(), 1),
+              () -> deleteOnceStarted(session, fence, paused, deadline, then),
+              then);
         });
   }
 
@@ -353,15 +369,11 @@ public final class Triggers {
       Json spec,
       boolean paused,
       Consumer<Outcome<Json>> then) {
-    var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(old.name())));
-    var eras = new ArrayList<Era>();
     long now = loop.wallMillis();
-    boolean keepsEras =
-        Formats.isOn(Formats.OWED_TIMES, router.view())
-            && TriggerSpec.parse(spec) instanceof Schedule;
-    Runnable write =
-        () -> {
-          if (eras.size() > MAX_ERAS) {
+    Consumer<List<Era>> write =
+        eras -> {
+          // The pause of a delete is never refused, so it may have left one more.
+          if (eras.size() > (old.paused() ? MAX_ERAS + 1 : MAX_ERAS)) {
             var behind =
                 "'%s' still owes times from before %d changes. Let it catch up, or delete it."
                     .formatted(old.name(), MAX_ERAS);
@@ -372,7 +384,16 @@ public final class Triggers {
           var body = fence.transaction().take(Definition.ALL, old.match());
           commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
         };
-    if (keepsEras) {
+    findOwedEras(session, old, spec, now, write);
+  }
+
+  /** Finds the timetables that still owe times, if a trigger gets this spec or is paused now. */
+  private void findOwedEras(
+      Session session, Definition old, Json spec, long now, Consumer<List<Era>> then) {
+    var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(old.name())));
+    var eras = new ArrayList<Era>();
+    if (Formats.isOn(Formats.OWED_TIMES, router.view())
+        && TriggerSpec.parse(spec) instanceof Schedule) {
       session.scan(
           List.of(query.build()),
           1,
@@ -380,9 +401,9 @@ public final class Triggers {
             eras.addAll(Schedule.erasAfter(old, TriggerState.parse(row.getTuple()), now));
             return false;
           },
-          write);
+          () -> then.accept(eras));
     } else {
-      write.run();
+      then.accept(eras);
     }
   }
 

@@ -148,6 +148,25 @@ class StartOnceTest {
     assertThat(paid()).singleElement().matches(row -> row.getCount() == 1);
   }
 
+  /** Its first run cannot start, so the later times are owed when the delete pauses it. */
+  @Test
+  void aScheduleThatIsResumedAfterAFailedDeleteStartsTheTimesThatItOwed() {
+    fleet.dropped = (_, packet) -> packet.getRequest().getHome().getStart().hasStarter();
+    var spec =
+        "{'kind':'schedule','type':'pay','cron':'* * * * * *','overlap':'wait','missed':'all','input':{'key':'k','seconds':0}}";
+    this.<Json>done(then -> lane().triggers().define("often", Json.parse(json(spec)), then));
+    fleet.scheduler.runFor(15_000);
+    assertThat(paid()).hasSizeLessThan(5);
+    Outcome<Json> deleted = fleet.await(then -> lane().triggers().delete("often", then));
+    assertThat(deleted).isNotInstanceOf(Outcome.Done.class);
+
+    fleet.dropped = (_, _) -> false;
+    this.<Json>done(then -> lane().triggers().setPaused("often", false, then));
+    fleet.scheduler.runFor(30_000);
+
+    assertThat(paid()).hasSizeGreaterThanOrEqualTo(42).allMatch(row -> row.getCount() == 1);
+  }
+
   /** The clocks are ahead twice, and come to those times again long after the runs were purged. */
   @Test
   void aTimeThatRanByAWrongClockDoesNotRunAgainWhenItComes() {
