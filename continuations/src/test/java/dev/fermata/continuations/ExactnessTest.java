@@ -1,5 +1,6 @@
 package dev.fermata.continuations;
 
+import dev.fermata.continuations.library.Hashes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -152,6 +153,25 @@ class ExactnessTest {
     assertThat(Edition.FIRST.run(() -> Run.straight(program, "run")))
         .isEqualTo(
             new Step.Returned(java.time.format.DateTimeFormatter.ISO_DATE.getLocale().toString()));
+  }
+
+  /** Like the API's channels, it is no class of the program, and has a hash of its own. */
+  public record Handle(String name, Class<?> type) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Handle handle && name.equals(handle.name);
+    }
+
+    @Override
+    public int hashCode() {
+      return name.hashCode();
+    }
+  }
+
+  @Test
+  void anOldWorkflowGetsTheHashThatALibrarysRecordDefines() {
+    assertThat(Edition.FIRST.run(() -> Hashes.of(new Handle("stock", String.class))))
+        .isEqualTo("stock".hashCode());
   }
 
   @Test
