@@ -116,6 +116,8 @@ public final class CallsCommand implements Callable<Integer> {
 
     abstract String verb();
 
+    void checkAllCallsAreMeant(Client client, String id) {}
+
     String state() {
       return "failed";
     }
@@ -128,6 +130,9 @@ public final class CallsCommand implements Callable<Integer> {
       }
       try (var client = cluster.connect()) {
         for (var id : ids) {
+          if (key == null) {
+            checkAllCallsAreMeant(client, id);
+          }
           resolve(client, id, key);
           System.out.printf("%s the calls of %s.%n", verb(), id);
         }
@@ -211,8 +216,17 @@ public final class CallsCommand implements Callable<Integer> {
   public static final class Discard extends Resolving {
     @Option(
         names = "--pending",
-        description = "With --all: those that are pending, in place of the failed.")
+        description = "With ids: also those that are pending. With --all: those in place of the failed.")
     private boolean pending;
+
+    @Override
+    void checkAllCallsAreMeant(Client client, String id) {
+      if (!pending && client.inspect(id).at("/afterCommit/pending").asInt() > 0) {
+        throw new IllegalStateException(
+            "%s has calls that may still be delivered, so none was discarded. Name a failed one with --key, or give all up with --pending."
+                .formatted(id));
+      }
+    }
 
     @Override
     void resolve(Client client, String id, @Nullable String key) {

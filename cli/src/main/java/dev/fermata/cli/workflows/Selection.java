@@ -69,6 +69,10 @@ final class Selection {
     if (bulk == null) {
       return ids.stream().distinct();
     }
+    if (Stream.of(bulk.type, bulk.prefix, bulk.program, bulk.reason).anyMatch(""::equals)) {
+      throw new IllegalArgumentException(
+          "A filter is empty, and would match every workflow. Leave it out if that is meant.");
+    }
     var filter =
         new Filter("running", bulk.type, bulk.prefix)
             .withProgram(bulk.program)

@@ -119,6 +119,7 @@ class InspectionIT {
 
     assertThat(run("list", "--state", "running", "--prefix", "bulk").succeeds().lines()).hasSize(5);
     assertThat(run("cancel").exitCode()).isEqualTo(2);
+    assertThat(run("cancel", "--all", "--prefix", "bulk-", "--type", "").fails()).contains("empty");
     assertThat(run("cancel", "--all", "--type", "purchase", "--prefix", "bulk-").succeeds())
         .contains("Cancelled 3.");
     assertThat(

@@ -31,4 +31,21 @@ class ResolvingAllIT {
           .contains("Discarded 100 calls");
     }
   }
+
+  @Test
+  void pendingCallsAreDiscardedOnlyOnRequest(@TempDir Path dir) throws IOException {
+    fermata("up", "--dir", dir, "--port", 0, "--nodes", 1, "--shards", 1).succeeds();
+    try (var cluster = LocalCluster.open(dir);
+        var client = Client.of(cluster.urls())) {
+      var jar = Program.pack(List.of(Faxes.class)).toByteArray();
+      client.admin().deploy(jar, Map.of("fax", "http://127.0.0.1:1"));
+      var _ = client.run("fax", "fax", new Faxes.Page(2), Integer.class);
+
+      var url = cluster.urls().getFirst();
+      assertThat(fermata("discard", "fax", "--cluster", url).fails()).contains("--pending");
+      assertThat(client.calls("pending", null, "").path("calls")).hasSize(2);
+      fermata("discard", "fax", "--pending", "--cluster", url).succeeds();
+      assertThat(client.calls("pending", null, "").path("calls")).isEmpty();
+    }
+  }
 }
