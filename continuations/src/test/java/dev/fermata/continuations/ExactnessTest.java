@@ -1,12 +1,12 @@
 package dev.fermata.continuations;
 
-import dev.fermata.continuations.library.Hashes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
 import dev.fermata.continuations.library.Edition;
+import dev.fermata.continuations.library.Hashes;
 import dev.fermata.continuations.runtime.Step;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

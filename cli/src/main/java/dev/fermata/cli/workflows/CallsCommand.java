@@ -216,7 +216,8 @@ public final class CallsCommand implements Callable<Integer> {
   public static final class Discard extends Resolving {
     @Option(
         names = "--pending",
-        description = "With ids: also those that are pending. With --all: those in place of the failed.")
+        description =
+            "With ids: also those that are pending. With --all: those in place of the failed.")
     private boolean pending;
 
     @Override

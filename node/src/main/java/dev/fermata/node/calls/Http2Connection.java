@@ -81,9 +81,9 @@ final class Http2Connection extends ServiceConnection {
     return silentSweeps >= SWEEPS_UNTIL_SUSPECTED;
   }
 
-  /** Allows the longest idle time, since an HTTP/2 server sends GOAWAY before it closes. */
+  /** A call that crosses an idle server's GOAWAY is lost too, and no server names its timeout. */
   private void heardFromServer() {
-    restartIdleTimeout(MAX_IDLE_MILLIS);
+    restartIdleTimeout(DEFAULT_IDLE_MILLIS);
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -447,6 +448,12 @@ class HttpCallTransportTest {
   void noCallIsLostToAServerThatClosesAfterEachAnswer() {
     var calls = Stream.generate(() -> call("service", url("http"), "last", 0)).limit(300).toList();
     assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+  }
+
+  @Test
+  void anIdleHttp2ConnectionIsClosedBeforeTomcatWouldCloseIt() {
+    assertThat(call("h2c", "echo")).isEqualTo(ECHO);
+    assertThat(hungUp).succeedsWithin(Duration.ofSeconds(15));
   }
 
   @Test
