@@ -68,9 +68,17 @@ The same tester migrated at an upgraded node while the others were old. An old h
 A new home now marks its report as complete, and without that mark the migration is refused. So such a workflow cannot be migrated until its home is upgraded.
 A request that reaches an old node gets that version's checks, which no change here can help.
 
+## Forks took each other's paths
+
+A third tester of the operator's tools found this. A fix added an unrelated lambda, and a later rewind sent once calls again with other random numbers.
+A fork is known by the class of its lambda, and those are numbered through their class. So the first `forkEach` now had the name that the second had had, and was offered its paths.
+
+Another program's note on a fork now counts only for a path of which this program has no note. The verdict also has notes on the forks of the rewound journals,
+since a branch that was cut off before the migration would otherwise not be found under its new name. A workflow that was never migrated has notes of one program only, so nothing changes for it.
+
 ## Tests
 
-`MigratedCallsTest`, `MigrationCheckTest` and `RepairIT.aPossibleRepeatIsNotResumedInPassing`.
+`MigratedCallsTest`, `MigratedForksTest`, `MigrationCheckTest` and `RepairIT.aPossibleRepeatIsNotResumedInPassing`.
 
 ## Cost
 

@@ -19,6 +19,7 @@ import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.journal.NameNote;
 import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.PageCache;
 import java.util.ArrayList;
@@ -367,6 +368,11 @@ public final class Execution {
     keyListener = listener;
     interpreter.keyListener = listener;
     interpreter.isOnTrial = true;
+  }
+
+  /** Tells the listener of every fork on whose path a key depends from now on. */
+  void reportForksTo(Consumer<NameNote> listener) {
+    interpreter.names().forkListener = listener;
   }
 
   /** From now on, {@link #run} delivers the recorded answers and leaves all readers waiting. */

@@ -41,8 +41,8 @@ public final class MigrationCheck {
   private final Set<ByteString> derivedKeys = new HashSet<>();
   private @Nullable Claim newClaim;
 
-  /** The draws that the program makes along the rewound journals that had to be replayed. */
-  private final List<NameNote> cutOffDraws = new ArrayList<>();
+  /** The program's draws and forks along the rewound journals that had to be replayed. */
+  private final List<NameNote> cutOffNames = new ArrayList<>();
 
   /** The memo of those, once the history under check has it. */
   private @Nullable Intent cutOffNotes;
@@ -192,7 +192,7 @@ public final class MigrationCheck {
       }
     }
     var missing = missingCalls();
-    if (cutOffNotes == null && (cutOffNotes = memoOfCutOffDraws(history)) != null) {
+    if (cutOffNotes == null && (cutOffNotes = memoOfCutOffNames(history)) != null) {
       // With these notes the steps after the journal's end may draw otherwise.
       var memo = Answer.newBuilder().setCall(cutOffNotes.getCall());
       derivedKeys.clear();
@@ -240,13 +240,13 @@ public final class MigrationCheck {
     return question.getHistory().getTakesFullNotes();
   }
 
-  private @Nullable Intent memoOfCutOffDraws(History history) {
-    if (cutOffDraws.isEmpty()) {
+  private @Nullable Intent memoOfCutOffNames(History history) {
+    if (cutOffNames.isEmpty()) {
       return null;
     }
     var notes = new Notes(history.getTakesNotes(), history.getTakesFullNotes());
     history.getAnswersList().forEach(new KnownCalls(notes)::answer);
-    cutOffDraws.forEach(notes::add);
+    cutOffNames.forEach(notes::add);
     return notes.drain();
   }
 
@@ -285,15 +285,23 @@ public final class MigrationCheck {
     for (int number = question.getFacts().getRewoundCount(); number > 0; number--) {
       if (!missing.isEmpty()) {
         var execution = open(journal(number));
+        long until = question.getFacts().getRewound(number - 1).getUntil();
+        var forks = new ArrayList<NameNote>();
+        execution.reportForksTo(
+            fork -> {
+              if (isFull() && execution.journal().position() <= until) {
+                forks.add(fork);
+              }
+            });
         var _ = replay(execution);
         compareClaims(number, execution);
         var _ = execution.run(question.getWallMillis());
         var rest = notDerived();
         if (rest.size() < missing.size()) {
-          long until = question.getFacts().getRewound(number - 1).getUntil();
+          cutOffNames.addAll(forks);
           execution.draws().stream()
               .filter(draw -> draw.event() <= until)
-              .forEach(draw -> cutOffDraws.add(draw.note()));
+              .forEach(draw -> cutOffNames.add(draw.note()));
         }
         missing = rest;
       }

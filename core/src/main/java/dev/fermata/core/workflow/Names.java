@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,9 @@ final class Names {
   final List<Lookalike> lookalikes = new ArrayList<>(0);
 
   final List<Timer> timers = new ArrayList<>(0);
+
+  /** Hears of each fork on whose path a key depends. */
+  Consumer<NameNote> forkListener = _ -> {};
 
   /** In a {@link Rehearsal}, the keys that draws must take. */
   private Map<Notes.Identity, ByteString> imposed = Map.of();
@@ -240,6 +244,7 @@ final class Names {
       next.noted = true;
       if (next.site != 0) {
         var note = note(next.parent, next);
+        forkListener.accept(note);
         var uses = notes.usesOf(note.getName());
         // It may have taken over a path only because it was given another item's draws.
         if (next.isLookalike

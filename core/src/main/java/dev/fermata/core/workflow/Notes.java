@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,8 +39,8 @@ public final class Notes {
   /** How the key of a memo of notes begins. */
   private static final ByteString MARK = ByteString.copyFromUtf8("\0notes\0\0");
 
-  /** A branch, a lambda that it forks, and one of the values given to that. */
-  private record Place(long scope, long site, int part) {}
+  /** A branch, a lambda of a program that it forks, and one of the values given to that. */
+  private record Place(int program, long scope, long site, int part) {}
 
   /** A fork or a draw: its branch, its code, and what it was given or how often it came before. */
   record Identity(long scope, long site, long content) {}
@@ -48,10 +49,11 @@ public final class Notes {
   private final Map<Long, List<ByteString>> callsByRequest = new HashMap<>();
   private final Map<Long, List<ByteString>> callsByPath = new HashMap<>();
   private final Map<Long, List<ByteString>> sleepsByItems = new HashMap<>(0);
-  private final Map<Identity, List<ByteString>> namesByIdentity = new HashMap<>();
+  private final Map<Identity, List<NameNote>> namesByIdentity = new HashMap<>();
   private final Map<Place, List<ByteString>> namesByPart = new HashMap<>();
   private final Map<ByteString, List<NameNote>> usesByName = new HashMap<>();
-  private final Map<Identity, ByteString> moves = new HashMap<>();
+  private final Map<Identity, NameNote> moves = new HashMap<>();
+  private final Set<Integer> programs = new LinkedHashSet<>(2);
   private final Set<Long> movedKeys = new HashSet<>(0);
 
   /** The first note of each draw's key, by site and in the order in which they were taken. */
@@ -209,7 +211,22 @@ public final class Notes {
 
   /** Returns the names that were given to just this fork or draw. */
   List<ByteString> namesOf(NameNote wanted) {
-    return namesByIdentity.getOrDefault(identity(wanted), List.of());
+    return namesByIdentity.getOrDefault(identity(wanted), List.of()).stream()
+        .filter(note -> holdsFor(note, wanted.getProgram()))
+        .map(NameNote::getName)
+        .toList();
+  }
+
+  /**
+   * Lambdas are numbered through their class, so another program's note may mean another lambda.
+   * It counts only for a name of which this program has no note.
+   */
+  private boolean holdsFor(NameNote note, int program) {
+    return note.getProgram() == program || !isNotedBy(program, note.getName());
+  }
+
+  private boolean isNotedBy(int program, ByteString name) {
+    return usesOf(name).stream().anyMatch(use -> use.getProgram() == program);
   }
 
   /**
@@ -223,9 +240,23 @@ public final class Notes {
 
   /** Likewise returns the names of those that have this part, or none if they are many. */
   List<ByteString> namesWith(NameNote wanted, int part) {
-    var place = new Place(wanted.getScope(), wanted.getSite(), part);
-    var names = namesByPart.getOrDefault(place, List.of());
+    var names = namesWith(wanted.getProgram(), wanted, part);
+    if (names.isEmpty()) {
+      names =
+          programs.stream()
+              .map(other -> namesWith(other, wanted, part))
+              .filter(others -> others.size() <= FEW_NAMES)
+              .flatMap(List::stream)
+              .filter(name -> !isNotedBy(wanted.getProgram(), name))
+              .distinct()
+              .toList();
+    }
     return names.size() > FEW_NAMES ? List.of() : names;
+  }
+
+  private List<ByteString> namesWith(int program, NameNote wanted, int part) {
+    var place = new Place(program, wanted.getScope(), wanted.getSite(), part);
+    return namesByPart.getOrDefault(place, List.of());
   }
 
   /** Returns one note for each key that was ever drawn at this site. */
@@ -239,7 +270,8 @@ public final class Notes {
 
   /** Returns the key that a {@link DrawSearch} has given to this draw or fork, if any. */
   @Nullable ByteString movedTo(NameNote draw) {
-    return moves.get(identity(draw));
+    var move = moves.get(identity(draw));
+    return move != null && holdsFor(move, draw.getProgram()) ? move.getName() : null;
   }
 
   /** Makes sure that the draw takes this key, whichever others it has had. */
@@ -256,7 +288,7 @@ public final class Notes {
   }
 
   private void indexMove(NameNote draw) {
-    moves.put(identity(draw), draw.getName());
+    moves.put(identity(draw), draw);
     movedKeys.add(Keys.number(draw.getName()));
     if (usesOf(draw.getName()).contains(draw)) {
       count++;
@@ -321,13 +353,14 @@ public final class Notes {
       drawsBySite.computeIfAbsent(name.getSite(), _ -> new ArrayList<>(1)).add(name);
       draws.putIfAbsent(Keys.number(name.getName()), name);
     }
-    namesByIdentity.computeIfAbsent(identity(name), _ -> new ArrayList<>(1)).add(name.getName());
+    namesByIdentity.computeIfAbsent(identity(name), _ -> new ArrayList<>(1)).add(name);
+    programs.add(name.getProgram());
     name.getPartsList().forEach(part -> index(name, part));
     usesByName.computeIfAbsent(name.getName(), _ -> new ArrayList<>(1)).add(name);
   }
 
   private void index(NameNote name, int part) {
-    var place = new Place(name.getScope(), name.getSite(), part);
+    var place = new Place(name.getProgram(), name.getScope(), name.getSite(), part);
     var names = namesByPart.computeIfAbsent(place, _ -> new ArrayList<>(1));
     if (names.size() <= FEW_NAMES && !names.contains(name.getName())) {
       names.add(name.getName());
