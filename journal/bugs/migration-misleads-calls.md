@@ -76,6 +76,13 @@ A fork is known by the class of its lambda, and those are numbered through their
 Another program's note on a fork now counts only for a path of which this program has no note. The verdict also has notes on the forks of the rewound journals,
 since a branch that was cut off before the migration would otherwise not be found under its new name. A workflow that was never migrated has notes of one program only, so nothing changes for it.
 
+## The new code waited for a call that the old code had cancelled
+
+The third tester also found this. The old code had cancelled a branch, by `cancel()` or through a failure above it, and the fix joined that branch. It derived the call's key, so it passed the check. Then it got `LOST`, and aborted.
+
+The check now refuses a program that gets or awaits such a cancellation beyond the journal's end. With `--allow-repeats` the call is dropped, and so made again under a new key.
+The home now marks every dropped call that is cancelled as `repeatable`, so the same holds if the program comes to it only after a new wait.
+
 ## Tests
 
 `MigratedCallsTest`, `MigratedForksTest`, `MigrationCheckTest` and `RepairIT.aPossibleRepeatIsNotResumedInPassing`.

@@ -8,7 +8,6 @@ import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Fork;
-import dev.fermata.api.Workflow;
 import dev.fermata.testkit.Orders.Charge;
 import java.util.List;
 

@@ -73,6 +73,28 @@ class MigratedCallsTest {
     assertThat(bank.requests()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"revives", "revivesReading", "fails"})
+  void aCancelledCallThatTheNewCodeWaitsForIsMadeAgainOnlyIfRepeatsAreAllowed(String way) {
+    var run = start(way, 0, 0);
+    bank.next();
+    bank.answer(charge -> charge);
+
+    cluster.redeploy(SameShop.class);
+    run.migrate();
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("waits for the call bank/charge");
+    assertThat(bank.requests()).hasSize(1);
+    run.migrate(ALLOW_REPEATS);
+    cluster.failOver();
+    cluster.skip(Duration.ofSeconds(5));
+    cluster.redeploy(ChangedShopAgain.class);
+    run.migrate();
+
+    assertThat(finish(run)).isEqualTo("ChangedShopAgain");
+    assertThat(bank.keys()).hasSize(2).doesNotHaveDuplicates();
+  }
+
   @Test
   void callsThatTheNewCodeDoesNotMakeAreCancelledAndHinderNoLaterMigration() {
     var boss = cluster.stub(APPROVE, Charge.class);
@@ -196,7 +218,12 @@ class MigratedCallsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"tries, waits until", "sums, malformed fits", "pairs, malformed fits"})
+  @CsvSource({
+    "tries, waits until",
+    "sums, malformed fits",
+    "pairs, malformed fits",
+    "ships, does not fit"
+  })
   void aRecordedMatchMustBeOneThatTheNewCodeCouldHaveMade(String way, String difference) {
     var run = start(way, 0, 10);
 

@@ -47,7 +47,9 @@ class MigratedForksTest {
         cart = new Cart(word);
       }
       cluster.skip(Duration.ofMinutes(1));
-      assertThat(bank.requests()).extracting(Charge::text).contains("rest " + cart.items().charAt(0));
+      assertThat(bank.requests())
+          .extracting(Charge::text)
+          .contains("rest " + cart.items().charAt(0));
     }
     cluster.put(GO.at("k"), new Plan(0));
 

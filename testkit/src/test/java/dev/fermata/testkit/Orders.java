@@ -95,6 +95,14 @@ final class Orders {
                 ? flow.tryMatch(pair(Channels.named("plans", SmallPlan.class).at("k")))
                 : flow.tryMatch(pair(PLANS.at("k")));
       }
+      case "revives", "revivesReading" -> revives(flow, isOld, order.way().endsWith("Reading"));
+      case "fails" -> fails(flow, isOld);
+      case "ships" -> {
+        flow.put(PLANS.at("own"), new Plan(10));
+        flow.tryTake(Channels.named("plans", SmallPlan.class).at("own"), 1);
+        Channel<?> plans = isOld ? PLANS.at("k") : Channels.named("plans", SmallPlan.class).at("k");
+        var _ = flow.tryTake(plans, 1);
+      }
       default -> loops(flow);
     }
     flow.take(GO.at("k"));
@@ -142,6 +150,39 @@ final class Orders {
     } catch (CallFailed _) {
       flow.put(PLANS.at("ask the bank"), new Plan(plan));
     }
+  }
+
+  /** Only the old code cancels the charge. */
+  private static void revives(Flow flow, boolean isOld, boolean reads) {
+    var charge = flow.fork(branch -> branch.call(CHARGE, new Charge("", 0)));
+    flow.sleep(Duration.ofSeconds(1));
+    if (isOld) {
+      charge.cancel();
+    }
+    if (reads) {
+      flow.read(GO.at("k"));
+    } else {
+      flow.sleep(Duration.ofMinutes(1));
+    }
+    if (!isOld) {
+      charge.join();
+    }
+  }
+
+  /** A bug cancels the charge, and the root has not yet joined the branch that has failed. */
+  private static void fails(Flow flow, boolean isOld) {
+    var part =
+        flow.fork(
+            branch -> {
+              var charge = branch.fork(child -> child.call(CHARGE, new Charge("", 0)));
+              branch.sleep(Duration.ofSeconds(1));
+              if (isOld) {
+                throw new IllegalStateException("a bug");
+              }
+              return charge.join();
+            });
+    flow.sleep(Duration.ofMinutes(1));
+    part.join();
   }
 
   private static void asks(Flow flow, String text) {

@@ -237,6 +237,10 @@ final class BranchScheduler {
         throw journal.diverged(
             recorded, "a tuple that it passed over as malformed fits", branch.location());
       }
+      if (interpreter.isOnTrial && rejectsAPick(matching, recorded.getFinding())) {
+        throw journal.diverged(
+            recorded, "a tuple that it found does not fit its record", branch.location());
+      }
       readSpace(branch, matching, recorded.getFinding());
     } else if (call != null && recorded.getVerb() == Event.Verb.RENAME) {
       rekey(branch, recorded.getName());
@@ -253,6 +257,21 @@ final class BranchScheduler {
   private boolean fitsWhatWasPassedOver(Wait.Matching matching, Finding finding) {
     return !matching.asked().isEmpty()
         && PassedOver.wouldNowCount(finding, matching.wants(), fitFor(matching));
+  }
+
+  /** A match does not test the tuples that the workflow itself has put, so neither does this. */
+  private boolean rejectsAPick(Wait.Matching matching, Finding finding) {
+    for (var pick : finding.getPicksList()) {
+      var want =
+          pick.getWant() < matching.wants().size() ? matching.wants().get(pick.getWant()) : null;
+      if (want != null
+          && want.shared()
+          && channels.staged(want.channel(), pick.getTuple()) <= 0
+          && !fitFor(matching).test(pick.getWant(), pick.getTuple())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void rekey(Branch branch, ByteString key) {
@@ -300,6 +319,11 @@ final class BranchScheduler {
     switch (branch.waitingFor) {
       case Wait.Calling calling -> {
         var answer = Objects.requireNonNull(calls.answerTo(calling.intent().getCall()));
+        if (interpreter.isOnTrial
+            && answer.getKind() == Answer.Kind.CANCELLED
+            && journal.expected() == null) {
+          interpreter.lostCalls.add(calling.intent());
+        }
         finish(
             branch,
             calling.event(),

@@ -388,6 +388,11 @@ public final class Execution {
         .toList();
   }
 
+  /** Returns the cancelled calls that a program on trial has had as lost beyond the journal. */
+  List<Intent> lostCalls() {
+    return interpreter.lostCalls;
+  }
+
   /** Returns the noted draws since the checkpoint. */
   List<Names.Draw> draws() {
     return interpreter.names().draws;

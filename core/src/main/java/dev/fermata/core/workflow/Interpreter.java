@@ -15,6 +15,7 @@ import dev.fermata.core.schema.journal.SavedChannels;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.OwnChannels;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -68,6 +69,9 @@ final class Interpreter {
 
   /** Whether a migration is trying this program on a journal that another may have written. */
   boolean isOnTrial;
+
+  /** On trial, the cancelled calls that the program was told were lost, after the journal's end. */
+  final List<Intent> lostCalls = new ArrayList<>(0);
 
   Consumer<ByteString> keyListener = _ -> {};
 

@@ -14,6 +14,7 @@ import dev.fermata.core.schema.journal.NameNote;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * also derive the same key for every call that the workflow has made, or a service would be called
  * twice. The journal proves that only for calls whose answers were used. So the check collects the
  * keys that the program derives, along the journal and along each journal that a rewind has cut.
+ *
+ * <p>Nor may it wait for a once call that the old program has cancelled, since that would be lost.
  *
  * <p>The staged effects may differ, since that is the purpose of a fix. But a match sees them, so
  * the same finding may then rest on other claims. Those would be false, and the rewind that follows
@@ -46,6 +49,9 @@ public final class MigrationCheck {
 
   /** The memo of those, once the history under check has it. */
   private @Nullable Intent cutOffNotes;
+
+  /** The cancelled once calls that the program waits for, and is allowed to make again. */
+  private final Set<ByteString> repeatedCalls = new LinkedHashSet<>();
 
   private MigrationCheck(Program program, MigrationQuestion question) {
     this.program = program;
@@ -173,6 +179,22 @@ public final class MigrationCheck {
       execution.ignoreSpace();
       pause = execution.run(question.getWallMillis());
     }
+    var revived = revivedCalls(execution, history, pause);
+    if (!revived.isEmpty()) {
+      if (question.getAllowRepeats()
+          && isFull()
+          && repeatedCalls.addAll(revived.stream().map(Intent::getCall).toList())) {
+        derivedKeys.clear();
+        return check(withRepeatedCalls(history));
+      }
+      return differs(
+          ("The new code waits for the call %s/%s, which has been cancelled and may have been sent."
+                  + " It would be told that the call was lost. Allow repeats to make it again%s.")
+              .formatted(
+                  revived.getFirst().getService(),
+                  revived.getFirst().getOperation(),
+                  isFull() ? "" : ", once the cluster's upgrade is finished"));
+    }
     if (pause instanceof Pause.Aborted(var ending)) {
       var why = ending.getDetail().split("\\s*Nothing was committed", 2)[0];
       boolean diverged = ending.getReason().equals(Stop.DIVERGED);
@@ -220,6 +242,7 @@ public final class MigrationCheck {
     }
     if (isFull()) {
       missing.forEach(call -> verdict.addDroppedCalls(call.getCall()));
+      verdict.addAllDroppedCalls(repeatedCalls);
       withNewTerms.forEach(call -> verdict.addNewTerms(termsOf(call)));
       if (cutOffNotes != null) {
         verdict.addNotes(0, cutOffNotes);
@@ -233,6 +256,40 @@ public final class MigrationCheck {
     }
     boolean waits = pause instanceof Pause.Waiting(var blockedOn) && blockedOn.isEmpty();
     return verdict.setIdle(waits && quiet && withNewTerms.isEmpty()).build();
+  }
+
+  /**
+   * Returns the cancelled calls that the program has had as lost, or is about to. After a rewind
+   * the old program may wait for one too, which is held back until its race is decided.
+   */
+  private List<Intent> revivedCalls(Execution execution, History history, Pause pause) {
+    if (pause instanceof Pause.Aborted
+        || pause instanceof Pause.Waiting
+        || !execution.lostCalls().isEmpty()) {
+      return execution.lostCalls();
+    }
+    var cancelled =
+        history.getAnswersList().stream()
+            .filter(it -> it.getKind() == Answer.Kind.CANCELLED && !it.getRepeatable())
+            .map(Answer::getCall)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (history.getCallsBeforeRewind() > 0 || question.getFacts().getRewoundCount() > 0) {
+      question.getCurrentTermsList().forEach(terms -> cancelled.remove(terms.getCall()));
+    }
+    return execution.awaitedCalls().stream()
+        .filter(it -> it.getKind() == Intent.Kind.ONCE && cancelled.contains(it.getCall()))
+        .toList();
+  }
+
+  /** Returns the history as the home will have it once those calls are dropped. */
+  private History withRepeatedCalls(History history) {
+    var changed = history.toBuilder();
+    for (var answer : changed.getAnswersBuilderList()) {
+      if (repeatedCalls.contains(answer.getCall())) {
+        answer.setRepeatable(true);
+      }
+    }
+    return changed.build();
   }
 
   /** Whether the cluster's format lets a verdict have notes and dropped calls. */

@@ -218,8 +218,8 @@ public final class Notes {
   }
 
   /**
-   * Lambdas are numbered through their class, so another program's note may mean another lambda.
-   * It counts only for a name of which this program has no note.
+   * Lambdas are numbered through their class, so another program's note may mean another lambda. It
+   * counts only for a name of which this program has no note.
    */
   private boolean holdsFor(NameNote note, int program) {
     return note.getProgram() == program || !isNotedBy(program, note.getName());

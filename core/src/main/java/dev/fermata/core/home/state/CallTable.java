@@ -326,11 +326,17 @@ public final class CallTable {
     }
   }
 
-  /** Cancels an open call in such a way that a program which needs it makes it again. */
+  /**
+   * Leaves an open or cancelled call cancelled, so that a program which needs it makes it again.
+   */
   private void drop(ByteString call, long time) {
+    var entry = entries.get(call);
     if (isOpen(call)) {
       var answer = Answers.of(call, Answer.Kind.CANCELLED).toBuilder().setRepeatable(true);
-      close(Objects.requireNonNull(entries.get(call)), answer.build(), time);
+      close(Objects.requireNonNull(entry), answer.build(), time);
+    } else if (entry != null && entry.isCancelled()) {
+      entry.answer = entry.answer().toBuilder().setRepeatable(true).build();
+      changed(entry);
     }
   }
 

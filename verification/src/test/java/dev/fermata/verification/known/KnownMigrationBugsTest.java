@@ -1,0 +1,32 @@
+package dev.fermata.verification.known;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.api.Channels;
+import dev.fermata.testkit.TestCluster;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The README's known issues about migrations. */
+class KnownMigrationBugsTest {
+  @Test
+  @KnownBug(number = 163, failsWith = "tuples that the new record accepts")
+  void aRecordedCountLeavesOutWhatTheNewRecordRejects() {
+    var cluster = TestCluster.of(AnyWeights.class);
+    var stock = Channels.named("stock", Weights.Unit.class).at("");
+    cluster.put(stock, new Weights.Unit(-1));
+    cluster.put(stock, new Weights.Unit(2));
+    var run = cluster.start("count", new Weights.Unit(0));
+    cluster.skip(Duration.ofMinutes(1));
+
+    cluster.redeploy(SoundWeights.class);
+    try {
+      run.migrate();
+    } catch (AssertionError refusal) {
+      assertThat(refusal).hasMessageContaining("REFUSED");
+      return;
+    }
+
+    assertThat(run.result(Long.class)).as("tuples that the new record accepts").isOne();
+  }
+}
