@@ -81,7 +81,16 @@ since a branch that was cut off before the migration would otherwise not be foun
 The third tester also found this. The old code had cancelled a branch, by `cancel()` or through a failure above it, and the fix joined that branch. It derived the call's key, so it passed the check. Then it got `LOST`, and aborted.
 
 The check now refuses a program that gets or awaits such a cancellation beyond the journal's end. With `--allow-repeats` the call is dropped, and so made again under a new key.
+A first version let a call pass that was only held back, as the loser of a race. The tester's script showed that it is then lost a little later.
+Such a wait now passes only if the old program has it too, as it can after a rewind.
 The home now marks every dropped call that is cancelled as `repeatable`, so the same holds if the program comes to it only after a new wait.
+
+## The new code failed in a branch that was not joined yet
+
+The third tester found this too. A fix added a field to an answer's record, and the branch that had made the call failed on the recorded answer. Its parent was waiting for an approver, so the check saw no failure. The workflow aborted at the join.
+
+The check now refuses such a failure, unless the same branch fails with the same class of exception in the old program. It does so even if the parent would catch the exception later, which it cannot know.
+Only for this, and for a wait for a cancelled call, it replays the old program and then the new one once more.
 
 ## Tests
 

@@ -4,6 +4,7 @@ import static dev.fermata.testkit.Orders.APPROVE;
 import static dev.fermata.testkit.Orders.CHARGE;
 import static dev.fermata.testkit.Orders.GO;
 import static dev.fermata.testkit.Orders.PLANS;
+import static dev.fermata.testkit.Orders.REVIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +94,73 @@ class MigratedCallsTest {
 
     assertThat(finish(run)).isEqualTo("ChangedShopAgain");
     assertThat(bank.keys()).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void soIsOneThatIsHeldBackForAnotherCall() {
+    var boss = cluster.stub(APPROVE, Charge.class);
+    var reviewer = cluster.stub(REVIEW, Charge.class);
+    var run = start("revivesCalling", 0, 0);
+    bank.answer(charge -> charge);
+    boss.next().answer(new Charge("", 0));
+    var review = reviewer.next();
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("waits for the call bank/charge");
+    run.migrate(ALLOW_REPEATS);
+    review.answer(review.request());
+
+    assertThat(finish(run)).isEqualTo("ChangedShop");
+    assertThat(bank.keys()).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aCancelledCallThatTheOldCodeWaitsForTooIsNoDifference() {
+    var boss = cluster.stub(APPROVE, Charge.class);
+    var reviewer = cluster.stub(REVIEW, Charge.class);
+    var run = start("races", 0, 0);
+    boss.next().answer(new Charge("", 0));
+    cluster.skip(Duration.ofMinutes(1));
+    replan(0, 1);
+    var review = reviewer.next();
+
+    cluster.redeploy(SameShop.class);
+    run.migrate();
+    review.answer(review.request());
+
+    assertThat(finish(run)).isEqualTo("SameShop");
+    assertThat(bank.requests()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"forks", "forksACall"})
+  void aBranchThatIsNotJoinedYetMayNotFailEither(String way) {
+    bank.answer(charge -> charge);
+    var run = start(way, 0, 0);
+
+    cluster.redeploy(ChangedShop.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("IllegalStateException: a bad");
+    assertThatThrownBy(() -> run.migrate(ALLOW_REPEATS)).hasMessageContaining("a bad");
+
+    assertThat(finish(run)).isEqualTo("FirstShop");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"forks, false", "forksACall, false", "forksACall, true"})
+  void unlessItFailsInTheOldCodeToo(String way, boolean answeredInAPause) {
+    var run = start(way, 0, 1);
+    if (answeredInAPause) {
+      run.pause();
+    }
+    if (way.equals("forksACall")) {
+      bank.next().answer(new Charge("", 1));
+      cluster.skip(Duration.ofMinutes(1));
+    }
+
+    cluster.redeploy(ChangedShop.class);
+    run.migrate();
+    cluster.redeploy(SameShop.class);
+    run.migrate(ALLOW_REPEATS);
   }
 
   @Test

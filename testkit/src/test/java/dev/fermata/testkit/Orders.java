@@ -35,6 +35,8 @@ final class Orders {
   static final Operation<Charge, Charge> APPROVE =
       Operation.<Charge, Charge>of("boss", "approve", Charge.class).keyed().onCancel("withdraw");
 
+  static final Operation<Charge, Charge> REVIEW = Operation.of("boss", "review", Charge.class);
+
   private Orders() {}
 
   static void run(Flow flow, Order order, String text) {
@@ -95,7 +97,11 @@ final class Orders {
                 ? flow.tryMatch(pair(Channels.named("plans", SmallPlan.class).at("k")))
                 : flow.tryMatch(pair(PLANS.at("k")));
       }
-      case "revives", "revivesReading" -> revives(flow, isOld, order.way().endsWith("Reading"));
+      case "revives", "revivesReading", "revivesCalling" -> revives(flow, isOld, order.way());
+      case "forks" -> flow.fork(branch -> checked(branch.read(PLANS.at("k")).number(), isOld));
+      case "forksACall" ->
+          flow.fork(branch -> checked(branch.call(CHARGE, new Charge("", 0)).reference(), isOld));
+      case "races" -> races(flow);
       case "fails" -> fails(flow, isOld);
       case "ships" -> {
         flow.put(PLANS.at("own"), new Plan(10));
@@ -152,21 +158,45 @@ final class Orders {
     }
   }
 
+  private static long checked(long number, boolean isOld) {
+    if (number > 0 || !isOld) {
+      throw new IllegalStateException("a bad number");
+    }
+    return number;
+  }
+
   /** Only the old code cancels the charge. */
-  private static void revives(Flow flow, boolean isOld, boolean reads) {
+  private static void revives(Flow flow, boolean isOld, String way) {
     var charge = flow.fork(branch -> branch.call(CHARGE, new Charge("", 0)));
-    flow.sleep(Duration.ofSeconds(1));
+    if (way.endsWith("Calling")) {
+      flow.call(APPROVE, new Charge("first", 0));
+    } else {
+      flow.sleep(Duration.ofSeconds(1));
+    }
     if (isOld) {
       charge.cancel();
     }
-    if (reads) {
+    if (way.endsWith("Reading")) {
       flow.read(GO.at("k"));
+    } else if (way.endsWith("Calling")) {
+      flow.call(REVIEW, new Charge("", 0));
     } else {
       flow.sleep(Duration.ofMinutes(1));
     }
     if (!isOld) {
       charge.join();
     }
+  }
+
+  /** The charge loses to the approval. After a rewind it is held back during the review. */
+  private static void races(Flow flow) {
+    int plan = flow.read(PLANS.at("k")).number();
+    var charge = flow.fork(branch -> branch.call(CHARGE, new Charge("", 0)));
+    if (plan > 0) {
+      flow.call(REVIEW, new Charge("", 0));
+    }
+    flow.call(APPROVE, new Charge("first", 0));
+    charge.cancel();
   }
 
   /** A bug cancels the charge, and the root has not yet joined the branch that has failed. */

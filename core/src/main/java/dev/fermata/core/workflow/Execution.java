@@ -9,6 +9,7 @@ import dev.fermata.continuations.library.Edition;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Location;
+import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Checkpoint;
 import dev.fermata.core.schema.Claim;
@@ -23,7 +24,9 @@ import dev.fermata.core.schema.journal.NameNote;
 import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.PageCache;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -391,6 +394,22 @@ public final class Execution {
   /** Returns the cancelled calls that a program on trial has had as lost beyond the journal. */
   List<Intent> lostCalls() {
     return interpreter.lostCalls;
+  }
+
+  /** Returns the failures that no join has passed on yet, by branch and class of exception. */
+  SequencedMap<String, Reply.Failure> failures() {
+    var failures = new LinkedHashMap<String, Reply.Failure>();
+    for (var branch : interpreter.tree().branches()) {
+      if (branch.outcome instanceof Reply.Failure failure) {
+        failures.put(branch.number() + " " + failure.exception().getClass().getName(), failure);
+      }
+    }
+    return failures;
+  }
+
+  String describe(Reply.Failure failure) {
+    var text = interpreter.encoding().edition().run(() -> Thrown.describe(failure.exception()));
+    return Stop.clip(failure.where() + ": " + text, Stop.MAX_DETAIL_CHARS);
   }
 
   /** Returns the noted draws since the checkpoint. */

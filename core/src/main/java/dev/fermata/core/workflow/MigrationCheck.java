@@ -14,8 +14,11 @@ import dev.fermata.core.schema.journal.NameNote;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * twice. The journal proves that only for calls whose answers were used. So the check collects the
  * keys that the program derives, along the journal and along each journal that a rewind has cut.
  *
- * <p>Nor may it wait for a once call that the old program has cancelled, since that would be lost.
+ * <p>Nor may it have <em>troubles</em> there that the old program has not, since they can end the
+ * workflow later: a failed branch that is not joined yet, or a wait for a cancelled once call.
  *
  * <p>The staged effects may differ, since that is the purpose of a fix. But a match sees them, so
  * the same finding may then rest on other claims. Those would be false, and the rewind that follows
@@ -71,6 +75,9 @@ public final class MigrationCheck {
               + " be migrated once that node is upgraded.");
     }
     var check = new MigrationCheck(program, question);
+    if (question.getTroublesOnly()) {
+      return check.troubles();
+    }
     return question.getClaimsOnly() ? check.claims() : check.check(question.getHistory());
   }
 
@@ -113,6 +120,25 @@ public final class MigrationCheck {
       }
     }
     return verdict.build();
+  }
+
+  /** Runs the old program as far as {@link #check} runs the new one, unless it is a runaway. */
+  private MigrationVerdict troubles() {
+    var execution = open(question.getHistory());
+    var pause = replay(execution);
+    if (!question.getPausedAs().equals("runaway")) {
+      if (pause instanceof Pause.Preempted || pause instanceof Pause.Yielded) {
+        pause = execution.run(question.getWallMillis());
+      }
+      if (pause instanceof Pause.Reading) {
+        execution.ignoreSpace();
+        pause = execution.run(question.getWallMillis());
+      }
+    }
+    return MigrationVerdict.newBuilder()
+        .addAllTroubles(revivedCalls(execution, question.getHistory(), pause).keySet())
+        .addAllTroubles(execution.failures().keySet())
+        .build();
   }
 
   private Pause replay(Execution execution) {
@@ -180,19 +206,22 @@ public final class MigrationCheck {
       pause = execution.run(question.getWallMillis());
     }
     var revived = revivedCalls(execution, history, pause);
+    question.getOldTroublesList().forEach(revived::remove);
     if (!revived.isEmpty()) {
       if (question.getAllowRepeats()
           && isFull()
-          && repeatedCalls.addAll(revived.stream().map(Intent::getCall).toList())) {
+          && repeatedCalls.addAll(revived.values().stream().map(Intent::getCall).toList())) {
         derivedKeys.clear();
         return check(withRepeatedCalls(history));
       }
-      return differs(
+      var call = revived.firstEntry().getValue();
+      return troubled(
+          revived.firstEntry().getKey(),
           ("The new code waits for the call %s/%s, which has been cancelled and may have been sent."
                   + " It would be told that the call was lost. Allow repeats to make it again%s.")
               .formatted(
-                  revived.getFirst().getService(),
-                  revived.getFirst().getOperation(),
+                  call.getService(),
+                  call.getOperation(),
                   isFull() ? "" : ", once the cluster's upgrade is finished"));
     }
     if (pause instanceof Pause.Aborted(var ending)) {
@@ -211,6 +240,16 @@ public final class MigrationCheck {
         return differs(
             "The new code aborts as '%s' after %d of the journal's %d events."
                 .formatted(ending.getReason(), journal.position(), history.getUntil()));
+      }
+    } else {
+      var failures = execution.failures();
+      question.getOldTroublesList().forEach(failures::remove);
+      if (!failures.isEmpty()) {
+        var first = failures.firstEntry();
+        return troubled(
+            first.getKey(),
+            "The new code fails in a branch that is not joined yet: "
+                + execution.describe(first.getValue()));
       }
     }
     var missing = missingCalls();
@@ -259,26 +298,29 @@ public final class MigrationCheck {
   }
 
   /**
-   * Returns the cancelled calls that the program has had as lost, or is about to. After a rewind
-   * the old program may wait for one too, which is held back until its race is decided.
+   * Returns the cancelled calls that the program has had as lost or still waits for, by the names
+   * of those troubles. After a rewind the old program may wait for one too, until its race is
+   * decided.
    */
-  private List<Intent> revivedCalls(Execution execution, History history, Pause pause) {
-    if (pause instanceof Pause.Aborted
-        || pause instanceof Pause.Waiting
-        || !execution.lostCalls().isEmpty()) {
-      return execution.lostCalls();
+  private static SequencedMap<String, Intent> revivedCalls(
+      Execution execution, History history, Pause pause) {
+    var revived = new LinkedHashMap<String, Intent>();
+    execution.lostCalls().forEach(call -> revived.put("lost " + hexKey(call), call));
+    if (!(pause instanceof Pause.Aborted)) {
+      var cancelled =
+          history.getAnswersList().stream()
+              .filter(it -> it.getKind() == Answer.Kind.CANCELLED && !it.getRepeatable())
+              .map(Answer::getCall)
+              .collect(Collectors.toSet());
+      execution.awaitedCalls().stream()
+          .filter(it -> it.getKind() == Intent.Kind.ONCE && cancelled.contains(it.getCall()))
+          .forEach(call -> revived.put("awaited " + hexKey(call), call));
     }
-    var cancelled =
-        history.getAnswersList().stream()
-            .filter(it -> it.getKind() == Answer.Kind.CANCELLED && !it.getRepeatable())
-            .map(Answer::getCall)
-            .collect(Collectors.toCollection(HashSet::new));
-    if (history.getCallsBeforeRewind() > 0 || question.getFacts().getRewoundCount() > 0) {
-      question.getCurrentTermsList().forEach(terms -> cancelled.remove(terms.getCall()));
-    }
-    return execution.awaitedCalls().stream()
-        .filter(it -> it.getKind() == Intent.Kind.ONCE && cancelled.contains(it.getCall()))
-        .toList();
+    return revived;
+  }
+
+  private static String hexKey(Intent call) {
+    return HexFormat.of().formatHex(call.getCall().toByteArray());
   }
 
   /** Returns the history as the home will have it once those calls are dropped. */
@@ -404,6 +446,10 @@ public final class MigrationCheck {
     return progress.getSegment().getCount() == 0
         && progress.getIntentsList().stream().allMatch(it -> Notes.isKeyOfNotes(it.getCall()))
         && progress.getCancelsCount() == 0;
+  }
+
+  private static MigrationVerdict troubled(String trouble, String how) {
+    return differs(how).toBuilder().addTroubles(trouble).build();
   }
 
   private static MigrationVerdict differs(String how) {
