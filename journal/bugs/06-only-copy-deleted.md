@@ -27,12 +27,9 @@ Every place that deletes a state, a log or a replica now has evidence that the d
 | `Replicas.create` | The head of an earlier blank replica | The group has never run. |
 | `LogCleaner` | The oldest segment | Its live records were written again. **One with unreadable or missing records is set aside.** |
 | `DatabaseRecovery` | A database that does not open | Set aside. **It no longer replaces the one that was set aside before.** |
-| RocksDB, as it opens | Tables that the manifest does not name | **If the manifest ends within a record, links to all files are set aside first.** |
+| RocksDB, as it opens | Tables that the manifest does not name | **If the manifest ends within a record, is shorter than after the last flush, or names a missing file, links to all files are set aside first.** |
 | `BackgroundDeleter` | The folder `trash` | Only the places above fill it. |
 | `drain` | Tells an operator that a node may go | See bug 3. |
-
-What is left: a manifest that is cut exactly between two records looks intact, so RocksDB still deletes the newer tables. The replica notices that its state is older than its log.
-`KnownStorageBugsTest` shows the deletion, and is expected to fail. A cure would set aside every table that the manifest does not name, but each crash within a flush or a compaction leaves such tables too. That was not tried.
 
 ## Test
 
@@ -45,3 +42,18 @@ Disk: a node never deletes what it has set aside, where it used to keep one fold
 ## Review
 
 A second reviewer checked that an ordinary drain sets nothing aside, and found [another way to lose the only copy](init-over-data.md), which is fixed.
+
+## A manifest that is cut between two records
+
+The author of the first fix noted it. Such a manifest looks intact, so RocksDB deleted the newer tables. To keep every table that the manifest does not name would fill the disk, since each crash within a flush or a compaction leaves some.
+
+After each start and each flush, `ManifestLength` now notes the manifest's length in the file `FLUSHED`, before the log may be trimmed. RocksDB has synced those bytes, so no crash leaves fewer.
+If a start finds fewer, or cannot read the note, it sets links to all files aside.
+
+That alone failed a test. A cut above the noted length can hide a compaction whose inputs are deleted. RocksDB opens only some of the newest tables, so it missed that, and deleted the output.
+So a start first opens the database for reading, which deletes nothing, and also sets links aside if the manifest names a file that is gone. Any other cut above the noted length hides only writes that the log still holds.
+
+Tests: `CutManifestTest`, and in `DamagedFilesTest` a cut at every record, a hidden compaction, each harm to the note, and a crash within a flush, which sets nothing aside.
+
+It costs two more syncs for each flush of a state and each opening, and a second reading of each manifest at a start. Older builds ignore the file.
+The note protects a folder from its first start under this build on. It cannot if it is lost too, or could not be written, which is logged.

@@ -46,6 +46,7 @@ final class Database implements Disk.Reader, AutoCloseable {
   private final DamageReports damageReports;
   private final Options options;
   private final WriteOptions writing;
+  private final ManifestLength manifestLength;
 
   /** Closing waits for the calls under way, which would otherwise crash in native code. */
   private final ReentrantReadWriteLock use = new ReentrantReadWriteLock();
@@ -71,6 +72,8 @@ final class Database implements Disk.Reader, AutoCloseable {
     this.damageReports = damageReports;
     this.options = options;
     db = DatabaseRecovery.open(folder, options, damageReports);
+    manifestLength = new ManifestLength(folder);
+    manifestLength.note(db);
     writing = new WriteOptions().setDisableWAL(true);
     compaction = new CompactRangeOptions().setExclusiveManualCompaction(false);
   }
@@ -187,6 +190,7 @@ final class Database implements Disk.Reader, AutoCloseable {
         () -> {
           try (var flushing = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             db.flush(flushing);
+            manifestLength.note(db);
             return true;
           }
         });

@@ -30,6 +30,9 @@ final class DatabaseRecovery {
   private static final Pattern READING =
       Pattern.compile("While reading|for random read|for sequentially reading");
 
+  /** RocksDB's minimum, with which it reads the fewest tables as it opens. */
+  private static final int FEWEST_OPEN_FILES = 20;
+
   private DatabaseRecovery() {}
 
   static RocksDB open(Path folder, Options options, DamageReports damageReports)
@@ -37,6 +40,9 @@ final class DatabaseRecovery {
     try {
       String why = faultBeforeOpening(folder);
       if (why == null) {
+        if (namesAMissingFile(folder, options)) {
+          setLinksAside(folder);
+        }
         try {
           return RocksDB.open(options, folder.toString());
         } catch (RocksDBException e) {
@@ -75,38 +81,60 @@ final class DatabaseRecovery {
       return holdsData(folder) ? "its file CURRENT is missing" : null;
     }
     Manifest.Condition condition;
+    boolean mayBeCut;
     try {
       String name = new String(Files.readAllBytes(current), US_ASCII);
       if (!name.matches("MANIFEST-[0-9]+\n")) {
         return "its file CURRENT names no manifest";
       }
-      condition = Manifest.conditionOf(Files.readAllBytes(folder.resolve(name.strip())));
+      byte[] manifest = Files.readAllBytes(folder.resolve(name.strip()));
+      condition = Manifest.conditionOf(manifest);
+      mayBeCut = ManifestLength.mayHaveShrunk(folder, name.strip(), manifest.length);
     } catch (IOException e) {
       if (!LogFiles.isDamage(e)) {
         throw e;
       }
       return "its manifest cannot be read (%s)".formatted(e);
     }
-    if (condition == Manifest.Condition.TORN) {
+    if (condition == Manifest.Condition.TORN
+        || (condition == Manifest.Condition.INTACT && mayBeCut)) {
       setLinksAside(folder);
     }
     return condition == Manifest.Condition.DAMAGED ? "its manifest fails its checksum" : null;
   }
 
   /**
-   * Keeps the files as they are, since RocksDB deletes the tables that a torn manifest does not
-   * name. If damage tore it, and not a crash, those may be the only copy.
+   * Whether the manifest names a file that is gone, as one does that has lost the record of a
+   * compaction. RocksDB checks only the newest tables, and would delete that compaction's output.
+   */
+  private static boolean namesAMissingFile(Path folder, Options options) {
+    if (!Files.exists(folder.resolve("CURRENT"))) {
+      return false;
+    }
+    try (var probing = new Options(options);
+        var db = RocksDB.openReadOnly(probing.setMaxOpenFiles(FEWEST_OPEN_FILES), folder.toString())) {
+      return db.getLiveFiles(false).files.stream()
+          .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
+          .anyMatch(name -> Files.notExists(folder.resolve(Path.of(name).getFileName())));
+    } catch (RocksDBException _) {
+      return false; // Then it does not open for writing either, and nothing is deleted.
+    }
+  }
+
+  /**
+   * Keeps the files as they are, since RocksDB deletes the tables that a shortened manifest does
+   * not name. If damage cut it, and not a crash, those may be the only copy.
    */
   private static void setLinksAside(Path folder) throws IOException {
     Path links = Files.createTempDirectory(folder.resolveSibling("."), "links");
     try (var files = Files.list(folder)) {
-      for (Path file : files.toList()) {
+      for (Path file : files.filter(it -> !ManifestLength.isItsFile(it)).toList()) {
         linkOrCopy(file, links.resolve(file.getFileName()));
       }
     }
     RecordFiles.sync(links, READ);
     LOG.warn(
-        "The manifest of {} ends within a record. Its files as they were are kept in {}",
+        "The manifest of {} may have lost its end. Its files as they were are kept in {}",
         folder,
         SetAside.move(links, groupOf(folder)));
   }

@@ -30,8 +30,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteOptions;
 
 /** Each kind of file in a data folder is harmed in each way, and the node goes on. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -277,6 +283,102 @@ class DamagedFilesTest {
         new Database(copy, tuning.state, new DamageReports()).close();
         assertThat(states.resolve("1.damaged").resolve(table)).as("bit %d", bit).exists();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCutBetweenTwoRecordsOfAManifestDeletesATable(boolean restarted, @TempDir Path scratch)
+      throws IOException {
+    fill();
+    fill();
+    if (restarted) {
+      Storage.open(root).close();
+    }
+    Path manifest = find("state/1-1-7/MANIFEST-*");
+    List<String> tables = tablesIn(manifest.resolveSibling(""));
+    assertThat(tables).hasSize(4);
+    byte[] sound = Files.readAllBytes(manifest);
+    try (var tuning = new Tuning()) {
+      for (int at = 0; at < sound.length; at += 7 + (sound[at + 4] & 255) + (sound[at + 5] << 8)) {
+        Path states = scratch.resolve("cut-" + at);
+        Path copy = copy(manifest.resolveSibling(""), states.resolve("1-1-7"));
+        Files.write(copy.resolve(manifest.getFileName()), Arrays.copyOf(sound, at));
+        new Database(copy, tuning.state, new DamageReports()).close();
+        assertThat(tablesIn(states)).as("after a cut at %d", at).containsAll(tables);
+      }
+    }
+  }
+
+  /** As it opens a database, RocksDB looks only at some of the newest tables. */
+  @Test
+  void norDoesOneThatHidesACompactionOfOldTables() throws Exception {
+    Path state = root.resolve("1-1-7");
+    try (var tuning = new Tuning();
+        var options = new Options(tuning.state).setDisableAutoCompactions(true);
+        var compaction = new CompactionOptions()) {
+      options.setLevel0SlowdownWritesTrigger(100).setLevel0StopWritesTrigger(100);
+      Path manifest;
+      byte[] flushed;
+      try (var db = RocksDB.open(options, state.toString());
+          var writing = new WriteOptions().setDisableWAL(true);
+          var flushing = new FlushOptions()) {
+        for (int key = 0; key < 40; key++) {
+          db.put(writing, new byte[] {(byte) (key / 2)}, new byte[1]);
+          db.flush(flushing);
+        }
+        new ManifestLength(state).note(db);
+        manifest = find("1-1-7/MANIFEST-*");
+        flushed = Files.readAllBytes(manifest);
+        var oldest = tablesIn(state).stream().sorted().limit(2).toList();
+        db.compactFiles(compaction, oldest, 0, 0, null);
+      }
+      List<String> tables = tablesIn(state);
+      assertThat(tables).hasSize(39);
+      Files.write(manifest, flushed);
+      new Database(state, options, new DamageReports()).close();
+      assertThat(tablesIn(root)).containsAll(tables);
+    }
+  }
+
+  @Test
+  void theTableOfAFlushThatACrashHasEndedIsNotKept(@TempDir Path scratch) throws IOException {
+    fill();
+    Path crashed = scratch.resolve("1-1-7");
+    try (var storage = Storage.open(root)) {
+      copy(root.resolve("state/1-1-7"), crashed);
+      save(storage.diskFor(Runnable::run), HURT, 7);
+    }
+    for (String table : tablesIn(root.resolve("state/1-1-7"))) {
+      if (!Files.exists(crashed.resolve(table))) {
+        Files.copy(root.resolve("state/1-1-7").resolve(table), crashed.resolve(table));
+      }
+    }
+    try (var tuning = new Tuning()) {
+      new Database(crashed, tuning.state, new DamageReports()).close();
+    }
+    assertThat(scratch).isDirectoryNotContaining("glob:**.damaged");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Harm.class)
+  void harmToTheNoteOfAManifestsLengthCostsNoState(Harm harm) throws IOException {
+    fill();
+    inflict(harm, find("state/1-1-7/" + ManifestLength.FILE));
+    for (int start = 0; start < 2; start++) {
+      try (var storage = Storage.open(root)) {
+        assertThat(StateStore.headIn(storage.diskFor(Runnable::run).state(), HURT)).isNotNull();
+      }
+    }
+    assertThat(root.resolve("state/1.2.damaged")).as("set aside again").doesNotExist();
+  }
+
+  private static List<String> tablesIn(Path folder) throws IOException {
+    try (var files = Files.walk(folder)) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
+          .toList();
     }
   }
 

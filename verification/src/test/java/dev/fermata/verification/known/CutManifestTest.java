@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The README's known issue about a damaged state that may be the only copy. */
-class KnownStorageBugsTest {
+/** The case that showed the last part of bug 6: a damaged state that may be the only copy. */
+class CutManifestTest {
   private static final int GROUP = 1;
   private static final long GENERATION = 7;
   private static final int RECORD_HEADER_BYTES = 7;
@@ -26,7 +26,6 @@ class KnownStorageBugsTest {
   @TempDir private Path root;
 
   @Test
-  @KnownBug(number = 6, failsWith = "the tables that are kept")
   void aManifestThatIsCutBetweenTwoRecordsCostsNoTable() throws IOException {
     saveAState();
     var tables = filesNamed(".*\\.sst").stream().map(Path::getFileName).toList();
