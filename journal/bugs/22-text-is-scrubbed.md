@@ -42,7 +42,15 @@ One small object for each container that is printed. Not measured.
 
 A second reviewer ran about 50 expressions on the previous version, on this one, and as an old workflow. No identity got into text, and old workflows differed only in the two ways above,
 and in the hash of a `MathContext`, which had differed between JVMs. An unmodifiable view of a program's own collection had lost that collection's `toString`, which is fixed (`ExactnessTest`).
-Two small differences from Java are left, and are the same in every JVM: a *synchronized* view still ignores such a `toString`, and the message for a list given to `%d` names `Printed`.
-`KnownTextBugsTest` shows the first, and is expected to fail.
+Two small differences from Java were left, and are the same in every JVM: a *synchronized* view ignored such a `toString` (see below), and the message for a list given to `%d` names `Printed`.
 
 A further review found that the fields were sorted in the message of any exception. That now needs a `DateTimeException` among its causes. Text like a loader's identity, and literals with quotes, held.
+
+## Synchronized and checked views
+
+Such a view does not tell what is behind it, so `Printed` listed its elements. `Wrappers` now stands in for the methods that make one, and remembers the source in a weak table. From the third edition on, `Printed` prints the source.
+The view stays the JDK's own object, so old workflows, constants and checkpoints are as they were. A proxy, as for unmodifiable views, would have changed how a library's constants are numbered.
+
+`KnownTextBugsTest.aSynchronizedViewHasTheTextOfItsList` failed before, and the case after it holds an old workflow to its old text. `ExactnessTest` has nested views. It costs one entry for each live view of a program's own collection, or of another view.
+
+By reading, one case is left, and has no test or attempt: a part of a view, such as its `subList` or `keySet`, is wrapped inside the JDK. If the program's own part has a `toString`, that is still ignored.

@@ -50,6 +50,10 @@ class ExactnessTest {
           new Own().toString()                                     | Sample$Own!
           new Bag().toString()                                     | bag[[I]
           "" + Collections.unmodifiableList(new Bag())             | bag[[I]
+          "" + Collections.synchronizedList(new Bag())             | bag[[I]
+          "" + Collections.synchronizedCollection(Collections.unmodifiableList(new Bag())) | bag[[I]
+          "" + Collections.synchronizedList(Collections.checkedList((List) new Bag(), Object.class)) | bag[[I]
+          "" + Collections.synchronizedList(Arrays.asList(new int[1], 2)) | [[I, 2]
           "" + java.util.regex.Pattern.compile("(?<z>.)(?<y>.)(?<x>.)(?<w>.)(?<v>.)").namedGroups() | {z=1, y=2, x=3, w=4, v=5}
           "" + java.time.ZoneId.SHORT_IDS.keySet().stream().limit(4).toList() | [ACT, AET, AGT, ART]
           "" + java.nio.charset.StandardCharsets.UTF_8.aliases()   | [UTF8, unicode-1-1-utf-8]

@@ -174,7 +174,9 @@ public final class Printed {
     if (AUTHOR_OF_TO_STRING.get(value.getClass()) == Object.class || isOpaque(value)) {
       return Text.nameOf(value);
     }
+    Object wrapped = Edition.current().isBefore(Edition.THIRD) ? null : Wrappers.sourceOf(value);
     return switch (value) {
+      case Object _ when wrapped != null -> text(wrapped);
       case Object _ when Derived.isUnmodifiableView(value) -> text(Derived.sourceOf(value));
       case Object _ when Derived.isDerived(value.getClass()) -> text(Derived.behind(value));
       case Class<?> type -> "class " + ClassNames.getName(type);

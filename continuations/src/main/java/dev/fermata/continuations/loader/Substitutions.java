@@ -45,6 +45,7 @@ import dev.fermata.continuations.library.ProgramLogger;
 import dev.fermata.continuations.library.Recipe;
 import dev.fermata.continuations.library.StandsIn;
 import dev.fermata.continuations.library.Text;
+import dev.fermata.continuations.library.Wrappers;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -88,6 +89,7 @@ final class Substitutions {
               ClassNames.class,
               Allocations.class,
               Joiners.class,
+              Wrappers.class,
               Portable.class,
               ProgramLogger.class,
               ProgramLogger.OfSystem.class)

@@ -112,7 +112,8 @@ final class DatabaseRecovery {
       return false;
     }
     try (var probing = new Options(options);
-        var db = RocksDB.openReadOnly(probing.setMaxOpenFiles(FEWEST_OPEN_FILES), folder.toString())) {
+        var db =
+            RocksDB.openReadOnly(probing.setMaxOpenFiles(FEWEST_OPEN_FILES), folder.toString())) {
       return db.getLiveFiles(false).files.stream()
           .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
           .anyMatch(name -> Files.notExists(folder.resolve(Path.of(name).getFileName())));

@@ -30,7 +30,6 @@ class KnownTextBugsTest {
   }
 
   @Test
-  @KnownBug(number = 22, failsWith = "the text of the view")
   void aSynchronizedViewHasTheTextOfItsList() throws Program.Refused {
     var start =
         Start.newBuilder()
@@ -43,5 +42,18 @@ class KnownTextBugsTest {
     assertThat(((Pause.Returned) pause).ending().getResult().toStringUtf8())
         .as("the text of the view")
         .contains("a basket");
+  }
+
+  @Test
+  void anOldWorkflowPrintsSuchAViewAsItDidBefore() throws Program.Refused {
+    var start =
+        Start.newBuilder()
+            .setType("view")
+            .setEncoding(Encoding.V2.number())
+            .setInput(ByteString.copyFromUtf8("{}"));
+    var program = Program.load(Program.pack(List.of(OwnText.class)));
+    var pause = Execution.resume(program, History.newBuilder().setStart(start).build()).run(0);
+
+    assertThat(((Pause.Returned) pause).ending().getResult().toStringUtf8()).contains("[cello]");
   }
 }
