@@ -25,7 +25,7 @@ An unproven lone voter does not elect itself until `LoneVoterCheck` has released
 
 A replica that is told to leave while its disk names no other voter sets its state and its log aside. [Bug 6](06-only-copy-deleted.md) lists all deletions.
 
-What is left cannot be told from a sound reboot by anything that the node can read or ask, so no fix is possible while such a reboot is unattended: an old disk of a group that is still on that node alone, with no change of the view to show for it, and an old disk that knows no node that has heard of the move,
+What is left cannot be told from a sound reboot by anything that the node can read or ask, as long as a commit involves no other node ([the two histories, and what a witness could do](../limits/README.md#an-old-disk-of-an-only-replica-5)): an old disk of a group that is still on that node alone, with no change of the view to show for it, and an old disk that knows no node that has heard of the move,
 such as one from a cluster of one with no seeds. In the second case its commits are set aside when it learns of the move.
 `KnownLimitsTest.anOldDiskOfTheOnlyReplicaLosesNothing` shows the first, and is expected to fail.
 

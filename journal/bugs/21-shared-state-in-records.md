@@ -27,6 +27,11 @@ Constants are walked twice when a program is loaded.
 
 A program that an earlier version deployed still shares that state, until it is replaced. `KnownOldRuleBugsTest` shows that, and is expected to fail.
 
+One fix was tried, and failed. `Program.seenBy` loaded such a program afresh for each execution, so that each had its own constants. The test above then passed, at about 20 ms for each resumption of a tiny program.
+But a checkpoint saves a constant by its number, without its contents. A workflow that counted once before a sleep and once after it returned 2 if it ran on or was replayed, and 1 if it was restored from a checkpoint.
+So a program that is right today while one workflow uses it on one node would forget its own writes. The change was not kept.
+Left to try: to take no checkpoints of such a program as well, which replays each of its workflows from the start, or to refuse its new starts until it is replaced.
+
 ## Review
 
 A second reviewer looked for wrong refusals, and found none among constant channels, operations with retries, and a pattern whose tuple holds a list, a map and an optional.

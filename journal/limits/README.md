@@ -25,3 +25,18 @@ A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found
 | [T15](T15-ending-below-a-backup.md) | A workflow that changed no tuple comes back from a backup as running | Fixed, but for read-only workflows that wait, where no fix is possible. Known issue 81. |
 | [T16](T16-trusted-disks.md) | A trusted disk votes without catching up | The operator's choice. |
 | [T17](T17-control-group.md) | Nothing is read without the control group's majority | Fixed by placement, but for a moment after a move. Known issue 62. |
+
+## An old disk of an only replica (5)
+
+**No fix is possible in a cluster of one node. In a larger one a fix is possible, and has not been tried.** So 5 stays among the bugs. Nobody else has read this argument.
+
+A shard has its only replica on A, and neither moves nor splits.
+
+1. A's disk is copied. Nothing more is committed, and A reboots on its own disk. It must serve.
+2. A's disk is copied. A client's put is committed and acknowledged, and A reboots on the copy, at the same time as in the first history. It must not serve.
+
+If A is the only node, every bit that it can read is the same in both. To wait in the second history is to wait for an operator after every reboot. Only the client knows of the put, and the next reader may be another client.
+
+Other nodes could tell, but only if the put reaches one of them before it is acknowledged. Today it need not. If A reported its commit index now and then, most old copies would be caught, but not one that lacks only the commits since the last report.
+A whole fix needs a witness: another node makes the shard's commit index durable before each ack, and A asks it after a reboot. A would then refuse to serve, though the put would still be lost.
+Each commit would wait for a second node and its disk, and the shard would stop without that node. That is most of the cost of a second replica, which would also keep the put.
