@@ -201,7 +201,7 @@ Someone who wrote none of them read every change to an existing test, up to eae9
 
 `ExactnessTest.anOldWorkflowKeepsTheLocaleOfTheFormattersConstants` demanded the machine's locale for the second edition, which [was the bug](bugs/20-resumed-programs-differ.md). It now demands that for the first edition, and the root locale for the second.
 `MigratedCallsTest.aTimeoutThatOnlyARewindHasChangedIsNoDifference` demanded that a call time out after its first hour, though a rewind had given it two. That was [bug 105](bugs/105-call-keeps-its-first-timeout.md).
-It now demands that the call is open just before the two hours, and has timed out just after. The migration must still be accepted. It has had no second reader yet.
+It now demands that the call is open just before the two hours, and has timed out just after. The migration must still be accepted. A second reader found it **right, and as strict**, by reading: only a stop for a failed disk writes that line, and an older one does not count.
 
 `KnownSandboxBugsTest` demanded that one request to a sandbox is never stopped early. The fix of [bug 131](bugs/131-stopped-early-at-a-line.md) keeps that stop, and adds a second try.
 The test gave way to `TornViewTest.aWorkflowHasItsWholeTimeWhereAnotherHasRunAway`, which demands that the whole workflow commits, with the same 2 s at the same kind of line. It has had no second reader yet.

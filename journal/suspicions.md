@@ -29,6 +29,14 @@ The outside review of ed741bd2 ended with suspicions that it had not proved. Thi
 
 - **With over 64 reads in a row, a rewind lets a loser go before the winner has reached its call.** True, and fixed with [bug 9](bugs/09-rewind-flips-a-race.md).
 
+## Triggers and splits
+
+A tester of the core suspected these from reading. None was reproduced.
+
+- **An empty first page was taken to mean that a trigger lists no runs,** which would let an outcome be purged too early. A slow read can end so. It now counts as unknown (`ListedRunsTest`).
+- **A leader with a view from an earlier resharding could name a group that it does not know.** Dismissed by reading: `LeaderCache` checks the number.
+- **After a consumer's channel is changed, an equal tuple could inherit the failures of another,** since `TupleSource.digest` leaves the channel out. This was not examined.
+
 ## Areas that had hardly been examined
 
 A further reviewer, who wrote none of the code, spent under an hour on these. That found two bugs besides 95, and is no proof that there are no others.

@@ -3,7 +3,6 @@ package dev.fermata.core.trigger;
 import dev.fermata.core.home.leader.TriggerRuns;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
-import dev.fermata.core.schema.Row;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashSet;
@@ -36,11 +35,16 @@ public final class ListedRuns implements TriggerRuns {
         outcome ->
             then.accept(
                 outcome instanceof Outcome.Done<Snapshots.Reading>(var page)
-                    ? idsIn(page.results().getFirst())
+                    ? idsIn(page)
                     : Optional.empty()));
   }
 
-  private static Optional<Set<String>> idsIn(List<Row> rows) {
+  /** A slow read may end its page before it has come to the trigger's state. */
+  static Optional<Set<String>> idsIn(Snapshots.Reading page) {
+    var rows = page.results().getFirst();
+    if (rows.isEmpty() && page.next() != null) {
+      return Optional.empty();
+    }
     var ids = new HashSet<String>();
     try {
       rows.forEach(row -> TriggerState.parse(row.getTuple()).runs.forEach(it -> ids.add(it.id())));
