@@ -46,6 +46,16 @@ And `ed741bd2` and `830449f0`, which has the fixes of a second group of testers:
 | Written to disk, in kB | 19.8 (19.4 to 20.2) | 27.1 (26.7 to 27.3) | 37% more |
 | Sent between nodes, in kB | 29.8 (29.7 to 29.8) | 35.3 (35.2 to 35.4) | 19% more |
 
+And `ed741bd2` and `9fa85229`, which also retires each connection to a service after 900 calls:
+
+| For each purchase: median, and range | `ed741bd2` | `9fa85229` | Change |
+| --- | --- | --- | --- |
+| CPU, in ms | 3.30 (3.19 to 3.49) | 3.47 (3.41 to 3.48) | 5% more. The 3.49 is from a run in which the host made the machine wait |
+| From the last answer to the ack, p50 in ms | 10.7 (8.5 to 13.6) | 12.1 (11.0 to 12.1) | Within the earlier range, which that run widens |
+| The same, p99 | 19.6 (15.7 to 50.4) | 21.8 (21.6 to 24.4) | Within the earlier range |
+| Written to disk, in kB | 20.1 (18.5 to 20.7) | 27.9 (27.2 to 28.4) | 39% more |
+| Sent between nodes, in kB | 29.7 (29.7 to 29.7) | 35.1 (35.1 to 35.1) | 18% more |
+
 A tester's load on one hot counter and one queue was about 30% slower with [matches that wait for holds](bugs/109-rewound-just-after-an-ack.md), in one run each.
 
 No run refused a purchase or broke a promise. Which fix costs what was not measured. The notes that [rewinds](bugs/01-rewind-repeats-a-call.md) now store
