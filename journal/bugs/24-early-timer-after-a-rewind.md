@@ -69,12 +69,14 @@ The tester's case of a timer that expires after the rewind still fails, since it
 - The only supplier had answered late, and a rewind replaced it with a quick one. The old call had outlasted the timeout, so the new one got no time, though no branch would ask for the old one.
 - A slow call in a branch that touches no channel was taken for a rival. So a sleep after a new call took no time, and a timeout ended before its call was sent.
 
-Both are repaired for the cases that were shown, without a guess about what a branch will do:
+A repair was tried for each, and one of the two holds:
 
-- **A call whose branch is gone does not count**, if every branch but the timer's own and its parents is new and waits for a call. A new branch might still ask for the old call. So that is noted as a loser of the timer, and its answer waits as a cancelled call's does.
+- **Undone: a call whose branch is gone does not count.** A tester of that fix showed three programs that then refunded and shipped. A new branch asked for the old answer again, which was held back for the first timer only, and beat a later one. An early timeout is the lesser harm. `LatecomersTest.aLateApprovalIsStillTooLate` guards against that fix, and `KnownRaceBugsTest` shows the bug.
 - **A call does not count if nobody heeded its answer** in the old run (`Bystanders`): its branch did nothing but return, and was never joined. A join that was cancelled counts as a join, and a `cancel()` as doing something.
 
-`LatecomersTest` fails without them. It also has five guards, in which the late call is a rival after all. The cost is up to two more notes for a branch whose call was open when a timer ended, under format 8.
+The same tester flipped a race with the second, through a branch that waited for an old call and then for a shared tuple. Such a branch now keeps the timer expired.
+
+`LatecomersTest` fails without it. It also has five guards, in which the late call is a rival after all. The cost is up to two more notes for a branch whose call was open when a timer ended, under format 8.
 
 ## What is left
 

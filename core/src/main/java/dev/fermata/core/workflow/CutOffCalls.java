@@ -39,8 +39,7 @@ import org.jspecify.annotations.Nullable;
  *       also starts again if it would leave a new branch no time, or if it was for another item of
  *       a loop.
  *   <li>A timer that had beaten a call which nobody cancelled does not start again if that call
- *       would then overtake it. {@link Bystanders} cannot, nor can the call of a branch that is
- *       gone.
+ *       would then overtake it. {@link Bystanders} cannot.
  *   <li>A sleep that was for other {@link LoopItems} starts again, unless it may be in a race.
  *   <li>A call that had lost a race waits while one of the {@link Winners} is on its way.
  * </ul>
@@ -268,23 +267,6 @@ final class CutOffCalls {
         && bystanders.isUnheeded(call);
   }
 
-  /** Whether this run has neither made the call, nor started the branch that had made it. */
-  private boolean isDropped(CallNote call) {
-    return call.getProgram() == 0
-        && call.getPath() != 0
-        && !names.isUsed(call.getCall())
-        && !names.hasStarted(call.getPath())
-        && notes.match(Keys.number(call.getCall())) == null;
-  }
-
-  /** Should a new branch ask for a dropped call after all, its answer still follows the timer. */
-  private void countAsLosers(List<CallNote> dropped, ByteString timer) {
-    for (var call : dropped) {
-      var note = MatchNote.newBuilder().setMatch(Keys.number(call.getCall())).setCancelled(true);
-      notes.add(note.setAfter(timer).build());
-    }
-  }
-
   private boolean lostTo(ByteString call, ByteString timer) {
     var earlier = notes.match(Keys.number(call));
     return earlier != null && earlier.getCancelled() && earlier.getAfter().equals(timer);
@@ -326,15 +308,18 @@ final class CutOffCalls {
     if (!isHeard || !anyWithin(root, isOldRival)) {
       return false;
     }
-    // Nothing says whether a match has outlasted the timer too.
+    // Nothing says whether a match has outlasted the timer too, also one that follows an old call.
+    Predicate<Branch> matches =
+        it -> it.waitingFor instanceof Wait.Matching match && match.involvesSpace();
     boolean mayMatch =
-        anyWithin(
-            root,
-            it ->
-                it != timer.branch()
-                    && it.waitingFor instanceof Wait.Matching match
-                    && match.involvesSpace());
+        anyWithin(root, it -> it != timer.branch() && matches.test(it))
+            || anyWithin(root, isOldRival.and(this::goesOnAfterItsCall));
     return outlasting(key).stream().anyMatch(it -> mayMatch || !isOfABystander(it, timer.branch()));
+  }
+
+  private boolean goesOnAfterItsCall(Branch branch) {
+    var key = Objects.requireNonNull(awaitedBy(branch)).getCall();
+    return !bystanders.isUnheeded(Objects.requireNonNull(notes.call(key)));
   }
 
   private boolean hasExpired(ByteString timer) {
@@ -374,7 +359,6 @@ final class CutOffCalls {
       if (offer != null && offer.answeredAs() <= calls.answeredAs(key)) {
         return accept(offer);
       } else if (intent.getKind() == Intent.Kind.TIMER && leavesNoTime(branch, wait, key)) {
-        countAsLosers(outlasting(key), key);
         retire(key);
         branch.replacedTimers =
             Stream.concat(branch.replacedTimers.stream(), Stream.of(key)).toList();
@@ -464,15 +448,9 @@ final class CutOffCalls {
     while (root.parent != null) {
       root = root.parent;
     }
-    if (!anyWithin(top, it -> it != branch && isNewAndCalling(it))
-        || anyWithin(root, it -> it != branch && mayOvertake(it, timer))) {
-      return false;
-    }
-    // An old branch that waits for a new one may yet start the branch of a late call.
-    var late = outlasting(timer);
-    return late.isEmpty()
-        || (late.stream().allMatch(this::isDropped)
-            && !anyWithin(root, it -> !branch.isWithin(it.number()) && !isNewAndCalling(it)));
+    return anyWithin(top, it -> it != branch && isNewAndCalling(it))
+        && !anyWithin(root, it -> it != branch && mayOvertake(it, timer))
+        && outlasting(timer).isEmpty();
   }
 
   private static boolean anyWithin(Branch top, Predicate<Branch> test) {

@@ -228,11 +228,6 @@ final class Names {
     return branch == null || branch.outcome != null ? null : branch;
   }
 
-  /** Whether this run has started a branch with this path from an earlier run. */
-  boolean hasStarted(long path) {
-    return used.contains(path);
-  }
-
   boolean hasFailed(long path) {
     var branch = byPath.get(path);
     return branch != null && branch.outcome instanceof Reply.Failure;

@@ -13,6 +13,7 @@ final class Latecomers {
   record Ask(String text) {}
 
   static final Channel<Ask> LINE = Channels.named("line", Ask.class).at("");
+  static final Channel<Ask> APPROVALS = Channels.named("approvals", Ask.class).at("");
   static final Operation<Ask, Ask> SLOW = Operation.of("shop", "approve", Ask.class).keyed();
   static final Operation<Ask, Ask> CHECK = Operation.of("clerk", "check", Ask.class);
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
@@ -24,7 +25,7 @@ final class Latecomers {
 
   private Latecomers() {}
 
-  /** The line "quick" needs only a check. Any other needs the approval, and "both" a check too. */
+  /** Every line needs the approval, and a new one a check first. */
   @Workflow
   static void asksForItsLine(Flow flow, Ask way) {
     var verdict = flow.privateChannel(Ask.class);
@@ -35,11 +36,51 @@ final class Latecomers {
               if (!line.text().equals("old")) {
                 branch.call(CHECK, line);
               }
-              if (!line.text().equals("quick")) {
-                branch.call(SLOW, way);
-              }
+              branch.call(SLOW, way);
               branch.put(verdict, SHIP);
               return true;
+            });
+    flow.call(PAY, flow.take(verdict, HOUR).orElse(REFUND));
+    flow.call(GATE, way);
+  }
+
+  /** Waits for its line's approval, reminds, and waits again. Who gets the one token decides. */
+  @Workflow
+  static void remindsOnce(Flow flow, Ask way) {
+    var token = flow.privateChannel(Ask.class);
+    flow.put(token, way);
+    var _ =
+        flow.forkEach(
+            List.of(flow.read(LINE)),
+            (branch, line) -> {
+              branch.call(CHECK, line);
+              branch.call(SLOW, way);
+              if (branch.tryTake(token).isPresent()) {
+branch.call(PAY, SHIP);
+}
+              return true;
+            });
+    flow.sleep(HOUR.dividedBy(2));
+    flow.call(CHECK, new Ask("remind"));
+    flow.sleep(HOUR.dividedBy(2));
+    if (flow.tryTake(token).isPresent()) {
+      flow.call(PAY, REFUND);
+    }
+    flow.call(GATE, way);
+  }
+
+  /** The approval is a shared tuple, for which a branch waits after a call. An audit runs beside. */
+  @Workflow
+  static void watchesAfterACall(Flow flow, Ask way) {
+    flow.call(CHECK, flow.read(LINE));
+    var verdict = flow.privateChannel(Ask.class);
+    var _ = flow.spawn(branch -> branch.call(SLOW, way));
+    var _ =
+        flow.spawn(
+            branch -> {
+              branch.call(CHECK, new Ask("please approve"));
+              branch.take(APPROVALS);
+              branch.put(verdict, SHIP);
             });
     flow.call(PAY, flow.take(verdict, HOUR).orElse(REFUND));
     flow.call(GATE, way);

@@ -39,11 +39,12 @@ class LatecomersTest {
     cluster.stub(Latecomers.CHECK, Ask.class).answer(ask -> ask);
   }
 
-  @Test
-  void aNewBranchGetsItsTimeThoughTheOneThatItReplacesWasLate() {
-    rewound("asksForItsLine", "", "quick").committed();
+  @ParameterizedTest
+  @ValueSource(strings = {"remindsOnce", "watchesAfterACall"})
+  void aLateApprovalIsStillTooLate(String type) {
+    rewound(type, "", "new").committed();
 
-    assertThat(bank.requests()).endsWith(new Ask("ship"));
+    assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }
 
   @Test
@@ -86,6 +87,7 @@ class LatecomersTest {
     }
     skip(HOUR.plus(MINUTE));
     late.answer(late.request());
+    cluster.put(Latecomers.APPROVALS, OLD);
     skip(MINUTE);
     cluster.take(LINE, OLD, 1);
     cluster.put(LINE, new Ask(line));

@@ -47,6 +47,16 @@ class KnownRaceBugsTest {
 
   @Test
   @KnownBug(number = 24, failsWith = "the last verdict")
+  void aNewBranchGetsItsTimeThoughTheOneThatItReplacesWasLate() {
+    var run = start("askForItsLine", "");
+    shop.next().answer(SHIP);
+    replaceTheLine(run);
+
+    assertThat(buyer.requests()).as("the last verdict").endsWith(SHIP);
+  }
+
+  @Test
+  @KnownBug(number = 24, failsWith = "the last verdict")
   void aNewBranchGetsItsTimeWhileAnOlderOneWaits() {
     var run = start("askBesideAnAudit", "");
     replaceTheLine(run);

@@ -77,6 +77,21 @@ final class Races {
     flow.call(SIGN, way);
   }
 
+  /** The old line's branch is slow, and that of the new line is quick. */
+  @Workflow
+  static void askForItsLine(Flow flow, Text way) {
+    var verdict = flow.privateChannel(Text.class);
+    var _ =
+        flow.forkEach(
+            List.of(flow.read(LINE)),
+            (branch, line) -> {
+              branch.put(verdict, branch.call(line.text().equals("new") ? CHECK : SLOW, SHIP));
+              return true;
+            });
+    flow.call(TELL, flow.take(verdict, HOUR).orElse(REFUND));
+    flow.call(SIGN, way);
+  }
+
   /** Only a new line has a branch. An audit runs beside. */
   @Workflow
   static void askBesideAnAudit(Flow flow, Text way) {
