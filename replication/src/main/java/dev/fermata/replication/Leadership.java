@@ -317,7 +317,10 @@ final class Leadership {
     return guard.toldToTakeOverIn == term - 1;
   }
 
-  boolean areVotersProvenExcept(List<String> excused) {
+  /** Where a silent voter will be dropped, that is awaited: only then can the others reboot. */
+  boolean areVotersProvenExcept(List<String> lost) {
+    boolean drops = engine.voters().size() == 3 && host.settings.trustDiskAfterMillis() == 0;
+    List<String> excused = drops ? List.of() : lost;
     return engine.voters().stream()
         .allMatch(
             name -> name.equals(host.self) || excused.contains(name) || follower(name).proven);

@@ -180,6 +180,23 @@ class SplitTest {
     splitWithoutAndTakeBack(nodes.subList(0, 1), 2);
   }
 
+  /** A group of three gets keys only once it has dropped the dead voter, as the others have. */
+  @Test
+  void aShardThatBeganWithoutANodeSurvivesAPowerCutOfAnother() {
+    begin(Fleet.founded(1, 3, 1, 3), 100);
+    var nodes = followers(2);
+    fleet.cutOff.add(nodes.getFirst());
+    reshard(2);
+    fleet.kill(nodes.getFirst());
+    fleet.awaitThat("the shard serves", () -> Groups.shardCount(fleet.view()) == 2);
+    fleet.scheduler.runFor(5_000);
+    fleet.kill(nodes.getLast());
+    fleet.machines.get(nodes.getLast()).disk.cutPower();
+    fleet.start(nodes.getLast());
+    fleet.scheduler.runFor(2_000);
+    finish(2);
+  }
+
   /** The node hears that the group runs while its blank replica is still on the way to its disk. */
   @Test
   void aNodeThatWasThoughtLostOpensItsReplicaOnlyOnceThatIsCreated() {
