@@ -101,3 +101,8 @@ Only for this, and for a wait for a cancelled call, it replays the old program a
 New fields under format 8. A long workflow stores its notes once more for each migration. One with cut-off calls that follow draws is
 replayed once more, and `--allow-repeats` now replays rewound journals too. A fix that changes a cancelled call is refused even if that was never sent.
 A migration that changes a call's terms wakes the workflow.
+
+## Review
+
+A tester of these fixes found that a workflow which a bug had paused could not be migrated once a branch's call had timed out during the pause: the old code never gets that far, so the failure counted as new.
+Failed branches no longer count for a workflow that is paused as `failed`, which pauses again if such a failure is joined. Nor do failed calls count for one that has stopped in another way (`LateFailuresTest`).

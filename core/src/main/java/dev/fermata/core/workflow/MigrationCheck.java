@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.api.CallFailed;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * it replays. The verdict has those of the parts that no worker will replay.
  */
 public final class MigrationCheck {
+  /** The trouble of an old program that cannot run on. */
+  private static final String STOPPED = "stopped";
+
   private final Program program;
   private final MigrationQuestion question;
   private final Set<ByteString> derivedKeys = new HashSet<>();
@@ -135,7 +139,9 @@ public final class MigrationCheck {
         pause = execution.run(question.getWallMillis());
       }
     }
+    boolean hasStopped = question.getPausedAs().equals("runaway") || pause instanceof Pause.Aborted;
     return MigrationVerdict.newBuilder()
+        .addAllTroubles(hasStopped ? List.of(STOPPED) : List.of())
         .addAllTroubles(revivedCalls(execution, question.getHistory(), pause).keySet())
         .addAllTroubles(execution.failures().keySet())
         .build();
@@ -244,6 +250,7 @@ public final class MigrationCheck {
     } else {
       var failures = execution.failures();
       question.getOldTroublesList().forEach(failures::remove);
+      failures.values().removeIf(this::mayBeUnseenByTheOldCode);
       if (!failures.isEmpty()) {
         var first = failures.firstEntry();
         return troubled(
@@ -317,6 +324,17 @@ public final class MigrationCheck {
           .forEach(call -> revived.put("awaited " + hexKey(call), call));
     }
     return revived;
+  }
+
+  /**
+   * Code that has stopped sees no later answer, such as a timeout during its pause. To refuse its
+   * fix for one would leave no way out, and a workflow that pauses on failures can be fixed again.
+   */
+  private boolean mayBeUnseenByTheOldCode(Reply.Failure failure) {
+    return question.getPausedAs().equals(Stop.FAILED)
+        || (failure.exception() instanceof CallFailed failed
+            && failed.kind() != CallFailed.Kind.UNREADABLE
+            && question.getOldTroublesList().contains(STOPPED));
   }
 
   private static String hexKey(Intent call) {

@@ -1,0 +1,24 @@
+package dev.fermata.testkit.repair;
+
+import dev.fermata.testkit.TestCluster;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Calls time out while a workflow is paused by its bug. The old code never sees that. */
+class LateFailuresTest {
+  @Test
+  void aBranchThatFailsDuringThePauseDoesNotStopTheFix() {
+    var cluster = TestCluster.of(BrokenQuotes.class);
+    var _ = cluster.stub(Quotes.QUOTE, Quotes.Ask.class);
+    var run = cluster.start("quote", new Quotes.Ask("bolts"));
+    cluster.skip(Duration.ofHours(2));
+    assertThat(run.status().getPaused().getReason()).isEqualTo("failed");
+
+    cluster.redeploy(MendedQuotes.class);
+    run.migrate();
+
+    assertThat(run.result(String.class)).isEqualTo("no quote");
+  }
+}
