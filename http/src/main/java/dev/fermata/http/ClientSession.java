@@ -107,6 +107,11 @@ public final class ClientSession extends Http2FrameAdapter {
     return cutOffAfter;
   }
 
+  /** Must be called a few times a second, or a body may wait for ever for a wider window. */
+  public void sendOverdueSlivers() {
+    flowController.sendOverdueSlivers();
+  }
+
   /** Sends a ping, which a live server answers even when its responses are slow. */
   public void ping() {
     frames.ping();

@@ -1,5 +1,8 @@
 package dev.fermata.http;
 
+import java.util.Set;
+import java.util.List;
+import java.util.LinkedHashSet;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2Error.FLOW_CONTROL_ERROR;
 import static io.netty.handler.codec.http2.Http2Exception.connectionError;
@@ -15,8 +18,13 @@ import java.util.function.Consumer;
 /**
  * HTTP/2 flow control: sends bodies as the windows and socket allow, the oldest first. A server may
  * read only its oldest requests, so parts of later ones must not use up the window that those need.
+ *
+ * <p>A body waits while a window allows only a <i>sliver</i> of it, since Tomcat takes many small
+ * frames for an attack, and ends the connection.
  */
 final class FlowController {
+  private static final int SLIVER_BYTES = 4_096;
+
   private final WriteBuffer writeBuffer;
   private final FrameWriter frames;
   private final Consumer<Stream> sentAll;
@@ -24,6 +32,12 @@ final class FlowController {
   /** The streams with an open window that wait for the connection's window or for the socket. */
   private final SequencedSet<Stream> waiting =
       new TreeSet<>(Comparator.comparingInt(stream -> stream.id));
+
+  /** The streams whose own window is open by only a sliver. */
+  private final Set<Stream> narrow = new LinkedHashSet<>();
+
+  /** The streams that had only a sliver at the last look, and have sent nothing since. */
+  private final Set<Stream> overdue = new LinkedHashSet<>();
 
   private long window = DEFAULT_WINDOW_SIZE;
   private int initialWindow = DEFAULT_WINDOW_SIZE;
@@ -36,7 +50,7 @@ final class FlowController {
 
   void send(Stream stream, ByteString body) {
     stream.unsent = body;
-    if (waiting.isEmpty() && isClear()) {
+    if (waiting.isEmpty() && isClear() && !hasOnlyASliver(stream)) {
       sendFrame(stream);
     }
     enqueue(stream);
@@ -46,6 +60,8 @@ final class FlowController {
   void drop(Stream stream) {
     stream.unsent = ByteString.EMPTY;
     waiting.remove(stream);
+    narrow.remove(stream);
+    overdue.remove(stream);
   }
 
   void widen(int bytes) throws Http2Exception {
@@ -76,10 +92,35 @@ final class FlowController {
 
   void resume() {
     while (!waiting.isEmpty() && isClear()) {
-      var stream = waiting.removeFirst();
-      sendFrame(stream);
-      enqueue(stream);
+      var stream = waiting.getFirst();
+      if (!hasOnlyASliver(stream)) {
+        sendFrame(waiting.removeFirst());
+        enqueue(stream);
+      } else if (windowOf(stream) < window) {
+        narrow.add(waiting.removeFirst());
+      } else {
+        return;
+      }
     }
+  }
+
+  /** Uses the slivers that have lasted since the last call, as no more window may come before. */
+  void sendOverdueSlivers() {
+    for (var stream : List.copyOf(overdue)) {
+      if (isClear() && hasOnlyASliver(stream)) {
+        sendFrame(stream);
+      }
+    }
+    overdue.clear();
+    overdue.addAll(narrow);
+    if (!waiting.isEmpty() && hasOnlyASliver(waiting.getFirst())) {
+      overdue.add(waiting.getFirst());
+    }
+  }
+
+  private boolean hasOnlyASliver(Stream stream) {
+    int least = Math.min(stream.unsent.size(), Math.min(SLIVER_BYTES, initialWindow / 2));
+    return Math.min(window, windowOf(stream)) < least;
   }
 
   private boolean isClear() {
@@ -92,6 +133,7 @@ final class FlowController {
 
   private void enqueue(Stream stream) {
     if (!stream.unsent.isEmpty() && windowOf(stream) > 0) {
+      narrow.remove(stream);
       waiting.add(stream);
     }
   }
@@ -103,6 +145,7 @@ final class FlowController {
     if (length == 0) {
       return;
     }
+    overdue.remove(stream);
     window -= length;
     stream.credit -= length;
     boolean last = length == body.size();

@@ -112,6 +112,7 @@ final class Http2Connection extends ServiceConnection {
   @Override
   void expire(long nowMillis) {
     checkLiveness();
+    session.sendOverdueSlivers();
     for (var stream : session.streams()) {
       if (stream instanceof Call call && call.pendingCall.expire(nowMillis)) {
         silent |= call.answersBefore == answers;
