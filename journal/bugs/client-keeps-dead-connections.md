@@ -19,3 +19,7 @@ When a request times out and its node has sent nothing for 5 s, that node is rea
 ## Cost
 
 A node that stays silent costs a new JDK client at most every 5 s. Each has a thread until it is collected.
+
+## Review
+
+A tester of this fix froze all nodes for five minutes, and found 53 of the JDK's clients alive. One that no node uses is now shut down, from Java 21 on, and the 5 s double up to 80 s while a node stays silent (`TransportTest.aNodeThatStaysSilentCostsOnlyAFewClients`). So a link that dies again unheard is left later.

@@ -1,5 +1,6 @@
 package dev.fermata.client;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
@@ -34,20 +35,32 @@ final class Transport implements AutoCloseable {
   /** Bounds the addresses that come and go over the years. */
   private static final int MAX_LINKS = 8_192;
 
-  /** The HTTP client through which a node is reached, and when that node last sent anything. */
-  private record Link(HttpClient http, AtomicLong heardAtNanos) {
-    Link(HttpClient http) {
-      this(http, new AtomicLong(System.nanoTime()));
+  private static final int MAX_DOUBLINGS = 4;
+
+  /**
+   * The HTTP client through which a node is reached, and when that node last sent anything.
+   *
+   * @param renewals how many new clients it has had since then
+   */
+  private record Link(HttpClient http, AtomicLong heardAtNanos, AtomicInteger renewals) {
+    Link(HttpClient http, int renewals) {
+      this(http, new AtomicLong(System.nanoTime()), new AtomicInteger(renewals));
     }
   }
 
   private final Credentials credentials;
+  private final Duration untilReconnecting;
   private final HttpClient.Builder builder;
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private volatile HttpClient newest;
   private boolean closed;
 
   Transport(Credentials credentials, boolean tls) {
+    this(credentials, tls, UNTIL_RECONNECTING);
+  }
+
+  Transport(Credentials credentials, boolean tls, Duration untilReconnecting) {
+    this.untilReconnecting = untilReconnecting;
     this.credentials = credentials;
     this.builder = HttpClient.newBuilder().connectTimeout(tls ? TO_CONNECT_WITH_TLS : TO_CONNECT);
     if (tls && credentials.authority() != null) {
@@ -92,7 +105,7 @@ final class Transport implements AutoCloseable {
     if (links.size() >= MAX_LINKS) {
       links.clear();
     }
-    return links.computeIfAbsent(url, any -> new Link(newest));
+    return links.computeIfAbsent(url, any -> new Link(newest, 0));
   }
 
   /** The JDK's timer may be a little early, and a stalled response is cancelled. */
@@ -104,15 +117,19 @@ final class Transport implements AutoCloseable {
 
   /**
    * The JDK keeps an HTTP/2 connection whose requests time out, and cannot be told to close it. So
-   * the node is reached through a client that has none to it. The old one ends when it is garbage.
+   * the node is reached through a client that has none to it. The old one ends with its last request.
    */
   private synchronized void reconnectIfSilent(String url, Link link) {
+    int renewals = link.renewals.get();
     long silentNanos = System.nanoTime() - link.heardAtNanos.get();
-    if (!closed && link.equals(links.get(url)) && silentNanos >= UNTIL_RECONNECTING.toNanos()) {
+    if (!closed && link.equals(links.get(url)) && silentNanos >= untilReconnecting.toNanos() << renewals) {
       if (link.http.equals(newest)) {
         newest = builder.build();
       }
-      links.put(url, new Link(newest));
+      links.put(url, new Link(newest, Math.min(renewals + 1, MAX_DOUBLINGS)));
+      if (links.values().stream().noneMatch(other -> other.http.equals(link.http))) {
+        shutDown(link.http, "shutdown");
+      }
     }
   }
 
@@ -122,6 +139,7 @@ final class Transport implements AutoCloseable {
         () -> {
           heardAtNanos.set(System.nanoTime());
           link.heardAtNanos.set(System.nanoTime());
+          link.renewals.set(0);
         };
     heard.run();
     return BodySubscribers.mapping(
@@ -164,15 +182,15 @@ final class Transport implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    shutDown(newest);
-    links.values().stream().map(Link::http).distinct().forEach(Transport::shutDown);
+    shutDown(newest, "shutdownNow");
+    links.values().stream().map(Link::http).distinct().forEach(it -> shutDown(it, "shutdownNow"));
   }
 
   /** Before Java 21 an HTTP client cannot be closed, and ends when it is garbage. */
-  private static void shutDown(HttpClient http) {
+  private static void shutDown(HttpClient http, String method) {
     if (Runtime.version().feature() >= 21) {
       try {
-        HttpClient.class.getMethod("shutdownNow").invoke(http);
+        HttpClient.class.getMethod(method).invoke(http);
       } catch (ReflectiveOperationException e) {
         throw new LinkageError("cannot close the HTTP client", e);
       }

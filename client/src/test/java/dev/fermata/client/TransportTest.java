@@ -66,6 +66,29 @@ class TransportTest {
     }
   }
 
+  @Test
+  void aNodeThatStaysSilentCostsOnlyAFewClients() throws IOException {
+    try (var silent = new ServerSocket(0, 200, InetAddress.getByName("127.0.0.1"));
+        var transport = new Transport(Credentials.NONE, false, Duration.ofMillis(50))) {
+      var url = "http://127.0.0.1:" + silent.getLocalPort();
+      long before = lastClientNumber();
+      for (int i = 0; i < 40; i++) {
+        transport.send(url, Request.get("/", Duration.ofMillis(100))).handle((a, b) -> 0).join();
+      }
+      assertThat(lastClientNumber() - before).isLessThan(20);
+    }
+  }
+
+  /** The JDK numbers its clients, and names a thread of each after that. */
+  private static long lastClientNumber() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .map(Thread::getName)
+        .filter(name -> name.matches("HttpClient-[0-9]+-SelectorManager"))
+        .mapToLong(name -> Long.parseLong(name.replaceAll("\\D", "")))
+        .max()
+        .orElseThrow();
+  }
+
   private static void answerOnceOnEachConnection(ServerSocket server, List<Socket> sockets) {
     var upgrade = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n\r\n";
     var settingsAndOk = HexFormat.of().parseHex("000000040000000000" + "00000101050000000188");
