@@ -19,3 +19,7 @@ The index is created only if it is missing. Whenever a mirror connects, which it
 ## Cost
 
 Two live mirrors of one channel can end each other's slow load of a snapshot a few times, until their patience has doubled enough.
+
+## Review
+
+A tester of this fix found that no table was made if the index existed in any visible schema. The mirror now looks for all three in its own (`PostgresMirrorIT.aTableThatWasDroppedIsMadeAgain`).

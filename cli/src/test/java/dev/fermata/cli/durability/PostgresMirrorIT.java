@@ -177,6 +177,21 @@ class PostgresMirrorIT {
     }
   }
 
+  @Test
+  void aTableThatWasDroppedIsMadeAgain() throws IOException, SQLException {
+    try (var postgres = new Postgres(database);
+        var connection = DriverManager.getConnection(postgres.url());
+        var statement = connection.createStatement()) {
+      startMirrors(postgres, List.of("http://127.0.0.1:1"));
+      awaitRowForEachChannel(postgres, "SELECT channel FROM fermata_positions");
+      killMirrors();
+      statement.execute("DROP TABLE fermata_positions");
+
+      startMirrors(postgres, List.of("http://127.0.0.1:1"));
+      awaitRowForEachChannel(postgres, "SELECT channel FROM fermata_positions");
+    }
+  }
+
   private static void awaitRowForEachChannel(Postgres postgres, String sql) {
     Await.require(
         "the rows of " + sql,

@@ -35,6 +35,14 @@ final class MirrorTable {
         ON fermata_tuples (channel, key, jsonb_hash(tuple))
       """;
 
+  private static final String ALL_EXIST =
+      """
+      SELECT FROM pg_class JOIN pg_namespace AS n ON n.oid = relnamespace
+      WHERE nspname = current_schema()
+        AND relname IN ('fermata_positions', 'fermata_tuples', 'fermata_tuples_by_key')
+      HAVING count(*) = 3
+      """;
+
   /**
    * A mirror that is frozen, or has lost its power, keeps its transaction's locks. Its connection
    * is known by its name, and ending that only rolls the transaction back.
@@ -74,7 +82,7 @@ final class MirrorTable {
     table.finds("SELECT set_config('application_name', 'mirror ' || md5(?), false)", channel);
     table.finds(END_SILENT_MIRRORS, silence.toString());
     // Creating the index waits for every channel's writers, even if it exists.
-    if (!table.finds("SELECT WHERE to_regclass('fermata_tuples_by_key') IS NOT NULL")) {
+    if (!table.finds(ALL_EXIST)) {
       try (var create = connection.createStatement()) {
         create.execute(CREATE);
       }
