@@ -24,3 +24,7 @@ A tester of the operator's tools found both.
 ## Cost
 
 `discard ID` inspects the workflow first. A script that relied on either needs a change.
+
+## Review
+
+A tester of this fix found that `discard` and `resend` still took an empty `--key` or `--service` for none. They now refuse both.

@@ -27,3 +27,7 @@ A tester of the clients and connectors found all three.
 ## Cost
 
 A text reply that is itself a quoted string must not be sent as `application/json`, or it loses its quotes.
+
+## Review
+
+A tester of this fix found the second fault in posted replies too, and the third if the type named a charset. A compressed reply is now refused, and the charset is obeyed. The same test covers both.

@@ -1,6 +1,5 @@
 package dev.fermata.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -117,12 +117,15 @@ final class Transport implements AutoCloseable {
 
   /**
    * The JDK keeps an HTTP/2 connection whose requests time out, and cannot be told to close it. So
-   * the node is reached through a client that has none to it. The old one ends with its last request.
+   * the node is reached through a client that has none to it. The old one ends with its last
+   * request.
    */
   private synchronized void reconnectIfSilent(String url, Link link) {
     int renewals = link.renewals.get();
     long silentNanos = System.nanoTime() - link.heardAtNanos.get();
-    if (!closed && link.equals(links.get(url)) && silentNanos >= untilReconnecting.toNanos() << renewals) {
+    if (!closed
+        && link.equals(links.get(url))
+        && silentNanos >= untilReconnecting.toNanos() << renewals) {
       if (link.http.equals(newest)) {
         newest = builder.build();
       }

@@ -1,8 +1,5 @@
 package dev.fermata.http;
 
-import java.util.Set;
-import java.util.List;
-import java.util.LinkedHashSet;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2Error.FLOW_CONTROL_ERROR;
 import static io.netty.handler.codec.http2.Http2Exception.connectionError;
@@ -11,7 +8,10 @@ import static io.netty.handler.codec.http2.Http2Exception.streamError;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 

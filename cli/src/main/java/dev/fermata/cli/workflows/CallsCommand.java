@@ -128,6 +128,10 @@ public final class CallsCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "Give either ids, perhaps with --key, or --all, perhaps with --service.");
       }
+      if ("".equals(key) || "".equals(service)) {
+        throw new IllegalArgumentException(
+            "A filter is empty, and would match every call. Leave it out if that is meant.");
+      }
       try (var client = cluster.connect()) {
         for (var id : ids) {
           if (key == null) {

@@ -43,6 +43,8 @@ class ResolvingAllIT {
 
       var url = cluster.urls().getFirst();
       assertThat(fermata("discard", "fax", "--cluster", url).fails()).contains("--pending");
+      fermata("discard", "fax", "--key", "", "--cluster", url).fails();
+      fermata("discard", "--all", "--pending", "--service", "", "--cluster", url).fails();
       assertThat(client.calls("pending", null, "").path("calls")).hasSize(2);
       fermata("discard", "fax", "--pending", "--cluster", url).succeeds();
       assertThat(client.calls("pending", null, "").path("calls")).isEmpty();

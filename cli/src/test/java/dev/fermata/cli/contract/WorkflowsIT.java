@@ -125,7 +125,9 @@ class WorkflowsIT {
   void textThatIsSentAsAJsonStringIsUnwrapped() {
     var path = awaitingApproval("wrapped", purchase("wrapped")) + "?format=text";
     var wrapped = "'" + APPROVED.replace("'", "\\'") + "'";
-    http.send("POST", path, wrapped, "Content-Type", "application/json").join().is(200);
+    http.send("POST", path, "packed", "Content-Encoding", "gzip").join().isProblem(400);
+    var type = "application/json; charset=ISO-8859-1";
+    http.send("POST", path, wrapped, "Content-Type", type).join().is(200);
     assertThat(http.ending("wrapped").at("/result/approval").asText()).isEqualTo("boss");
   }
 

@@ -1,7 +1,7 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.api.CallFailed;
 import com.google.protobuf.ByteString;
+import dev.fermata.api.CallFailed;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.History;

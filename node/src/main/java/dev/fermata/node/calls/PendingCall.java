@@ -7,6 +7,7 @@ import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.service.Compression;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.Retries;
 import dev.fermata.node.loop.LaneLoop;
@@ -20,7 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a call, from when it is queued for a connection until its single result. */
@@ -45,10 +45,6 @@ final class PendingCall {
   /** Headers kept out of the journal: cookies are credentials, and the others are hop-by-hop. */
   private static final Set<String> UNRECORDED =
       Set.of("set-cookie", "connection", "keep-alive", "transfer-encoding");
-
-  /** No call asks for these codings, and none is unpacked. */
-  private static final Pattern COMPRESSION =
-      Pattern.compile("(?i)\\b(gzip|deflate|compress|br|zstd)\\b");
 
   final Post post;
   final boolean repeat;
@@ -218,7 +214,7 @@ final class PendingCall {
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
     for (var header : all) {
       if (AsciiString.contentEqualsIgnoreCase(header.getKey(), "content-encoding")
-          && COMPRESSION.matcher(header.getValue()).find()) {
+          && Compression.isNamedBy(header.getValue())) {
         return true;
       }
     }

@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.feed.ChangeFeed;
@@ -15,6 +16,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.service.Compression;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.trigger.Triggers;
@@ -23,6 +25,8 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -129,20 +133,30 @@ final class ClientRoutes {
       var _ = Json.parse(exchange.body());
     }
     var charset = isJson ? "" : DeclaredCharsets.of(exchange.header(HttpHeaderNames.CONTENT_TYPE));
-    var body = format != null && charset.isEmpty() ? textOf(exchange) : exchange.body();
-    clientService.reply(exchange.subject(), status, body, charset, withReceipt(exchange));
+    if (Compression.isNamedBy(exchange.header(HttpHeaderNames.CONTENT_ENCODING))) {
+      throw new IllegalArgumentException("A reply cannot be compressed.");
+    }
+    var text = format == null ? null : wrappedText(exchange, charset);
+    var body = text == null ? exchange.body() : ByteString.copyFromUtf8(text);
+    clientService.reply(
+        exchange.subject(), status, body, text == null ? charset : "", withReceipt(exchange));
   }
 
   /** A generated client sends every body as JSON, and so a text as a JSON string. */
-  private static ByteString textOf(Exchange exchange) {
+  private static @Nullable String wrappedText(Exchange exchange, String charset) {
     var type = String.valueOf(exchange.header(HttpHeaderNames.CONTENT_TYPE));
+    if (!type.matches("(?i)application/json\\s*(;.*)?")) {
+      return null;
+    }
     try {
-      return type.matches("(?i)application/json\\s*(;.*)?")
-              && Json.parse(exchange.body()) instanceof Json.Text(var text)
-          ? ByteString.copyFromUtf8(text)
-          : exchange.body();
-    } catch (Json.Malformed _) {
-      return exchange.body();
+      var body = exchange.body();
+      if (!charset.isEmpty()) {
+        var decoder = Charset.forName(charset, UTF_8).newDecoder();
+        body = ByteString.copyFromUtf8(decoder.decode(body.asReadOnlyByteBuffer()).toString());
+      }
+      return Json.parse(body) instanceof Json.Text(var text) ? text : null;
+    } catch (Json.Malformed | CharacterCodingException _) {
+      return null;
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.fermata.testkit.repair;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.fermata.testkit.TestCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Calls time out while a workflow is paused by its bug. The old code never sees that. */
 class LateFailuresTest {

@@ -56,8 +56,8 @@ final class Latecomers {
               branch.call(CHECK, line);
               branch.call(SLOW, way);
               if (branch.tryTake(token).isPresent()) {
-branch.call(PAY, SHIP);
-}
+                branch.call(PAY, SHIP);
+              }
               return true;
             });
     flow.sleep(HOUR.dividedBy(2));
@@ -69,7 +69,9 @@ branch.call(PAY, SHIP);
     flow.call(GATE, way);
   }
 
-  /** The approval is a shared tuple, for which a branch waits after a call. An audit runs beside. */
+  /**
+   * The approval is a shared tuple, for which a branch waits after a call. An audit runs beside.
+   */
   @Workflow
   static void watchesAfterACall(Flow flow, Ask way) {
     flow.call(CHECK, flow.read(LINE));
