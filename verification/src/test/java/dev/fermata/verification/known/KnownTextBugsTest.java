@@ -45,6 +45,22 @@ class KnownTextBugsTest {
   }
 
   @Test
+  @KnownBug(number = 22, failsWith = "the text of the part")
+  void soHasAPartOfSuchAView() throws Program.Refused {
+    var start =
+        Start.newBuilder()
+            .setType("part")
+            .setEncoding(Encoding.LATEST.number())
+            .setInput(ByteString.copyFromUtf8("{}"));
+    var program = Program.load(Program.pack(List.of(OwnText.class)));
+    var pause = Execution.resume(program, History.newBuilder().setStart(start).build()).run(0);
+
+    assertThat(((Pause.Returned) pause).ending().getResult().toStringUtf8())
+        .as("the text of the part")
+        .contains("a basket");
+  }
+
+  @Test
   void anOldWorkflowPrintsSuchAViewAsItDidBefore() throws Program.Refused {
     var start =
         Start.newBuilder()

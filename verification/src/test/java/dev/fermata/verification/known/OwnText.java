@@ -1,5 +1,6 @@
 package dev.fermata.verification.known;
 
+import java.util.List;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import java.util.AbstractList;
@@ -24,6 +25,11 @@ final class OwnText {
     public String toString() {
       return "a basket";
     }
+
+    @Override
+    public List<String> subList(int from, int to) {
+      return new Basket();
+    }
   }
 
   private OwnText() {}
@@ -31,5 +37,10 @@ final class OwnText {
   @Workflow
   static String view(Flow flow, Nothing nothing) {
     return Collections.synchronizedList(new Basket()).toString();
+  }
+
+  @Workflow
+  static String part(Flow flow, Nothing nothing) {
+    return Collections.synchronizedList(new Basket()).subList(0, 1).toString();
   }
 }
