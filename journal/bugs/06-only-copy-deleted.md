@@ -57,3 +57,8 @@ Tests: `CutManifestTest`, and in `DamagedFilesTest` a cut at every record, a hid
 
 It costs two more syncs for each flush of a state and each opening, and a second reading of each manifest at a start. Older builds ignore the file.
 The note protects a folder from its first start under this build on. It cannot if it is lost too, or could not be written, which is logged.
+
+## Review
+
+A tester of the fix for cut manifests moved the folder that was set aside back to its old name. It lacked the note, so the next start deleted its tables. The note is now kept with it (`CutManifestTest`).
+Kills, power cuts, full disks and a downgrade set no sound disk aside.

@@ -133,6 +133,7 @@ final class DatabaseRecovery {
         linkOrCopy(file, links.resolve(file.getFileName()));
       }
     }
+    ManifestLength.keep(folder, links);
     RecordFiles.sync(links, READ);
     LOG.warn(
         "The manifest of {} may have lost its end. Its files as they were are kept in {}",

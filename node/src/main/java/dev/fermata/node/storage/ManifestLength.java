@@ -80,7 +80,19 @@ final class ManifestLength {
         && Long.parseLong(note.getValue().substring(prefix.length())) > length;
   }
 
-  /** A folder that is set aside needs no note, and this one may be unreadable. */
+  /** Gives a copy of the folder the note too, so that it is still protected if it is moved back. */
+  static void keep(Path folder, Path copy) {
+    try {
+      if (Files.isRegularFile(folder.resolve(FILE))) {
+        Files.write(copy.resolve(FILE), Files.readAllBytes(folder.resolve(FILE)));
+        RecordFiles.sync(copy.resolve(FILE), WRITE);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot keep the length of the manifest of {}: {}", folder, e.toString());
+    }
+  }
+
+  /** The note may be unreadable, so it is not copied like the other files. */
   static boolean isItsFile(Path file) {
     return String.valueOf(file.getFileName()).startsWith(FILE);
   }
