@@ -105,4 +105,7 @@ A migration that changes a call's terms wakes the workflow.
 ## Review
 
 A tester of these fixes found that a workflow which a bug had paused could not be migrated once a branch's call had timed out during the pause: the old code never gets that far, so the failure counted as new.
-Failed branches no longer count for a workflow that is paused as `failed`, which pauses again if such a failure is joined. Nor do failed calls count for one that has stopped in another way (`LateFailuresTest`).
+Failed branches no longer count for a workflow that is paused as `failed`, if the new code pauses on failures too. A further tester showed the need for that condition. Nor do failed calls count for one that has stopped in another way (`LateFailuresTest`).
+
+That tester also found that `replay --jar` passed code which fails in a branch that is not joined yet. It now reports that (`InspectorTest.aReplayDiffersIfABranchThatIsNotJoinedYetFails`).
+And after two migrations that each added a lambda, an item was still paid twice: an earlier program's note of a fork that was cut off came before the present program's own. The own note now comes first (`NotesTest`).

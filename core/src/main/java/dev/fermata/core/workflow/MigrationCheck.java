@@ -331,7 +331,8 @@ public final class MigrationCheck {
    * fix for one would leave no way out, and a workflow that pauses on failures can be fixed again.
    */
   private boolean mayBeUnseenByTheOldCode(Reply.Failure failure) {
-    return question.getPausedAs().equals(Stop.FAILED)
+    return (question.getPausedAs().equals(Stop.FAILED)
+ && program.pausesOnFailure(question.getHistory().getStart().getType()))
         || (failure.exception() instanceof CallFailed failed
             && failed.kind() != CallFailed.Kind.UNREADABLE
             && question.getOldTroublesList().contains(STOPPED));

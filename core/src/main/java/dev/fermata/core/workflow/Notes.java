@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.port.Invariants;
@@ -209,10 +210,11 @@ public final class Notes {
     }
   }
 
-  /** Returns the names that were given to just this fork or draw. */
+  /** Returns the names that were given to just this fork or draw, its own program's first. */
   List<ByteString> namesOf(NameNote wanted) {
     return namesByIdentity.getOrDefault(identity(wanted), List.of()).stream()
         .filter(note -> holdsFor(note, wanted.getProgram()))
+        .sorted(Comparator.comparing(note -> note.getProgram() != wanted.getProgram()))
         .map(NameNote::getName)
         .toList();
   }

@@ -148,6 +148,19 @@ public final class TracedReplay {
     return waits;
   }
 
+  /** Returns the failures of branches that are not joined yet. Empty if the program has ended. */
+  public List<Request> failures() {
+    var failures = new ArrayList<Request>();
+    for (var branch : interpreter.tree().branches()) {
+      if (branch.outcome instanceof Reply.Failure failure && ending == null) {
+        var type = failure.exception().getClass().getName();
+        var text = "%s (%s)".formatted(type, failure.where());
+        failures.add(new Request(List.of(branch.number(), type), text));
+      }
+    }
+    return failures;
+  }
+
   /** Returns why the branch that waits for this call could not read this answer, or empty. */
   public Optional<String> problemWithAnswer(ByteString call, ByteString body) {
     for (var branch : interpreter.tree().branches()) {

@@ -224,6 +224,20 @@ class InspectorTest {
   }
 
   @Test
+  void aReplayDiffersIfABranchThatIsNotJoinedYetFails() {
+    var sound = Program.pack(List.of(SoundFork.class));
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(sound, Map.of(), then));
+    var input = ByteString.copyFromUtf8("{\"text\":\"\"}");
+    cluster.<Status>done(then -> cluster.lane().clientService().start("w", "later", input, "", then));
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+    Export export = cluster.done(then -> inspector.export("w", then));
+
+    assertThat(Replay.of(export, sound, 0).difference()).isEmpty();
+    assertThat(Replay.of(export, Program.pack(List.of(FailingFork.class)), 0).difference())
+        .hasValueSatisfying(it -> assertThat(it).contains("not joined yet"));
+  }
+
+  @Test
   void ofManyBranchesOnlySomeAreShown() {
     start("w", "crowd", 2_000);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);

@@ -1,5 +1,6 @@
 package dev.fermata.testkit.repair;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.TestCluster;
@@ -16,6 +17,8 @@ class LateFailuresTest {
     cluster.skip(Duration.ofHours(2));
     assertThat(run.status().getPaused().getReason()).isEqualTo("failed");
 
+    cluster.redeploy(RashQuotes.class);
+    assertThatThrownBy(run::migrate).hasMessageContaining("a new bug");
     cluster.redeploy(MendedQuotes.class);
     run.migrate();
 
