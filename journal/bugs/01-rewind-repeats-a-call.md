@@ -121,3 +121,8 @@ That is fixed, as above. It takes both draws on one line. A checking loop of 100
 
 The author of that fix ran the tester's shapes and 17 more in memory, before and after it, with the same random numbers. Of 666 rewinds of six items, 59 had paid twice. Now 49 of those commit, and 10 with a new item are paused.
 Of 370 rewinds of 24 items, 41 had paid twice, and of 1,200 that choose by chance, five. None does now, and none that had been right is paused. The rewinds of 24 items took about 30% longer in all, in one run.
+
+## Records that share a value
+
+**Open, and no fix was tried:** it was found last. A tester of the migrations changed carts at random, four times each, with no migration. Of 30 orders whose `forkEach` was given records of an id and a quantity, 2 paid a line twice. None did that was given the id alone.
+The likely cause, by reading, is that an equal quantity is half of such a record's values, so a new line takes over the path and the draws of one that is gone, and that one later returns. `KnownLineBugsTest` shows it, and is expected to fail.

@@ -102,7 +102,10 @@ public record Replay(TracedReplay run, Optional<String> difference) {
                 surplus(run.waits(), old.waits())
                     .map("It waits for %s, which it did not before."::formatted))
         .or(() -> surplus(old.waits(), run.waits()).map("It no longer waits for %s."::formatted))
-        .or(() -> surplus(run.failures(), old.failures()).map("A branch that is not joined yet fails with %s."::formatted));
+        .or(
+            () ->
+                surplus(run.failures(), old.failures())
+                    .map("A branch that is not joined yet fails with %s."::formatted));
   }
 
   /** Describes the first request that the others have less often. */

@@ -332,7 +332,7 @@ public final class MigrationCheck {
    */
   private boolean mayBeUnseenByTheOldCode(Reply.Failure failure) {
     return (question.getPausedAs().equals(Stop.FAILED)
- && program.pausesOnFailure(question.getHistory().getStart().getType()))
+            && program.pausesOnFailure(question.getHistory().getStart().getType()))
         || (failure.exception() instanceof CallFailed failed
             && failed.kind() != CallFailed.Kind.UNREADABLE
             && question.getOldTroublesList().contains(STOPPED));

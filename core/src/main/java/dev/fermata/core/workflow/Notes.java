@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow;
 
-import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.port.Invariants;
@@ -13,6 +12,7 @@ import dev.fermata.core.schema.journal.Overtaking;
 import dev.fermata.core.tuple.Digests;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -228,7 +228,8 @@ class InspectorTest {
     var sound = Program.pack(List.of(SoundFork.class));
     cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(sound, Map.of(), then));
     var input = ByteString.copyFromUtf8("{\"text\":\"\"}");
-    cluster.<Status>done(then -> cluster.lane().clientService().start("w", "later", input, "", then));
+    cluster.<Status>done(
+        then -> cluster.lane().clientService().start("w", "later", input, "", then));
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
     Export export = cluster.done(then -> inspector.export("w", then));
 

@@ -1,7 +1,7 @@
 package dev.fermata.testkit.repair;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.testkit.TestCluster;
 import java.time.Duration;

@@ -14,8 +14,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The case that showed the last part of bug 6: a damaged state that may be the only copy. */
 class CutManifestTest {
@@ -25,8 +26,9 @@ class CutManifestTest {
 
   @TempDir private Path root;
 
-  @Test
-  void aManifestThatIsCutBetweenTwoRecordsCostsNoTable() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aManifestThatIsCutBetweenTwoRecordsCostsNoTable(boolean isMovedBack) throws IOException {
     saveAState();
     var tables = filesNamed(".*\\.sst").stream().map(Path::getFileName).toList();
     var manifests = filesNamed("MANIFEST-.*");
@@ -36,6 +38,16 @@ class CutManifestTest {
 
     try (var storage = Storage.open(root)) {
       var _ = StateStore.headIn(storage.diskFor(Runnable::run).state(), GROUP);
+    }
+    if (isMovedBack) {
+      var folder = manifests.getFirst().getParent();
+      if (Files.exists(folder)) {
+        Files.move(folder, root.resolve("replaced"));
+      }
+      Files.move(filesNamed(".*\\.damaged").getFirst(), folder);
+      try (var storage = Storage.open(root)) {
+        var _ = StateStore.headIn(storage.diskFor(Runnable::run).state(), GROUP);
+      }
     }
 
     assertThat(filesNamed(".*\\.sst").stream().map(Path::getFileName))

@@ -1,10 +1,10 @@
 package dev.fermata.verification.known;
 
-import java.util.List;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import java.util.AbstractList;
 import java.util.Collections;
+import java.util.List;
 
 /** Prints a synchronized view of a list that has a text of its own. */
 final class OwnText {
