@@ -7,7 +7,7 @@ import { BACKUPS } from './backups.mjs';
 import { CLIENTS } from './clients.mjs';
 import { CROWDS, FLOODS } from './crowds.mjs';
 import { PROGRAMS } from './programs.mjs';
-import { CHORES, CLEAN_REBOOTS, FULL_DISKS } from './recoveries.mjs';
+import { CHORES, CLEAN_REBOOTS, FULL_DISKS, LASTING_LOSSES } from './recoveries.mjs';
 import { SPRING } from './spring.mjs';
 import { Stage } from './stage.mjs';
 import { ODDITIES, PEAK, THAWS, TURNS } from './turns.mjs';
@@ -35,6 +35,7 @@ export const SCENES = {
   'clean-reboots': CLEAN_REBOOTS,
   'full-disks': FULL_DISKS,
   chores: CHORES,
+  'lasting-losses': LASTING_LOSSES,
 };
 
 export async function playScenes(name, dir, seed, deadline) {

@@ -229,6 +229,31 @@ export const CLEAN_REBOOTS = {
   }),
 };
 
+/** `count` nodes die once there are `moment` shards. The resharding must end without them, and a backup must be possible again. */
+const losing = (count, moment) => async (stage, nodes) => {
+  const { leader } = (await stage.layout()).sequencer;
+  const lost = nodes.toSorted((a, b) => (b.id === leader) - (a.id === leader)).slice(moment % 2).slice(0, count);
+  await reshard(stage, 12);
+  await within(60, async () => (await shardsOf(stage)) >= moment);
+  await sleep(stage.choices.between(0, 400));
+  await stage.powerOff(...lost);
+  const [lostAt, shards] = [now(), await shardsOf(stage)];
+  assert.ok(shards < 12, 'the scene came too late for the resharding');
+  await expectService(stage, 'after the loss');
+  await untilResharded(stage, 12);
+  stage.note(`${lost.map(({ id }) => id)} died at ${shards} shards, and there were 12 after ${Math.round((now() - lostAt) / 1000)} s`);
+  await expectService(stage, 'after the resharding');
+  const backup = () => fermata('backup', `${stage.cluster.dir}/n0.old`, '--cluster', stage.present().map(({ http }) => http).join()).then(() => true, () => false);
+  stage.expect(await within(30, backup), 'N9, O3: no backup can be taken after the resharding');
+};
+
+export const LASTING_LOSSES = {
+  'U1, N9: one of three nodes dies for good during a resharding': withLoad([3, 3, [], 2], losing(1, 3)),
+  'U1, N9: one of five nodes, with five replicas, dies for good during a resharding': withLoad([5, 5, [], 2], losing(1, 3)),
+  'U1, N9: the sequencer of three nodes dies for good as a resharding begins': withLoad([3, 3, [], 2], losing(1, 2)),
+  'U1, N9: two of five nodes, with five replicas, die for good during a resharding': withLoad([5, 5, [], 2], losing(2, 4)),
+};
+
 /** Three nodes on disks of their own, with 120 MB of tuples. Whatever `write` adds is read back at the end. */
 const onSmallDisks = (play) => async (stage) => {
   const nodes = await stage.up(3, 3, [], 2);
