@@ -252,6 +252,27 @@ export const LASTING_LOSSES = {
   'U1, N9: one of five nodes, with five replicas, dies for good during a resharding': withLoad([5, 5, [], 2], losing(1, 3)),
   'U1, N9: the sequencer of three nodes dies for good as a resharding begins': withLoad([3, 3, [], 2], losing(1, 2)),
   'U1, N9: two of five nodes, with five replicas, die for good during a resharding': withLoad([5, 5, [], 2], losing(2, 4)),
+  'U1, N7, N9: afterwards a second of five dies, and a third once the first is back': withLoad([5, 5, [], 2], async (stage, nodes) => {
+    await losing(1, 3)(stage, nodes);
+    const [first] = stage.dead;
+    const [second, third] = stage.choices.shuffled(stage.present());
+    await stage.kill(second);
+    await expectService(stage, 'after the second death');
+    stage.revive(first);
+    await sleep(15_000);
+    await stage.kill(third);
+    await expectService(stage, `after the third death, 15 s after ${first.id} was started`);
+  }),
+  'U2, N9: afterwards the two that missed the splits meet only an old disk': withLoad([5, 5, [], 2], async (stage, nodes) => {
+    await losing(2, 4)(stage, nodes);
+    const [absent, [frail, ...witnesses]] = [[...stage.dead], stage.present()];
+    await stage.copyDisk(frail);
+    await sleep(3000);
+    await stage.kill(frail, ...witnesses);
+    await stage.spoilDisk(frail, 'old');
+    stage.revive(frail, ...absent);
+    await sleep(25_000);
+  }),
 };
 
 /** Three nodes on disks of their own, with 120 MB of tuples. Whatever `write` adds is read back at the end. */
