@@ -60,3 +60,5 @@ A tester's load on one hot counter and one queue was about 30% slower with [matc
 
 No run refused a purchase or broke a promise. Which fix costs what was not measured. The notes that [rewinds](bugs/01-rewind-repeats-a-call.md) now store
 for each call and fork probably explain most of the bytes. The highest sustained rate was not measured again.
+
+One cost is in availability: during an upgrade, `migrate` refuses a workflow whose home still runs the older version, since that cannot report all of its calls. The audit's part `upgrade` forbids any such refusal, and [fails for it](checks/2027-01-06-third.md).
