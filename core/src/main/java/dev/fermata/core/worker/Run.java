@@ -52,6 +52,9 @@ final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
   private static final Logger PROGRAM_LOG = LoggerFactory.getLogger("dev.fermata.Workflow");
 
+  /** After so many refused appends in a row, each further try waits a moment. */
+  private static final int MAX_HASTY_REFUSALS = 4;
+
   /** What a run is given is held as it came, in its journal, in its claims and in its waits. */
   private static final int COPIES = 4;
 
@@ -146,6 +149,7 @@ final class Run {
 
   private String trace = "";
   private long revision;
+  private long refusalsInARow;
 
   /**
    * The nonce of a start that came ahead of the log, until an append or a load shows what the log
@@ -717,9 +721,14 @@ final class Run {
     if (appended.getAccepted()) {
       startNonce = 0;
       expectedBytes = 0;
+      refusalsInARow = 0;
     }
     if (!appended.getAccepted()) {
       drop();
+      if (++refusalsInARow > MAX_HASTY_REFUSALS) {
+        // After a split, the home's order to drop this run may go to another lane.
+        continueAfterAPause();
+      }
     } else if (append.hasPaused() || (append.hasEnding() && append.getPartsCount() == 0)) {
       worker.forget(this);
     } else {
@@ -730,6 +739,11 @@ final class Run {
         drop(); // A load shows whether the home has undone a timeout, or let it stand.
       }
     }
+  }
+
+  private void continueAfterAPause() {
+    Consumer<Boolean> later = then(_ -> {});
+    worker.loop.after(worker.loop.timings().rpc().retryPauseMillis, () -> later.accept(true));
   }
 
   private static Phase phaseAfter(Append append) {
@@ -798,8 +812,7 @@ final class Run {
     }
     if (loaded.getRevision() < heardOf) {
       // The answer came from a deposed leader, so ask again shortly.
-      Consumer<Boolean> later = then(_ -> {});
-      worker.loop.after(worker.loop.timings().rpc().retryPauseMillis, () -> later.accept(true));
+      continueAfterAPause();
       return;
     }
     if (load.hasUntil() && loaded.getRevision() != revision) {

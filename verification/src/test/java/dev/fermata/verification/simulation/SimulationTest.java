@@ -6,8 +6,10 @@ import dev.fermata.verification.simulation.world.CoveragePoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SimulationTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -24,6 +26,13 @@ class SimulationTest {
     // One seed in a hundred has a prepare come late enough to be logged after its settlement.
     assertThat(seedRunner.missed())
         .isSubsetOf(SEEDS < 1_000 ? List.of(CoveragePoint.PREPARE_AFTER_SETTLEMENT) : List.of());
+  }
+
+  /** In this seed a run was loaded and refused for ever, and so no virtual time passed. */
+  @Test
+  @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aRunWhoseCommitsAreRefusedDoesNotSpin() {
+    assertThat(Simulation.run(7_100_407).passed()).isTrue();
   }
 
   @Test
