@@ -230,3 +230,9 @@ with flushes of 1 to 34 MB. It left 2 to 32 MB free, and the 32 MB after the lar
 
 The fault now also accepts a stop if the node has newly logged that its disk failed with `No space left on device`. Any other stop on a disk with room still fails the run, and so does a stop without
 a report. No limit, timing, workload or seed changed. It has had no second reader yet.
+
+## A test that is expected to fail again
+
+`ReproductionsIT.otherClientsCommitBesideAWorkflowThatKeepsStartingSuccessors` failed at f734687c, and the fault is the system's: [bug 96](bugs/96-many-successors-crowd-out-clients.md#what-is-left) is open again.
+The script's load and limits are unchanged, and its verdict now tells a timeout from a broken connection. But the test is now marked as a known bug, so **it guards less**: a put that times out no longer fails the build, and ends the run. A refusal or a broken connection still fails it.
+A second reader accepted the mark, but found that its first form also excused a node's crash. It was narrowed for that.

@@ -33,8 +33,11 @@ def reproduce(seconds):
     end = time.monotonic() + seconds
     for number in itertools.takewhile(lambda _: time.monotonic() < end, itertools.count()):
         put = {"put": [{"channel": "others", "key": next(keys), "tuple": {}}]}
+        began = time.monotonic()
         reply = cluster.any_node().ask("PUT", f"/v1/transactions/t{number}", put, 15)
-        expect(reply.status == 200, f"put {number} of another client got {reply.status}")
+        timed_out = reply.status == 0 and time.monotonic() - began >= 15
+        got = "no answer in 15 s" if timed_out else reply.status
+        expect(reply.status == 200, f"put {number} of another client got {got}")
         time.sleep(1)
     return "every put committed"
 
