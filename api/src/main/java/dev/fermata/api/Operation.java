@@ -27,8 +27,32 @@ public record Operation<Q extends Record, A extends Record>(
    *
    * @param onCancel empty for none
    */
-  public record Options(String method, Retry retry, String onCancel, boolean acceptedIsAnswer) {
+  public record Options(
+      String method, Retry retry, String onCancel, boolean acceptedIsAnswer, Effect effect) {
     private static final Options STANDARD = new Options("POST", Retry.standard(), "", false);
+
+    /** Leaves the effect to the method. Stored checkpoints are read with this constructor too. */
+    public Options(String method, Retry retry, String onCancel, boolean acceptedIsAnswer) {
+      this(method, retry, onCancel, acceptedIsAnswer, Effect.BY_METHOD);
+    }
+
+    /** Leaves out the effect, whose hash code differs between JVMs. */
+    @Override
+    public int hashCode() {
+      return 31 * method.hashCode() + onCancel.hashCode();
+    }
+
+    private Options with(Effect changed) {
+      return new Options(method, retry, onCancel, acceptedIsAnswer, changed);
+    }
+  }
+
+  /** Whether an operation's calls are questions or deeds. */
+  public enum Effect {
+    /** GET and HEAD are questions, and all other methods are deeds. */
+    BY_METHOD,
+    QUESTION,
+    DEED
   }
 
   /** An operation with the standard options. {@link #of} is the usual way to make one. */
@@ -40,6 +64,33 @@ public record Operation<Q extends Record, A extends Record>(
   public static <Q extends Record, A extends Record> Operation<Q, A> of(
       String service, String name, Class<A> answer) {
     return new Operation<>(service, name, answer, false, Duration.ZERO);
+  }
+
+  /**
+   * Declares that a call is harmless to ask anew with another request, or to leave unused, like a
+   * quote. After a rewind the workflow need not make it again. It stays a once call unless it is
+   * {@link #keyed}.
+   */
+  public <R extends Q> Operation<R, A> question() {
+    return with(options.with(Effect.QUESTION));
+  }
+
+  /**
+   * Declares that a call changes the world, like a payment, even if its method is GET or HEAD.
+   * After a rewind the workflow must make all earlier deeds again before it sends a new one or
+   * commits. If it would not, it is paused as {@code conflict}.
+   */
+  public <R extends Q> Operation<R, A> deed() {
+    return with(options.with(Effect.DEED));
+  }
+
+  /**
+   * Whether its calls are {@linkplain #question questions}, rather than {@linkplain #deed deeds}.
+   */
+  public boolean isQuestion() {
+    return options.effect == Effect.BY_METHOD
+        ? options.method.equals("GET") || options.method.equals("HEAD")
+        : options.effect == Effect.QUESTION;
   }
 
   /**
@@ -65,7 +116,9 @@ public record Operation<Q extends Record, A extends Record>(
           "A once call is never sent again. If '%s' honours Idempotency-Key, call keyed() first."
               .formatted(service));
     }
-    return with(new Options(options.method, retry, options.onCancel, options.acceptedIsAnswer));
+    return with(
+        new Options(
+            options.method, retry, options.onCancel, options.acceptedIsAnswer, options.effect));
   }
 
   /**
@@ -78,7 +131,9 @@ public record Operation<Q extends Record, A extends Record>(
     if (operation.isEmpty()) {
       throw new IllegalArgumentException("Name the operation that is told of a cancellation.");
     }
-    return with(new Options(options.method, options.retry, operation, options.acceptedIsAnswer));
+    return with(
+        new Options(
+            options.method, options.retry, operation, options.acceptedIsAnswer, options.effect));
   }
 
   /**
@@ -89,7 +144,9 @@ public record Operation<Q extends Record, A extends Record>(
     if (!method.matches("[A-Z]{1,20}") || method.equals("CONNECT")) {
       throw new IllegalArgumentException("'" + method + "' is no method such as GET or PATCH.");
     }
-    return with(new Options(method, options.retry, options.onCancel, options.acceptedIsAnswer));
+    return with(
+        new Options(
+            method, options.retry, options.onCancel, options.acceptedIsAnswer, options.effect));
   }
 
   /**
@@ -97,7 +154,7 @@ public record Operation<Q extends Record, A extends Record>(
    * for a service that knows nothing of reply tokens, and names a job to poll.
    */
   public <R extends Q> Operation<R, A> acceptedIsAnswer() {
-    return with(new Options(options.method, options.retry, options.onCancel, true));
+    return with(new Options(options.method, options.retry, options.onCancel, true, options.effect));
   }
 
   /** Leaves out the class, whose hash code differs between JVMs. */

@@ -90,7 +90,10 @@ final class ObjectShapes {
         (object, parts) -> write(fields, object, parts));
   }
 
-  /** A host's record, whose fields only its constructor can set. */
+  /**
+   * A host's record, whose fields only its constructor can set. A record may gain components at its
+   * end, if it keeps a constructor for those that stored checkpoints have.
+   */
   static <T> Shape ofRecord(Class<T> type) {
     RecordComponent[] components = type.getRecordComponents();
     Field[] fields =
@@ -98,14 +101,25 @@ final class ObjectShapes {
             .map(component -> reflect(() -> type.getDeclaredField(component.getName())))
             .toArray(Field[]::new);
     Class<?>[] types = Arrays.stream(fields).map(Field::getType).toArray(Class<?>[]::new);
-    Constructor<T> canonical = reflect(() -> type.getDeclaredConstructor(types));
+    Constructor<T> canonical = constructorOf(type, types);
     Field.setAccessible(fields, true);
-    canonical.setAccessible(true);
     return Shape.built(
         type,
         HOLDER,
         record -> read(fields, record),
-        parts -> reflect(() -> canonical.newInstance(parts.values())));
+        parts -> {
+          var constructor =
+              parts.size() < types.length
+                  ? constructorOf(type, Arrays.copyOf(types, parts.size()))
+                  : canonical;
+          return reflect(() -> constructor.newInstance(parts.values()));
+        });
+  }
+
+  private static <T> Constructor<T> constructorOf(Class<T> type, Class<?>[] parameters) {
+    Constructor<T> constructor = reflect(() -> type.getDeclaredConstructor(parameters));
+    constructor.setAccessible(true);
+    return constructor;
   }
 
   /**

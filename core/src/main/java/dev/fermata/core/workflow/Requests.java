@@ -84,6 +84,7 @@ final class Requests {
             .setKind(operation.resent() ? Intent.Kind.KEYED : Intent.Kind.ONCE)
             .setService(name(operation.service()))
             .setOperation(operation.name())
+            .setQuestion(operation.isQuestion())
             .setRequest(message(sent.body()))
             .setTimeoutMillis(millis(operation.timeout()));
     if (sent.http().getSerializedSize() > 0) {

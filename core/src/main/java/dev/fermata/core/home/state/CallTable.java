@@ -45,6 +45,7 @@ public final class CallTable {
     final int number;
     final ByteString call;
     Intent.Kind kind;
+    boolean question;
     long deadline;
 
     /** Null for timers and memos, and for some calls that have their answer. */
@@ -95,6 +96,7 @@ public final class CallTable {
     static Entry fromStored(int number, Call call) {
       var entry = new Entry(number, call.getCall(), call.getKind(), call.getDeadline());
       entry.dropped = call.getDropped();
+      entry.question = call.getQuestion();
       if (call.hasAnswer()) {
         entry.answer = call.getAnswer().toBuilder().setCall(entry.call).build();
         entry.storedBytes = call.getSeparateAnswerBytes();
@@ -107,7 +109,7 @@ public final class CallTable {
 
     Call.Builder toStored() {
       var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
-      stored.setDropped(dropped);
+      stored.setDropped(dropped).setQuestion(question);
       if (answer != null) {
         var keyless = answer.toBuilder().clearCall();
         stored.setAnswer(storedBytes > 0 ? keyless.clearBody() : keyless);
@@ -415,6 +417,7 @@ public final class CallTable {
       return Timeouts.mayChange(intent) ? retime(entry, intent, time) : null;
     }
     entry = new Entry(numbered.size(), intent.getCall(), intent.getKind(), deadline(intent, time));
+    entry.question = intent.getQuestion();
     numbered.add(entry);
     changed(entry);
     entries.put(entry.call, entry);
