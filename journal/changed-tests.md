@@ -236,3 +236,13 @@ a report. No limit, timing, workload or seed changed. It has had no second reade
 `ReproductionsIT.otherClientsCommitBesideAWorkflowThatKeepsStartingSuccessors` failed at f734687c, and the fault is the system's: [bug 96](bugs/96-many-successors-crowd-out-clients.md#what-is-left) is open again.
 The script's load and limits are unchanged, and its verdict now tells a timeout from a broken connection. But the test is now marked as a known bug, so **it guards less**: a put that times out no longer fails the build, and ends the run. A refusal or a broken connection still fails it.
 A second reader accepted the mark, but found that its first form also excused a node's crash. It was narrowed for that.
+
+## The gates of formats 3 to 8 are removed
+
+| Old test | New test | Why it is as strict |
+| --- | --- | --- |
+| `UpgradeIT` | `ReadOnlyModeIT`, `FormatSwitchTest`, `OldReleasesIT` | Its old build was today's, held to format 3. The read-only half keeps its checks. The two steps, the step back and the refusal of an old build are in `FormatSwitchTest`; real old data is in `OldReleasesIT`. No upgrade under load is left to test, since this step stops all nodes. |
+| `AnswerOrderTest.soItDoesUnderFormat6` | `aRewindKeepsTheWinnerOfACloseRace(true)` | The same races with the same failover, under the only format. |
+| `ReplacementTest.fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed` | The same | It begins with four voters. It used to get there by the old rule of admission. The faults and the assertions are the same. |
+| `RulesTest`, `ADMISSION_HEARS_EVERYONE` | `FENCED_VOTES_ARE_DISCARDED` | The same story. The old one showed harm only on a build without that later rule. |
+| `ReplicasTest.fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown`, `SimulationTest.norInAGroupOfFiveDuringAnUpgrade`, `SplitTest.attemptsAreNumberedAsBefore…`, `RewindAfterUpgradeTest`, `CharsetsTest.noCharsetIsRecorded…`, `PositionsTest.noProxyIsAsked…`, `ExtraIndexesTest.noneIsBuiltBefore…`, `KnownLateRequestsTest.norOneInAClusterThatIsStillAtFormat7`, and three cases of `LoneVoterTest` under format 7 | None | Each tested a cluster that runs under a format before 8, which cannot exist any more. |

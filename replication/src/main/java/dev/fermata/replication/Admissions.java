@@ -130,7 +130,8 @@ final class Admissions {
         leadership.reachedByMajority(
             Long.MAX_VALUE, f -> f.proven && f != newcomer ? f.storedRound : 0);
     return (provenRound > round || !host.enforces(Rule.ADMISSION_NEEDS_PROVEN_MAJORITY))
-        && ((membersCommitted && everyone) || !host.enforces(Rule.ADMISSION_HEARS_EVERYONE));
+        && membersCommitted
+        && everyone;
   }
 
   /**

@@ -74,9 +74,6 @@ final class Guard implements Engine.Listener {
     /** See {@link Log#setNewGroup}. */
     boolean isNewGroup();
 
-    /** See {@link Log#allowAdmissionsByMajority}. */
-    boolean mayAdmitByMajority();
-
     /** See {@link Log#holdLoneVoter}; empty if there is no hold. */
     String awaitedIfAlone();
 
@@ -207,7 +204,7 @@ final class Guard implements Engine.Listener {
    * without the newcomer is all the others in any case.
    */
   boolean admitsByMajority() {
-    return engine.voters().size() >= 5 && owner.mayAdmitByMajority();
+    return engine.voters().size() >= 5;
   }
 
   boolean isHeldAsLoneVoter() {

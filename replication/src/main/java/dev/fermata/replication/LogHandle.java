@@ -32,7 +32,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   private final Consumer<LogHead> erase;
   private @Nullable Replica<C, R> replica;
   private boolean retired;
-  private boolean mayAdmitByMajority;
+
   private String awaited = "";
 
   LogHandle(
@@ -64,7 +64,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
             } else {
               sweep(applier.store);
               replica.holdLoneVoter(awaited);
-              replica.allowAdmissionsByMajority(mayAdmitByMajority);
+
               replica.start();
             }
           }
@@ -193,14 +193,6 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   public void setNewGroup(boolean isNew) {
     if (replica != null) {
       replica.setNewGroup(isNew);
-    }
-  }
-
-  @Override
-  public void allowAdmissionsByMajority(boolean allowed) {
-    mayAdmitByMajority = allowed;
-    if (replica != null) {
-      replica.allowAdmissionsByMajority(allowed);
     }
   }
 

@@ -70,7 +70,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private boolean deletingOldState;
   private boolean loadingEntries;
   private boolean newGroup;
-  private boolean mayAdmitByMajority;
+
   private String awaitedIfAlone = "";
   private boolean givesHeadStart;
   private long campaignsWithoutStateAt;
@@ -345,15 +345,6 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public boolean isNewGroup() {
     return newGroup;
-  }
-
-  void allowAdmissionsByMajority(boolean allowed) {
-    mayAdmitByMajority = allowed;
-  }
-
-  @Override
-  public boolean mayAdmitByMajority() {
-    return mayAdmitByMajority;
   }
 
   void holdLoneVoter(String awaited) {

@@ -84,22 +84,18 @@ class ReplacementTest {
 
   @Test
   void fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed() {
-    var s = new Script(5, Settings.TINY);
-    s.admitOnlyWithEveryone();
-    s.e.stop(MemoryDisk::wipe);
-    s.f.open(false);
+    var s = new Script(4, Settings.TINY);
     s.keepWriting(10);
-    s.keepMovingTo("ABCDF");
-    assertThat(s.runUntil(() -> s.b.report().voters().size() == 4, 30_000)).isTrue();
+    s.runFor(1000);
 
     s.d.stop(MemoryDisk::wipe);
     s.c.restart(MemoryDisk::wipe);
-    assertThat(s.writeOn("ABCF")).as("a write with two sound voters of four").isFalse();
+    assertThat(s.writeOn("ABC")).as("a write with two sound voters of four").isFalse();
     assertThat(s.a.report().waitingFor()).contains("It needs D.", "start a blank node");
 
     s.d.start(false);
-    assertThat(s.writeOn("ABCDF")).isTrue();
-    s.expectWhole("ABCDF");
+    assertThat(s.writeOn("ABCD")).isTrue();
+    s.expectWhole("ABCD");
     assertThat(s.failures).isEmpty();
   }
 }

@@ -250,21 +250,6 @@ class ReplicasTest {
   }
 
   @Test
-  void fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown() {
-    s = new Script(5, Settings.TINY);
-    s.admitOnlyWithEveryone();
-    s.e.stop(MemoryDisk::crash);
-    s.d.restart(MemoryDisk::wipe);
-    s.runFor(5000);
-    assertThat(s.d.report().waitingFor()).contains("must also hear from every other member");
-    s.keepMovingTo("ABCDF");
-    s.runFor(5000);
-    assertThat(s.d.isProven()).isTrue();
-    s.f.open(false);
-    s.expectWhole("ABCDF");
-  }
-
-  @Test
   void aSilentVoterIsKeptWhileAnotherBarsTheNewcomerAnyway() {
     s = new Script(5, Settings.TINY);
     s.d.stop(MemoryDisk::crash);

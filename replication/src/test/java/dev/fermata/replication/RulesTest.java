@@ -77,9 +77,7 @@ class RulesTest {
           new Scenario(3, RulesTest::deposedLeaderMeetsOldDisk, "lost write");
       case UNPROVEN_DOES_NOT_CONFIRM ->
           new Scenario(3, RulesTest::deposedLeaderMeetsOldDisk, "stale read");
-      case ADMISSION_HEARS_EVERYONE ->
-          new Scenario(5, RulesTest::forgottenVoteDuringAnUpgrade, "stale read")
-              .before(Rule.FENCED_VOTES_ARE_DISCARDED);
+
       case ADMISSION_NEEDS_PROVEN_MAJORITY ->
           new Scenario(5, RulesTest::oldMachineMeetsTheOtherTwo, "lost write");
       case FENCED_VOTES_ARE_DISCARDED -> new Scenario(5, RulesTest::forgottenVote, "stale read");
@@ -402,11 +400,6 @@ class RulesTest {
     s.runFor(10);
     s.c.moveTo(old);
     s.writeOn("CDE");
-  }
-
-  private static void forgottenVoteDuringAnUpgrade(Script s) {
-    s.admitOnlyWithEveryone();
-    forgottenVote(s);
   }
 
   /**

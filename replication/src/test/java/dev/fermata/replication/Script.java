@@ -58,14 +58,6 @@ final class Script extends World {
     links = (_, _, _) -> true;
   }
 
-  /** Makes each admission hear every member, as while some node may run an older build. */
-  void admitOnlyWithEveryone() {
-    admitsByMajority = false;
-    servers.stream()
-        .filter(server -> server.hashMachine != null)
-        .forEach(server -> server.hashMachine.log.allowAdmissionsByMajority(false));
-  }
-
   /** Stops a server as SIGTERM does, and waits until it is down. */
   void stopCleanly(Server server) {
     server.stopCleanly(MemoryDisk::crash);

@@ -65,16 +65,15 @@ final class Server {
 
   void open(boolean bootstrap) {
     holdsGroup = true;
-    var opened =
-        replicas.open(
-            GROUP,
-            world.initialMembers,
-            world.bootstrapVersion,
-            bootstrap,
-            BytesValue.parser(),
-            (Log<BytesValue, Long> log, Store store) ->
-                hashMachine = new HashMachine(world, log, store));
-    opened.allowAdmissionsByMajority(world.admitsByMajority);
+
+    replicas.open(
+        GROUP,
+        world.initialMembers,
+        world.bootstrapVersion,
+        bootstrap,
+        BytesValue.parser(),
+        (Log<BytesValue, Long> log, Store store) ->
+            hashMachine = new HashMachine(world, log, store));
   }
 
   void retire() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.replication.Simulation.Faults;
 import dev.fermata.replication.Simulation.Outcome;
 import dev.fermata.replication.host.Settings;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -76,34 +75,6 @@ class SimulationTest {
                         .map(failure -> "seed " + seed + ": " + failure));
 
     assertThat(failures.toList()).isEmpty();
-  }
-
-  /** Until format 8 is on, each admission of a group of five hears every member. */
-  @Test
-  void norInAGroupOfFiveDuringAnUpgrade() {
-    var failures =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-            .parallel()
-            .boxed()
-            .flatMap(
-                seed ->
-                    apart(seed, () -> runDuringAnUpgrade(seed)).stream()
-                        .map(failure -> "seed " + seed + ": " + failure));
-
-    assertThat(failures.toList()).isEmpty();
-  }
-
-  private static List<String> runDuringAnUpgrade(long seed) {
-    var failures = new ArrayList<String>();
-    for (Faults faults : List.of(Faults.DISKS, Faults.MEMBERS, Faults.BOTH, Faults.ALL)) {
-      var simulation = new Simulation(seed, 5, faults, Settings.TINY);
-      simulation.admitsByMajority = false;
-      failures.addAll(simulation.run().failures());
-    }
-    var timed = new MembershipFaults(seed, 5, Settings.TINY);
-    timed.admitsByMajority = false;
-    failures.addAll(timed.run());
-    return failures;
   }
 
   @Test

@@ -35,9 +35,6 @@ abstract class World {
   /** Whether the machines built from now on let followers take diffs. */
   boolean savesAlike;
 
-  /** False stands for a cluster that may still have older builds. */
-  boolean admitsByMajority = true;
-
   private final Map<Long, Long> hashAtCount = new HashMap<>();
   private final Map<Integer, Long> startOfLeader = new HashMap<>();
   private final Set<Long> termsLed = new HashSet<>();

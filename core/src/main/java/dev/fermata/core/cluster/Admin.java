@@ -3,7 +3,6 @@ package dev.fermata.core.cluster;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.ControlRequests;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Sequencer;
@@ -104,15 +103,13 @@ public final class Admin {
   private Outcome<Position> stampAt(Position now, Position carried) {
     var view = jobs.router.view();
     if (carried.equals(Stamps.NONE)) {
-      return new Outcome.Done<>(Formats.isOn(Formats.STAMPS, view) ? now : Stamps.NONE);
+      return new Outcome.Done<>(now);
     }
     // A stamp from the future would shut out every request until then.
     if (SerialOrder.isBefore(now, carried) || RestoredPositions.isForeign(carried, now, view)) {
       return invalid("this cluster did not give out that stamp");
     }
-    return Formats.isOn(Formats.STAMPS, view)
-        ? new Outcome.Done<>(carried)
-        : new Outcome.Unknown<>("this node has not heard of the format that stamps need");
+    return new Outcome.Done<>(carried);
   }
 
   /** Makes a JAR the program for its workflow types, and sets the addresses of its services. */

@@ -2,7 +2,6 @@ package dev.fermata.core.cluster;
 
 import static java.util.Comparator.comparing;
 
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.InitialView;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
@@ -13,7 +12,6 @@ import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Origin;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -128,7 +126,7 @@ final class ClusterBootstrap {
       long cluster = jobs.loop.random().nextLong();
       initialView = InitialView.of(HexFormat.of().toHexDigits(cluster), nodes, shards, replicas);
       if (origin != null) {
-        var offset = offsetAfter(origin);
+        var offset = RestoredPositions.newOffset(origin.getPosition(), jobs.loop.random());
         initialView =
             initialView.toBuilder()
                 .setOrigin(origin)
@@ -137,7 +135,7 @@ final class ClusterBootstrap {
                 .setRestoring(true)
                 .setInitialShards(Math.min(origin.getInitialShards(), shards))
                 .build();
-      } else if (Formats.isOn(Formats.OFFSET_AT_FOUNDING, initialView)) {
+      } else {
         var offset = RestoredPositions.firstOffset(cluster);
         initialView =
             initialView.toBuilder()
@@ -148,17 +146,6 @@ final class ClusterBootstrap {
       firstNode = initialNodes.getFirst().getAskedAs();
       send(firstNode, initialView);
     }
-  }
-
-  /** The restore's offset, without the parts that some node would ignore, since all must agree. */
-  private Position offsetAfter(Origin backup) {
-    var offset = RestoredPositions.newOffset(backup.getPosition(), jobs.loop.random());
-    if (Formats.isOn(Formats.POSITION_OFFSETS, initialView)) {
-      return offset;
-    }
-    return Formats.isOn(Formats.CHANGE_FEED, initialView)
-        ? offset.toBuilder().clearCounter().build()
-        : Position.getDefaultInstance();
   }
 
   private static NodeInfo initialNode(Gossip answer) {

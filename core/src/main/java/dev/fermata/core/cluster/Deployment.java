@@ -2,7 +2,6 @@ package dev.fermata.core.cluster;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.ControlRequests;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.program.Jars;
 import dev.fermata.core.program.LoadResult;
@@ -90,13 +89,7 @@ final class Deployment {
   private void lint(Program program) {
     var known = jobs.router.view().getServicesMap().keySet();
     var linter = new ProgramLinter(program, services.addresses().keySet(), known);
-    if (program.types().stream().anyMatch(program::isReadOnly)
-        && !Formats.isOn(Formats.CHANGE_FEED, jobs.router.view())) {
-      refuse(
-          List.of(
-              "Read-only workflows need format %d. Upgrade every node first."
-                  .formatted(Formats.CHANGE_FEED)));
-    } else if (linter.errors().isEmpty()) {
+    if (linter.errors().isEmpty()) {
       compare(program, linter);
     } else {
       refuse(linter.errors());

@@ -3,7 +3,6 @@ package dev.fermata.core.cluster;
 import static java.util.function.Predicate.not;
 
 import dev.fermata.core.control.ControlRequests;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Groups;
@@ -136,7 +135,7 @@ final class LoneVoterCheck {
       var nothing = View.getDefaultInstance();
       var question = GossipWriter.ask(nodeState, name, jobs.lane, job.id, nothing);
       jobs.router.send(name, question); // A node that has lost its view hears only this form.
-      if (Formats.isOn(Formats.MEMBER_GOSSIP, view) && Views.node(view, name).isPresent()) {
+      if (Views.node(view, name).isPresent()) {
         jobs.router.send(name, GossipWriter.relayable(question));
       }
     }

@@ -163,9 +163,7 @@ public final class Membership {
                     Views.node(newest, node).filter(it -> !it.getZone().equals(zone)).isPresent());
     nodeState.routing().monitor().measured(measurements);
     var self = nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming());
-    if (Formats.isOn(Formats.GROUPS_WITHOUT_ROOM, nodeState.view())) {
-      self.addAllGroupsWithoutRoom(nodeState.groupsWithoutRoom(loop.millis()));
-    }
+    self.addAllGroupsWithoutRoom(nodeState.groupsWithoutRoom(loop.millis()));
     var heartbeat =
         Heartbeat.newBuilder()
             .setNode(self)
@@ -204,7 +202,7 @@ public final class Membership {
       }
     } else {
       var sought = Views.isBootstrapped(newest) ? List.<String>of() : nodeState.settings().seeds();
-      var movedTo = moved.addresses(nodeState.view());
+      var movedTo = moved.addresses();
       var answer = GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought, movedTo);
       Runnable send = () -> router.send(node, relayable ? GossipWriter.relayable(answer) : answer);
       if (isCompatible(gossip.getCluster(), nodeState.view())) {

@@ -1,6 +1,5 @@
 package dev.fermata.core.cluster;
 
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.View;
@@ -50,8 +49,8 @@ final class MovedMembers {
   }
 
   /** The addresses to pass on in an answer. */
-  List<String> addresses(View view) {
-    return Formats.isOn(Formats.MOVED_MEMBERS, view) ? List.copyOf(heardAt.values()) : List.of();
+  List<String> addresses() {
+    return List.copyOf(heardAt.values());
   }
 
   /** The addresses that others have named since the last call, at which to ask. */

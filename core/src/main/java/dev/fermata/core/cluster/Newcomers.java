@@ -1,7 +1,6 @@
 package dev.fermata.core.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
@@ -70,9 +69,7 @@ final class Newcomers {
 
   /** Takes note of a question from a node that is in this cluster, or in none yet. */
   void onQuestion(Gossip gossip, View view) {
-    if (!Formats.isOn(Formats.NEWCOMERS, view)) {
-      return;
-    }
+
     if (Views.node(view, gossip.getSender().getId()).isEmpty()) {
       note(met, gossip.getSender().getPeer());
     } else {

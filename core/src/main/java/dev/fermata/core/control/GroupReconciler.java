@@ -129,7 +129,7 @@ public final class GroupReconciler {
     downtime.tick(router.view(), info.getReplicasList());
     // A shard that resharding adds is new until its parent has found its copy complete.
     log.setNewGroup(Groups.shardOfGroup(group) >= Groups.shardCount(router.view()));
-    log.allowAdmissionsByMajority(Formats.isOn(Formats.ADMISSIONS_BY_MAJORITY, router.view()));
+
     var now = term;
     if (now == null) {
       var leader = stopping ? log.leader() : null;
@@ -189,8 +189,7 @@ public final class GroupReconciler {
   private boolean hasArrivalIndex(GroupInfo info) {
     return group != Groups.CONTROL
         && info.getWantedCount() == 1
-        && (Views.hasEverMoved(info) || hasBeenResharded())
-        && Formats.isOn(Formats.ARRIVAL_INDEX, router.view());
+        && (Views.hasEverMoved(info) || hasBeenResharded());
   }
 
   private boolean hasBeenResharded() {
@@ -199,7 +198,7 @@ public final class GroupReconciler {
   }
 
   /**
-   * The index is missing if the move or split ended under an earlier format. It is too high if an
+   * The index is missing if the move or split ended under an earlier release. It is too high if an
    * operator has trusted an old disk, which would then be refused again after each reboot.
    */
   private boolean isArrivalIndexWrong(Log<?, ?> log, GroupInfo info) {

@@ -55,7 +55,6 @@ final class OutlierDetector {
 
   private final Map<String, NodeStatus> statuses = new HashMap<>();
   private final Timings timings;
-  private boolean recordsStarts;
 
   OutlierDetector(View view, Timings timings) {
     this.timings = timings;
@@ -64,7 +63,6 @@ final class OutlierDetector {
       statusOf(node.getId()).relapses = node.getRelapses();
       statusOf(node.getId()).start = node.getRelapsedStart();
     }
-    recordsStarts = Formats.isOn(Formats.RELAPSED_START, view);
   }
 
   /** Below this, a difference between nodes does too little harm to act on. */
@@ -94,7 +92,7 @@ final class OutlierDetector {
   NodeInfo judged(NodeInfo node) {
     var status = statusOf(node.getId());
     var judged = node.toBuilder().setRelapses(status.relapses);
-    judged.setRelapsedStart(recordsStarts && status.relapses > 0 ? status.start : 0);
+    judged.setRelapsedStart(status.relapses > 0 ? status.start : 0);
     return (status.verdict == null ? judged.clearSlow() : judged.setSlow(status.verdict)).build();
   }
 
@@ -119,7 +117,7 @@ final class OutlierDetector {
     statuses
         .keySet()
         .retainAll(view.getNodesList().stream().map(NodeInfo::getId).collect(Collectors.toSet()));
-    recordsStarts = Formats.isOn(Formats.RELAPSED_START, view);
+
     var sorted = sortByIndicator(reports);
     boolean changed = false;
     for (var report : reports.entrySet()) {

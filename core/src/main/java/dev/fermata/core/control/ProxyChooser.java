@@ -43,7 +43,7 @@ final class ProxyChooser {
 
   /** The voter to ask, or null if the lane should ask them all. */
   @Nullable String choose(View newest) {
-    if (!counterIsBusy || !Formats.isOn(Formats.POSITION_PROXIES, newest)) {
+    if (!counterIsBusy) {
       return null;
     }
     if (view != newest) {

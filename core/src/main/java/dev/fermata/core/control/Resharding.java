@@ -69,7 +69,7 @@ final class Resharding {
               chosen.keySet(),
               members);
           draft.restartCreation(group, chosen);
-        } else if (draft.isOn(Formats.ADMISSIONS_BY_MAJORITY)) {
+        } else {
           stopWaitingForLostMembers(draft, group, chosen);
         }
       }

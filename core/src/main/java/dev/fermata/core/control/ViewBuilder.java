@@ -47,10 +47,6 @@ final class ViewBuilder {
     return next.clearNodes().addAllNodes(nodes.values()).setVersion(version).build();
   }
 
-  boolean isOn(int format) {
-    return Formats.isOn(format, before);
-  }
-
   int replicasPerShard() {
     return next.getReplicasPerShard();
   }
@@ -244,10 +240,7 @@ final class ViewBuilder {
     if (asked.getReadOnly() == next.getWriteMode().getReadOnly()) {
       return null;
     }
-    if (!Formats.isOn(Formats.READ_ONLY_MODE, before)) {
-      return "The read-only mode needs format %d, and the cluster is at format %d. Upgrade every node first."
-          .formatted(Formats.READ_ONLY_MODE, before.getFormat());
-    }
+
     if (next.getPendingShards() > 0) {
       return "The cluster is being resharded. Make it read-only afterwards.";
     }
@@ -322,10 +315,7 @@ final class ViewBuilder {
 
   /** Why shards cannot be added now, or null. */
   @Nullable String whyNoResharding() {
-    if (!Formats.isOn(Formats.TWO_PHASE_BOOTSTRAP, before)) {
-      return "Resharding needs format %d. Upgrade every node first."
-          .formatted(Formats.TWO_PHASE_BOOTSTRAP);
-    }
+
     if (next.getWriteMode().getReadOnly()) {
       return "The cluster is read-only.";
     }

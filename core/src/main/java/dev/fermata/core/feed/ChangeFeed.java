@@ -2,7 +2,6 @@ package dev.fermata.core.feed;
 
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Outcome;
@@ -61,15 +60,9 @@ public final class ChangeFeed {
   }
 
   public void read(Request request, Consumer<Outcome<Page>> then) {
-    var view = router.view();
     if (request.limit < 1 || request.limit > MAX_LIMIT) {
       var why = "The limit must be from 1 to %d, but is %d.".formatted(MAX_LIMIT, request.limit);
       then.accept(new Outcome.Refused<>(Why.INVALID, why));
-    } else if (!Formats.isOn(Formats.CHANGE_FEED, view)) {
-      var why =
-          "The change feed needs format %d. Upgrade every node first."
-              .formatted(Formats.CHANGE_FEED);
-      then.accept(new Outcome.Refused<>(Why.CONFLICT, why));
     } else {
       poll(request, loop.millis() + request.waitMillis, then);
     }

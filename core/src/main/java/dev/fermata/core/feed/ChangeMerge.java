@@ -3,7 +3,6 @@ package dev.fermata.core.feed;
 import static dev.fermata.core.tuple.SerialOrder.isBefore;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -126,7 +125,7 @@ final class ChangeMerge {
             .setPosition(position)
             .setLimit(Math.ceilDiv(2 * request.limit(), shards))
             .setMaxBytes(Math.max(MAX_PAGE_BYTES / shards, MIN_SHARD_BYTES));
-    if (shards > 1 && Formats.isOn(Formats.ONE_LARGE_COMMIT, feed.router.view())) {
+    if (shards > 1) {
       read.setLargeCommit(next);
     }
     var asked =

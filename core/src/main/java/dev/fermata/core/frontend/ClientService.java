@@ -8,7 +8,6 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
@@ -38,6 +37,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoding;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,9 +133,7 @@ public final class ClientService {
       @Nullable Pattern take,
       Consumer<Outcome<Status>> then) {
     var start = startOf(id, type, input);
-    if (Formats.isOn(Formats.PINNED_STARTS, router.view())) {
-      start.getStarterBuilder().setTrigger(trigger);
-    }
+    start.getStarterBuilder().setTrigger(trigger);
     start(take == null ? start : start.setTake(take), then);
   }
 
@@ -231,9 +229,7 @@ public final class ClientService {
           if (pending.hold(
               Priority.START, router.shardOf(id), body.input().size(), clientRequest)) {
             var start = startOf(id, Program.TRANSACTION, body.input());
-            if (Formats.isOn(Formats.TAKE_OUTLINES, router.view())) {
-              start.addAllTakeOutlines(body.outlines());
-            }
+            start.addAllTakeOutlines(body.outlines());
             submit(clientRequest, check, start, status -> awaitEnding(clientRequest, status));
           }
         });
@@ -327,7 +323,7 @@ public final class ClientService {
   /** The same for an operator, for whom a repeat counts as recorded if it is the same answer. */
   public void answerByHand(
       String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
-    reply(token, status, body, "", Formats.isOn(Formats.STAMPS, router.view()), then);
+    reply(token, status, body, "", true, then);
   }
 
   private void reply(
@@ -343,17 +339,14 @@ public final class ClientService {
       return;
     }
     var id = parsed.get().workflow();
-    var answer = Caller.answer(parsed.get().call(), status, body);
-    if (!charset.isEmpty() && Formats.isOn(Formats.ANSWER_CHARSETS, router.view())) {
-      answer = answer.toBuilder().setCharset(charset).build();
-    }
+    var answer = Caller.answer(parsed.get().call(), status, body).toBuilder().setCharset(charset);
     var input =
         Input.newBuilder()
             .setWorkflow(id)
             .setArrivedWallMillis(loop.arrivalWallMillis())
             .setByHand(byHand)
-            .setPosted(Formats.isOn(Formats.STABLE_REWINDS, router.view()))
-            .setKeepsReceipt(Formats.isOn(Formats.KEPT_RECEIPTS, router.view()))
+            .setPosted(true)
+            .setKeepsReceipt(true)
             .addAnswers(answer);
     begin(
         id,
@@ -497,8 +490,7 @@ public final class ClientService {
   /** A start that the latest deploy refuses may repeat one that an earlier deploy accepted. */
   private void refuseUnlessRepeat(
       ClientRequest<Status> clientRequest, Start.Builder start, String why) {
-    if (start.getType().equals(Program.TRANSACTION)
-        || !Formats.isOn(Formats.START_LOOKUP, router.view())) {
+    if (start.getType().equals(Program.TRANSACTION)) {
       clientRequest.refuse(Why.INVALID, why);
       return;
     }
@@ -574,7 +566,7 @@ public final class ClientService {
         .setWorkflow(id)
         .setType(type)
         .setInput(input)
-        .setEncoding(Formats.encodingOfNewWorkflows(router.view()).number())
+        .setEncoding(Encoding.V3.number())
         .setSecret(ByteString.copyFrom(secret))
         .setWallMillis(loop.wallMillis());
   }

@@ -1,7 +1,6 @@
 package dev.fermata.core.migration;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult.Kind;
@@ -146,10 +145,10 @@ final class Migration {
     if (abandoned) {
       return;
     }
-    boolean full = Formats.isOn(Formats.FULL_MIGRATIONS, migrator.router.view());
+
     var question =
         MigrationQuestion.newBuilder()
-            .setHistory(found.getHistory().toBuilder().setTakesNotes(full).setTakesFullNotes(full))
+            .setHistory(found.getHistory().toBuilder().setTakesNotes(true).setTakesFullNotes(true))
             .setFacts(found.getMigrationFacts())
             .setAllowRepeats(options.allowRepeats())
             .setPausedAs(found.getStatus().getPaused().getReason())

@@ -125,12 +125,6 @@ public interface Log<C, R> {
   default void setNewGroup(boolean isNew) {}
 
   /**
-   * Sets whether a group of five may admit a replica while some members are silent. That is safe
-   * only if no member can run a build that counts the votes of fenced incarnations.
-   */
-  default void allowAdmissionsByMajority(boolean allowed) {}
-
-  /**
    * Keeps this replica from electing itself while it is its group's only voter and its disk is
    * unproven. The disk may be from before the group moved. Call it straight after opening the log,
    * and again to change the words.

@@ -1,7 +1,6 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.backup.BackupLeader;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.space.leader.SpaceLeader;
@@ -29,10 +28,7 @@ record BackupHost(Shard shard, Term term, SpaceLeader space) implements BackupLe
   /** The fence gets a position of its own, since a wrong one from a client would stop the home. */
   @Override
   public void fence(Runnable applied) {
-    if (!Formats.isOn(Formats.BACKUP_FENCES, shard.router.view())) {
-      term.flush(applied);
-      return;
-    }
+
     shard.positions.next(
         now -> term.propose(HomeCommand.newBuilder().setFence(now).build(), _ -> applied.run()));
   }

@@ -1,7 +1,6 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.backup.BackupLeader;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ShardTimings;
@@ -138,7 +137,7 @@ final class ShardLeader implements Server {
    * the change feed on.
    */
   private void logChangeRetention() {
-    if (hasLoggedRetention || !Formats.isOn(Formats.CHANGE_FEED, shard.router.view())) {
+    if (hasLoggedRetention) {
       return;
     }
     hasLoggedRetention = true;

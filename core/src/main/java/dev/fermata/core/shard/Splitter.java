@@ -3,7 +3,6 @@ package dev.fermata.core.shard;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.control.ControlRequests;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
@@ -64,7 +63,7 @@ final class Splitter implements Server {
 
   private final Shard shard;
   private final Loop.Timer ticker;
-  private final long term;
+
   private final long lastNumber;
   private long number;
   private Phase phase = Phase.SERVING;
@@ -88,16 +87,9 @@ final class Splitter implements Server {
    */
   private BooleanSupplier lateCommitsAreOver = () -> true;
 
-  /**
-   * Whether the leader's number is the plain Raft term, as in builds from before resharding. That
-   * is needed while such a build may lead next, since shards refuse attempts whose number is lower
-   * than earlier ones.
-   */
-  private boolean numberedByTerm;
-
   Splitter(Shard shard, long term) {
     this.shard = shard;
-    this.term = term;
+
     this.number = term << NUMBER_BITS;
     this.lastNumber = number + (1 << NUMBER_BITS) - 1;
     this.ticker = shard.loop.every(shard.loop.timings().shard().splitTickMillis, this::tick);
@@ -110,8 +102,8 @@ final class Splitter implements Server {
   void open() {
     waiting.clear();
     openPrepares = 0;
-    numberedByTerm = !Formats.isOn(Formats.RESHARDING, shard.router.view());
-    leader = new ShardLeader(shard, numberedByTerm ? term : ++number);
+
+    leader = new ShardLeader(shard, ++number);
     leader.open();
     shard.router.unhost(Groups.ofShard(shard.number));
     shard.router.host(Groups.ofShard(shard.number), new OwnershipFilter(shard.owned, this));
@@ -162,11 +154,8 @@ final class Splitter implements Server {
 
   private void tick() {
     var view = shard.router.view();
-    if (numberedByTerm && leader != null && Formats.isOn(Formats.RESHARDING, view)) {
-      closeLeader();
-      propose(SplitCommand.getDefaultInstance(), this::open);
-    }
-    if (numberedByTerm || view.getPendingShards() == 0 || shard.loop.millis() < retryAt) {
+
+    if (view.getPendingShards() == 0 || shard.loop.millis() < retryAt) {
       return;
     }
     var map = ShardMap.of(view);
@@ -305,8 +294,7 @@ final class Splitter implements Server {
     }
     invariant(target.parentOf(child()) == shard.number, "shard %s is no parent", shard.number);
     var view = shard.router.view();
-    if (Formats.isOn(Formats.ARRIVAL_INDEX, view)
-        && view.getGroups(Groups.ofShard(shard.number)).getReplicasCount() == 1) {
+    if (view.getGroups(Groups.ofShard(shard.number)).getReplicasCount() == 1) {
       // Once the new shard serves, the view must already rule out this shard's older disks.
       var request = ControlRequest.newBuilder().setSplitShard(shard.number);
       request.setSplitIndex(shard.log.report().appliedIndex());
@@ -329,7 +317,7 @@ final class Splitter implements Server {
    */
   private void report() {
     var request = ControlRequest.newBuilder().setServingShards(target.count());
-    if (child() != shard.number && Formats.isOn(Formats.ARRIVAL_INDEX, shard.router.view())) {
+    if (child() != shard.number) {
       request.setSplitIndex(shard.log.report().appliedIndex());
     }
     pending = ControlRequests.control(shard.router, request, _ -> phase = Phase.SERVING);

@@ -1,6 +1,5 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Request;
@@ -96,9 +95,8 @@ final class WriteGate implements Server {
    * Whether a held request would assign calls to its sender. That process may have stopped since,
    * and a once call would be lost unsent. So only a sender that repeats the request gets them.
    */
-  private boolean mustAskAgain(Request request) {
-    return (request.getHome().hasAppend() || request.getHome().hasReclaim())
-        && Formats.isOn(Formats.ASK_AGAIN, shard.router.view());
+  private static boolean mustAskAgain(Request request) {
+    return request.getHome().hasAppend() || request.getHome().hasReclaim();
   }
 
   boolean isReadOnly() {

@@ -92,15 +92,7 @@ final class Controller {
     var state = TriggerState.parse(rows.getFirst().getTuple());
     watcher.forgetAllBut(state.runs.stream().map(Run::id).collect(toSet()));
     var round =
-        new Round(
-            definition,
-            state,
-            failedMoves,
-            conflicts,
-            router.view(),
-            session,
-            watcher,
-            this::onFinished);
+        new Round(definition, state, failedMoves, conflicts, session, watcher, this::onFinished);
     round.collectEndings();
     round.reportFailedMove();
     spec = spec == null ? TriggerSpec.parse(definition.spec()) : spec;

@@ -1,6 +1,5 @@
 package dev.fermata.core.trigger;
 
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
@@ -56,7 +55,6 @@ public final class ControllerHost {
   private boolean isResponsible() {
     var view = router.view();
     return view.getGroupsCount() > 0
-        && Formats.isOn(Formats.TRIGGERS, view)
         && !view.getWriteMode().getReadOnly()
         && router.leads(Groups.ofShard(router.shardOf(Definition.ALL.getKey())));
   }

@@ -1,11 +1,9 @@
 package dev.fermata.core.trigger;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
-import dev.fermata.core.schema.View;
 import dev.fermata.core.trigger.TriggerState.Run;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
@@ -42,9 +40,6 @@ final class Round {
   /** How many rounds in a row have ended in a conflict before this one. */
   final int conflicts;
 
-  /** Whether {@link HandledTimes} may be written. */
-  final boolean keepsSpans;
-
   private final Session session;
   private final RunWatcher watcher;
   private final LongConsumer finished;
@@ -62,7 +57,6 @@ final class Round {
       TriggerState state,
       FailedMoves failedMoves,
       int conflicts,
-      View view,
       Session session,
       RunWatcher watcher,
       LongConsumer finished) {
@@ -70,7 +64,7 @@ final class Round {
     this.state = state;
     this.failedMoves = failedMoves;
     this.conflicts = conflicts;
-    this.keepsSpans = Formats.isOn(Formats.HANDLED_SPANS, view);
+
     this.session = session;
     this.watcher = watcher;
     this.finished = finished;

@@ -89,7 +89,7 @@ record Schedule(
     } else if (overlap == Overlap.SKIP && isOverlapped(round, due)) {
       state.skipped++;
       markHandled(round, due);
-    } else if (overlap == Overlap.SKIP && round.keepsSpans) {
+    } else if (overlap == Overlap.SKIP) {
       skipBehindThoseThatWait(round);
       // The run may end before the next poll, and after the next time.
       round.finish(Math.min(round.pollMillis(), times.after(round.nowMillis) - round.nowMillis));
@@ -116,9 +116,7 @@ record Schedule(
 
   private void markHandled(Round round, long due) {
     round.state.handledMillis = due;
-    if (round.keepsSpans) {
-      round.state.handledTimes.add(due, round.definition.spec(), times);
-    }
+    round.state.handledTimes.add(due, round.definition.spec(), times);
   }
 
   /** A missed time that was due before the current run began has not overlapped it, and waits. */

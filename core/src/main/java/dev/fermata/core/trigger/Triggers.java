@@ -2,7 +2,6 @@ package dev.fermata.core.trigger;
 
 import static java.util.Comparator.comparing;
 
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
@@ -134,9 +133,7 @@ public final class Triggers {
     boolean paused = old != null && old.paused();
     var next = new Definition(name, session.randomId(), spec, paused, loop.wallMillis(), List.of());
     var body = fence.transaction();
-    if (!Formats.isOn(Formats.TRIGGERS, router.view())) {
-      then.accept(new Outcome.Refused<>(Why.CONFLICT, "Upgrade every node before using triggers."));
-    } else if (old == null && count >= MAX_TRIGGERS) {
+    if (old == null && count >= MAX_TRIGGERS) {
       var full = "A cluster may have " + MAX_TRIGGERS + " triggers at most.";
       then.accept(new Outcome.Refused<>(Why.CONFLICT, full));
     } else if (old == null) {
@@ -392,8 +389,7 @@ public final class Triggers {
       Session session, Definition old, Json spec, long now, Consumer<List<Era>> then) {
     var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(old.name())));
     var eras = new ArrayList<Era>();
-    if (Formats.isOn(Formats.OWED_TIMES, router.view())
-        && TriggerSpec.parse(spec) instanceof Schedule) {
+    if (TriggerSpec.parse(spec) instanceof Schedule) {
       session.scan(
           List.of(query.build()),
           1,

@@ -1,6 +1,5 @@
 package dev.fermata.core.worker;
 
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
@@ -152,7 +151,7 @@ final class ConflictRetry {
   private void renewFor(long leftMillis) {
     stopRenewing.run();
     long lapseMillis = loop.timings().commit().maxConflictTurnMillis;
-    if (leftMillis > lapseMillis && Formats.isOn(Formats.RENEWED_TURNS, router.view())) {
+    if (leftMillis > lapseMillis) {
       long gapMillis = lapseMillis / RENEWALS_BEFORE_A_LAPSE;
       Runnable renew =
           () -> {
@@ -194,7 +193,7 @@ final class ConflictRetry {
   private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
     reservations.put(part.getShard(), part); // Now, so that leave() gives up a place in the queue.
     var ask = Reservation.newBuilder().setContender(contender).setPart(part);
-    if (isSlow() && Formats.isOn(Formats.LONG_TURNS, router.view())) {
+    if (isSlow()) {
       ask.setTurnMillis(turnMillis);
     }
     var request =

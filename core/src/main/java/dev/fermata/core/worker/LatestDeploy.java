@@ -1,10 +1,10 @@
 package dev.fermata.core.worker;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoding;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +26,7 @@ final class LatestDeploy {
     this.worker = worker;
     this.ending = ending;
     latest = worker.router.view().getTypesMap();
-    encoding = Formats.encodingOfNewWorkflows(worker.router.view()).number();
+    encoding = Encoding.V3.number();
   }
 
   /** Loads the programs that the children need, and then calls back. */

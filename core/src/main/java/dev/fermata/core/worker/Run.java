@@ -4,7 +4,6 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.sandbox.ExecutionHandle;
@@ -141,9 +140,6 @@ final class Run {
    */
   private Runnable cancelRequest = () -> {};
 
-  /** The format of the notes that the execution takes, or 0. */
-  private int notesFormat;
-
   /** Whether the workflow is older than notes, so that a rewind may cut off what has none. */
   private boolean predatesNotes;
 
@@ -267,9 +263,7 @@ final class Run {
       revision++;
       conflictRetry.met(wake.getConflict());
     }
-    if (phase != Phase.COMMITTING && lacksNotes()) {
-      drop();
-    }
+
     if (execution == null && revision == 0 && inbox.first().hasStart()) {
       begin(inbox.first());
     } else if (execution == null || wake.getRevision() > revision) {
@@ -646,10 +640,7 @@ final class Run {
    */
   private void rewind(ExecutionHandle from, List<Claim> stale) {
     trueView = null;
-    if (lacksNotes()) {
-      drop(); // The reloaded execution finds the same false claims.
-      return;
-    }
+
     long event = from.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
       pendingAppend.rewound();
@@ -675,10 +666,9 @@ final class Run {
   private void appendInOrder(List<Append> pieces) {
     var builder = pieces.getFirst().toBuilder();
     builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
-    builder.setStartNonce(startNonce).setSeenInOrder(hasStableRewinds());
+    builder.setStartNonce(startNonce).setSeenInOrder(true);
     pendingAppend.addTo(builder);
-    builder.setRenewsLimits(
-        builder.getRewinds() > 0 && Formats.isOn(Formats.RENEWED_LIMITS, worker.router.view()));
+    builder.setRenewsLimits(builder.getRewinds() > 0);
     var append = builder.setNonce(worker.loop.random().nextLong() | 1).build();
     pendingAppend = new PendingAppend();
     worker.appending(this);
@@ -833,10 +823,10 @@ final class Run {
 
   /** Builds the execution. {@code load} is what fetched the history, if anything did. */
   private void open(History loaded, Load.@Nullable Builder load) {
-    boolean large = Formats.isOn(Formats.LARGE_CHECKPOINTS, worker.router.view());
-    int maxBytes = large ? supervision.maxCheckpointBytes() : 0;
+
+    int maxBytes = supervision.maxCheckpointBytes();
     var history =
-        loaded.toBuilder().setLargeCheckpoints(large).setMaxCheckpointBytes(maxBytes).build();
+        loaded.toBuilder().setLargeCheckpoints(true).setMaxCheckpointBytes(maxBytes).build();
     trace = history.getStart().getTrace();
     permit.startedBy(history.getStart());
     var checkpoint = history.getCheckpoint();
@@ -860,12 +850,8 @@ final class Run {
                 program ->
                     skippingDamage(
                         () -> {
-                          notesFormat = newestNotesFormat();
-                          predatesNotes =
-                              notesFormat > 0
-                                  && !Encoding.of(history.getStart()).isAtLeast(Encoding.V2);
-                          told.setTakesNotes(notesFormat > 0)
-                              .setTakesFullNotes(notesFormat == Formats.FULL_NOTES);
+                          predatesNotes = !Encoding.of(history.getStart()).isAtLeast(Encoding.V2);
+                          told.setTakesNotes(true).setTakesFullNotes(true);
                           execution = supervision.open(program, told.build());
                           if (load != null) {
                             pendingAppend.resumed(execution.replayed());
@@ -873,25 +859,6 @@ final class Run {
                         })));
     cancelRequest = opening::cancel;
     worker.programLoader.accept(history.getStart().getProgram(), opening);
-  }
-
-  /**
-   * Whether the execution is from before the format that allows notes. It must be replayed before
-   * any rewind, which would otherwise not know the calls that it cuts off.
-   */
-  private boolean lacksNotes() {
-    return notesFormat < newestNotesFormat();
-  }
-
-  private int newestNotesFormat() {
-    if (Formats.isOn(Formats.FULL_NOTES, worker.router.view())) {
-      return Formats.FULL_NOTES;
-    }
-    return hasStableRewinds() ? Formats.STABLE_REWINDS : 0;
-  }
-
-  private boolean hasStableRewinds() {
-    return Formats.isOn(Formats.STABLE_REWINDS, worker.router.view());
   }
 
   private void skippingDamage(Runnable restoring) {

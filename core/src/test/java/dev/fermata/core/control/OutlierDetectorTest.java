@@ -30,7 +30,7 @@ class OutlierDetectorTest {
   @Test
   void soDoesARestartThatOnlyTheNextLeaderSees() {
     var node = NodeInfo.newBuilder().setId("a").setRelapses(4).build();
-    var view = View.newBuilder().setFormat(Formats.NEWEST);
+    var view = View.newBuilder();
     var first = new OutlierDetector(view.addNodes(node).build(), Timings.DEFAULT);
     first.onProcess("a", 7);
 

@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.Packet;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -32,11 +33,11 @@ record Frame(Kind kind, byte[] body) {
   static final int MAX_HELLO_BYTES = 2 << 10;
   static final int MAX_PACKET_BYTES = 32 << 20;
 
-  /**
-   * The oldest format that this node can talk to. The high bits are set, so that no text protocol
-   * begins with this byte.
-   */
-  private static final byte VERSION = (byte) 0xf3;
+  /** No text protocol begins with a byte that has these. */
+  private static final int HIGH_BITS = 0xf0;
+
+  /** Names the oldest format that this node can talk to. */
+  private static final byte VERSION = (byte) (HIGH_BITS | Formats.OLDEST);
 
   private static final int HEAD_BYTES = 6;
   private static final Kind[] KINDS = Kind.values();
@@ -81,10 +82,18 @@ record Frame(Kind kind, byte[] body) {
     heap.writerIndex(heap.writerIndex() + length).writeInt((int) checksum.getValue());
   }
 
+  private static String whyNotSpoken(int version) {
+    if (version < HIGH_BITS) {
+      return "it does not speak this version of Fermata's peer protocol";
+    }
+    return "it runs %s release of Fermata, which cannot share a cluster with this one. Stop all nodes, and start them all with the later release"
+        .formatted((byte) version < VERSION ? "an earlier" : "a later");
+  }
+
   /** Reads the next frame, or returns null if it is incomplete. Nothing is allocated until then. */
   static @Nullable Frame read(ByteBuf in, int maxBytes) throws ProtocolException {
     if (in.isReadable() && in.getByte(in.readerIndex()) != VERSION) {
-      throw new ProtocolException("it does not speak this version of Fermata's peer protocol");
+      throw new ProtocolException(whyNotSpoken(in.getUnsignedByte(in.readerIndex())));
     }
     if (in.readableBytes() < HEAD_BYTES) {
       return null;

@@ -249,7 +249,7 @@ class TransportTest {
   void garbageIsHungUpOnAndHarmsNothing() throws Exception {
     var noise = new byte[4_096];
     new Random(2).nextBytes(noise);
-    byte[] hugeHello = {(byte) 0xf3, 0, 0x7f, -1, -1, -1};
+    byte[] hugeHello = {(byte) 0xf9, 0, 0x7f, -1, -1, -1};
     var damaged = hello("c", b.address);
     damaged[10] ^= 1;
     for (var garbage : List.of(noise, "GET / HTTP/1.1\r\n\r\n".getBytes(), hugeHello, damaged)) {

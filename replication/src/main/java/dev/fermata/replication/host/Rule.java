@@ -65,11 +65,7 @@ public enum Rule {
   UNPROVEN_DOES_NOT_CONFIRM,
   /** A majority of proven voters stores each fence, so that every quorum has one that knows it. */
   ADMISSION_NEEDS_PROVEN_MAJORITY,
-  /**
-   * An admission needs an answer from every member while some may run an older build. That would
-   * count the replica's forgotten vote in an election that a proven majority has not seen.
-   */
-  ADMISSION_HEARS_EVERYONE,
+
   /**
    * A candidate discards a vote once a later one shows that its incarnation is fenced, since the
    * candidate may have missed that admission.

@@ -3,17 +3,15 @@ package dev.fermata.testkit.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.control.Formats;
-import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AnswerOrderTest {
   private static final ByteString JAR = Program.pack(List.of(Deadlines.class));
@@ -23,20 +21,10 @@ class AnswerOrderTest {
           {"put": [{"channel": "parcels", "key": "all", "tuple": {"attempts": 1}}]}""");
 
   /** Some of the answers come while the timer's expiry is in the log, and overtake it. */
-  @Test
-  void aRewindKeepsTheWinnerOfACloseRace() {
-    closeRacesKeepTheirWinners(new ScriptedCluster(1), false);
-  }
-
-  /** That format stores no order of the worker's, so no answer may be shown ahead of the log. */
-  @Test
-  void soItDoesUnderFormat6() {
-    int format = Formats.STABLE_REWINDS - 1;
-    closeRacesKeepTheirWinners(
-        new ScriptedCluster(1, Budgets.DEFAULT, Isolation.NONE, format), true);
-  }
-
-  private static void closeRacesKeepTheirWinners(ScriptedCluster cluster, boolean failsOver) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRewindKeepsTheWinnerOfACloseRace(boolean failsOver) {
+    var cluster = new ScriptedCluster(1);
     cluster.<Admin.Deployed>done(
         then -> cluster.lane().admin().deploy(JAR, Map.of("shipper", "http://shipper"), then));
     cluster.commitMillis = 40;

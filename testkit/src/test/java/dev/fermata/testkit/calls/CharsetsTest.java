@@ -5,9 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.port.CallTransport;
-import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Receipt;
 import java.util.List;
@@ -55,15 +53,6 @@ class CharsetsTest {
         then -> cluster.lane().clientService().reply(token, 200, body, "ISO-8859-1", then));
 
     assertThat(cluster.result("w")).isEqualTo("Mü");
-  }
-
-  @Test
-  void noCharsetIsRecordedWhileANodeMayNotKnowIt() {
-    cluster = new ScriptedCluster(1, Budgets.DEFAULT, Isolation.NONE, 7).deploy(SERVICES);
-    respondWith(200, "text/plain; charset=ISO-8859-1", "c3bc");
-    cluster.start("w", "read", 0);
-
-    assertThat(cluster.result("w")).isEqualTo("ü");
   }
 
   private void respondWith(int status, String type, String hex) {

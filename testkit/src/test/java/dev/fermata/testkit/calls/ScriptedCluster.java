@@ -6,7 +6,6 @@ import com.google.protobuf.Parser;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.Settings;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.lane.Lane;
@@ -76,11 +75,7 @@ final class ScriptedCluster {
   }
 
   ScriptedCluster(int shards, Budgets budgets, Isolation isolation) {
-    this(shards, budgets, isolation, Formats.NEWEST);
-  }
-
-  ScriptedCluster(int shards, Budgets budgets, Isolation isolation, int format) {
-    var self = MemoryNode.info("n1").toBuilder().setMaxFormat(format).build();
+    var self = MemoryNode.info("n1");
     node =
         new MemoryNode(
             scheduler,

@@ -3,7 +3,6 @@ package dev.fermata.testkit.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.control.CounterQuorum;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.Offer;
@@ -170,23 +169,9 @@ class PositionsTest {
     assertThat(got).containsExactly("earlier 1:10y", "own 1:16y");
   }
 
-  /** An older build takes a request to a proxy for an ordinary one, so its sender would wait. */
-  @Test
-  void noProxyIsAskedWhileAVoterMayRunAnOlderBuild() {
-    becomeBusy(5);
-    askBatched("a");
-    assertThat(stage.sent).extracting(ControlHarness.Sent::node).isEqualTo(REPLICAS);
-    agree(0, 200_000);
-    assertThat(got).containsExactly("a 1:200000y");
-  }
-
-  private void becomeBusy() {
-    becomeBusy(Formats.NEWEST);
-  }
-
   /** Shows this lane a counter that rises by 100,000 a second. */
-  private void becomeBusy(int format) {
-    var view = stage.router.view().toBuilder().setFormat(format);
+  private void becomeBusy() {
+    var view = stage.router.view().toBuilder();
     REPLICAS.forEach(id -> view.addNodesBuilder().setId(id).setUp(true));
     stage.router.see(view.build());
     for (int request = 0; request < 2; request++) {

@@ -3,14 +3,12 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Status;
 import java.util.Iterator;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Counts the entries that a transaction on another shard costs its home. */
@@ -21,11 +19,6 @@ class BatchedAttemptTest {
   private final String leader = fleet.view().getGroups(Groups.ofShard(HOME)).getPreferredLeader();
   private final Router router = fleet.node(leader).lane(1).router();
   private final Iterator<String> ids = keysOf(HOME).iterator();
-
-  @BeforeEach
-  void switchEarlyStartsOn() {
-    fleet.awaitThat("the format is on", () -> Formats.isOn(Formats.EARLY_START, router.view()));
-  }
 
   @Test
   void whileVotesAreQuickTheStartTheAttemptAndTheDecisionShareOne() {

@@ -3,7 +3,6 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Router;
@@ -17,7 +16,6 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A worker runs a start before the log has it. */
@@ -25,11 +23,6 @@ class EarlyStartTest {
   private final Fleet fleet = Fleet.founded(1, 3, 1, 3);
   private final String leader = fleet.view().getGroups(Groups.ofShard(0)).getPreferredLeader();
   private final Router router = fleet.node(leader).lane(1).router();
-
-  @BeforeEach
-  void switchItOn() {
-    fleet.awaitThat("the format is on", () -> Formats.isOn(Formats.EARLY_START, router.view()));
-  }
 
   @Test
   void aClientsStartTakesOneEntryLessThanAChilds() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Position;
-import dev.fermata.memory.MemoryNode;
 import dev.fermata.verification.known.KnownBug;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class KnownLateRequestsTest {
   private static final String LATE = "the late try is refused";
 
-  private Fleet fleet = Fleet.founded(1, 1, 1, 1);
+  private final Fleet fleet = Fleet.founded(1, 1, 1, 1);
 
   @Test
   void aLateTryWithAStampUndoesNothing() {
@@ -24,17 +23,6 @@ class KnownLateRequestsTest {
   @KnownBug(number = 102, failsWith = LATE)
   void norDoesOneWithout() {
     assertUndoesNothing(Stamps.NONE);
-  }
-
-  @Test
-  @KnownBug(number = 102, failsWith = LATE)
-  void norOneInAClusterThatIsStillAtFormat7() {
-    fleet = new Fleet(1, 0);
-    fleet.add(MemoryNode.info("n1").toBuilder().setMaxFormat(7).build(), Fleet.peers("n1"));
-    assertThat(fleet.found("n1", 1, 1)).isInstanceOf(Outcome.Done.class);
-    fleet.awaitRest();
-
-    assertUndoesNothing(stampFor(Stamps.NONE));
   }
 
   private void assertUndoesNothing(Position carried) {

@@ -3,14 +3,12 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.ClusterOverview;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
-import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -127,30 +125,15 @@ class LoneVoterTest {
     expectNoLeadAt(node);
   }
 
-  @Test
-  void norIfTheMovesEndedBeforeAnUpgrade() {
-    String node = foundUnderFormat7();
-    var old = copyOf(node);
-    moveAwayAndBack(node);
-    assertThat(fleet.view().getGroupsList()).allMatch(group -> group.getArrivalIndex() == 0);
-    upgrade();
-
-    rebootTwiceOn(node, old);
-    expectNoLeadAt(node);
-  }
-
   /** It would take back the keys that it has given away, with their old tuples. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norIfItsShardsHaveSplit(boolean beforeAnUpgrade) {
-    String node = beforeAnUpgrade ? foundUnderFormat7() : foundAndPickANodeWithOnlyShards();
+  @Test
+  void norIfItsShardsHaveSplit() {
+    String node = foundAndPickANodeWithOnlyShards();
     var held = Views.groupsOn(fleet.view(), node);
     var old = copyOf(node);
     fleet.<Outcome<Integer>>await(then -> fleet.admin(node).reshard(8, then));
     fleet.awaitThat("all have split", () -> Groups.shardCount(fleet.view()) == 8);
-    if (beforeAnUpgrade) {
-      upgrade();
-    }
+
     assertThat(Views.groupsOn(fleet.view(), node)).containsAnyElementsOf(held);
 
     rebootOn(node, old);
@@ -186,17 +169,6 @@ class LoneVoterTest {
     rebootOn(node, copyOf(node));
     fleet.scheduler.runFor(60_000);
     assertThat(groupsAt(node)).extracting(ClusterOverview.Group::leader).doesNotContainNull();
-  }
-
-  @Test
-  @KnownBug(number = 5, failsWith = "not to contain")
-  void norInAClusterThatIsStillAtFormat7() {
-    String node = foundUnderFormat7();
-    var old = copyOf(node);
-    moveAwayAndBack(node);
-
-    rebootTwiceOn(node, old);
-    expectNoLeadAt(node);
   }
 
   @Test
@@ -384,23 +356,6 @@ class LoneVoterTest {
     fleet.found("n1", 4, 1);
     fleet.awaitRest();
     return fleet.view().getGroups(0).getReplicasList().contains("n1") ? "n2" : "n1";
-  }
-
-  private String foundUnderFormat7() {
-    for (String name : List.of("n1", "n2")) {
-      fleet.add(MemoryNode.info(name).toBuilder().setMaxFormat(7).build(), Fleet.peers("n1", "n2"));
-    }
-    return foundAndPickTheNodeWithOnlyShards();
-  }
-
-  private void upgrade() {
-    for (String name : List.of("n1", "n2")) {
-      fleet.kill(name);
-      fleet.machines.get(name).info = MemoryNode.info(name);
-      fleet.start(name);
-    }
-    fleet.awaitThat("it is upgraded", () -> Formats.isOn(Formats.ARRIVAL_INDEX, fleet.view()));
-    fleet.awaitRest();
   }
 
   private void moveAwayAndBack(String node) {

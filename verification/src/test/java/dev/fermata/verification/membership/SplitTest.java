@@ -3,7 +3,6 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -286,27 +285,6 @@ class SplitTest {
 
   private GroupInfo newGroup() {
     return fleet.view().getGroups(Groups.ofShard(1));
-  }
-
-  /** The next leader may be a build that numbers its attempts by the Raft term alone. */
-  @Test
-  void attemptsAreNumberedAsBeforeUntilTheFormatIsSwitchedOn() {
-    var held = new Fleet(1, 2);
-    var old = MemoryNode.info("n3").toBuilder().setMaxFormat(Formats.OLDEST);
-    held.add(old.build(), Fleet.peers("n1"));
-    held.found("n1", 3, 3);
-    var numbers = new TreeSet<Long>();
-    held.observer =
-        packet -> numbers.add(packet.getRequest().getSpace().getPrepare().getAttempt().getTerm());
-    begin(held, 10);
-    assertThat(numbers.last()).isBetween(1L, 10L);
-
-    fleet.kill("n3");
-    fleet.machines.get("n3").info = old.clearMaxFormat().build();
-    fleet.start("n3");
-    fleet.awaitThat("it is on", () -> Formats.isOn(Formats.RESHARDING, fleet.view()));
-    reshard(6);
-    finish(6);
   }
 
   private void begin(Fleet founded, long gapMillis) {

@@ -1,10 +1,8 @@
 package dev.fermata.core.home.leader;
 
 import dev.fermata.core.admission.Flows;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
-import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;
@@ -24,7 +22,6 @@ final class AnswerIntake {
   private final WorkflowTable workflows;
   private final HomeLog homeLog;
   private final WorkflowScheduler scheduler;
-  private final Router router;
 
   /**
    * The workflows for which an append (a worker's report of progress) that cancels calls has been
@@ -32,9 +29,8 @@ final class AnswerIntake {
    */
   private final Set<String> cancelling = new HashSet<>();
 
-  AnswerIntake(
-      WorkflowTable workflows, HomeLog homeLog, WorkflowScheduler scheduler, Router router) {
-    this.router = router;
+  AnswerIntake(WorkflowTable workflows, HomeLog homeLog, WorkflowScheduler scheduler) {
+
     this.workflows = workflows;
     this.homeLog = homeLog;
     this.scheduler = scheduler;
@@ -101,9 +97,7 @@ final class AnswerIntake {
 
   private List<Answer> likelyToBeRecorded(WorkflowState workflow, Input input) {
     var likely = new ArrayList<Answer>();
-    // An early answer can overtake others, and before this format the table kept its own order.
-    boolean mayOvertake = Formats.isOn(Formats.STABLE_REWINDS, router.view());
-    if (mayOvertake && workflow.isOpen() && !cancelling.contains(workflow.id())) {
+    if (workflow.isOpen() && !cancelling.contains(workflow.id())) {
       for (var answer : input.getAnswersList()) {
         if (answer.getKind() != Answer.Kind.ACCEPTED
             && !answer.hasAttempt()

@@ -1,7 +1,6 @@
 package dev.fermata.core.home.leader;
 
 import dev.fermata.core.admission.Budgets;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.home.state.WorkflowState;
@@ -166,9 +165,7 @@ final class ChildStarter implements LeaderTask {
   private void send(Starts starts, Start child) {
     var id = child.getWorkflow();
     var request = HomeRequest.newBuilder().setChild(child);
-    if (isPinning()) {
-      request.getChildBuilder().getStarterBuilder().setParent(starts.parent);
-    }
+    request.getChildBuilder().getStarterBuilder().setParent(starts.parent);
     starts.open.put(
         id,
         router.askHome(
@@ -194,14 +191,6 @@ final class ChildStarter implements LeaderTask {
   /** The position tells a backup whether it has all the starts that this command speaks of. */
   private void tickOff(String parent) {
     var command = HomeCommand.newBuilder().setChildrenStarted(parent);
-    if (isPinning()) {
-      positions.nextBatched(at -> homeLog.propose(command.setChildrenStartedAt(at).build()));
-    } else {
-      homeLog.propose(command.build());
-    }
-  }
-
-  private boolean isPinning() {
-    return Formats.isOn(Formats.PINNED_STARTS, router.view());
+    positions.nextBatched(at -> homeLog.propose(command.setChildrenStartedAt(at).build()));
   }
 }

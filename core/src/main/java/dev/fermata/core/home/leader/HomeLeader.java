@@ -3,7 +3,6 @@ package dev.fermata.core.home.leader;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.commit.Coordinator;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.HistoryPages;
 import dev.fermata.core.home.state.UndeliveredCalls;
 import dev.fermata.core.home.state.WorkflowState;
@@ -106,7 +105,7 @@ public final class HomeLeader implements Home.Listener {
     longPolls = new LongPolls(home.workflows, homeLog, loop);
     homeMetrics = new HomeMetrics(loop, monitor);
 
-    answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler, router);
+    answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler);
     var callQueue = home.workflows.callQueue();
     dispatcher =
         new CallDispatcher(
@@ -176,7 +175,7 @@ public final class HomeLeader implements Home.Listener {
     switch (request.getKindCase()) {
       case START -> start(request.getStart(), reply);
       case CHILD -> homeLog.propose(commandOf(request.getChild()).build(), reply);
-      case APPEND -> append(withWaitIndexed(inCurrentFormat(request.getAppend())), reply);
+      case APPEND -> append(withWaitIndexed(request.getAppend()), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
       case RECLAIM ->
           homeLog.propose(command.setReclaim(bounded(request.getReclaim())).build(), reply);
@@ -310,21 +309,9 @@ public final class HomeLeader implements Home.Listener {
     }
   }
 
-  /**
-   * Drops the program's log lines until their format is on. An older replica would not store them,
-   * and its record would then differ from the others.
-   */
-  private Append inCurrentFormat(Append append) {
-    if (append.getProgress().getLogCount() == 0
-        || Formats.isOn(Formats.PROGRAM_LOG, router.view())) {
-      return append;
-    }
-    return append.toBuilder().setProgress(append.getProgress().toBuilder().clearLog()).build();
-  }
-
   /** The command says whether its wait is indexed, so that all replicas store the same. */
-  private Append withWaitIndexed(Append append) {
-    if (!append.hasBlocked() || !Formats.isOn(Formats.WAITS_BY_CHANNEL, router.view())) {
+  private static Append withWaitIndexed(Append append) {
+    if (!append.hasBlocked()) {
       return append;
     }
     return append.toBuilder().setBlocked(append.getBlocked().toBuilder().setIndexed(true)).build();
@@ -336,8 +323,7 @@ public final class HomeLeader implements Home.Listener {
    */
   private void start(Start start, Consumer<HomeResponse> reply) {
     var command = commandOf(start);
-    if (Formats.isOn(Formats.EARLY_START, router.view())
-        && home.workflows.expect(start.getWorkflow())) {
+    if (home.workflows.expect(start.getWorkflow())) {
       long nonce = loop.random().nextLong() | 1;
       var then = start.getProgram().isEmpty() ? withLatestStatus(reply) : reply;
       long time = homeLog.proposeBatched(command.setStartNonce(nonce).build(), then);
@@ -366,10 +352,8 @@ public final class HomeLeader implements Home.Listener {
     watches.sendAgain(workflow);
   }
 
-  private Reclaim bounded(Reclaim reclaim) {
-    return Formats.isOn(Formats.BOUNDED_RECLAIMS, router.view())
-        ? reclaim.toBuilder().setMaxBytes(MAX_RECLAIM_BYTES).build()
-        : reclaim;
+  private static Reclaim bounded(Reclaim reclaim) {
+    return reclaim.toBuilder().setMaxBytes(MAX_RECLAIM_BYTES).build();
   }
 
   private HomeResponse lookUp(Start start) {
@@ -388,10 +372,8 @@ public final class HomeLeader implements Home.Listener {
     return HomeResponse.newBuilder().setChildren(children).build();
   }
 
-  private HomeCommand.Builder commandOf(Start start) {
-    return HomeCommand.newBuilder()
-        .setStart(start)
-        .setDeferIndexing(Formats.isOn(Formats.DEFERRED_INDEXING, router.view()));
+  private static HomeCommand.Builder commandOf(Start start) {
+    return HomeCommand.newBuilder().setStart(start).setDeferIndexing(true);
   }
 
   private void append(Append asked, Consumer<HomeResponse> reply) {

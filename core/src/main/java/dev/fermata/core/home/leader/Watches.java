@@ -1,7 +1,6 @@
 package dev.fermata.core.home.leader;
 
 import dev.fermata.core.admission.Flows;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Loop;
@@ -151,7 +150,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
     }
     noteNewShards();
     scanIfNeeded();
-    if (scannedPages > SHORT_SCAN_PAGES && Formats.isOn(Formats.WAITS_BY_CHANNEL, router.view())) {
+    if (scannedPages > SHORT_SCAN_PAGES) {
       scanning.forEach(shard -> urgent.computeIfAbsent(shard, this::newUrgentWatches));
       awaitingScan.forEach(shard -> urgent.computeIfAbsent(shard, this::newUrgentWatches));
     }

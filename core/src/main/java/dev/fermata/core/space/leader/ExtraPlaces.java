@@ -1,7 +1,5 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.control.Formats;
-import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.ExtraIndex;
@@ -20,19 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class ExtraPlaces {
   private final Channels channels;
   private final DeadlineQueue deadlines;
-  private final Router router;
 
   /** When each field's lease ends. */
   private final Map<ExtendIndex, Long> leases = new HashMap<>();
 
-  ExtraPlaces(Channels channels, DeadlineQueue deadlines, Router router) {
+  ExtraPlaces(Channels channels, DeadlineQueue deadlines) {
     this.channels = channels;
     this.deadlines = deadlines;
-    this.router = router;
-  }
-
-  boolean areAllowed() {
-    return Formats.isOn(Formats.EXTRA_INDEXES, router.view());
   }
 
   boolean isIndexed(ExtendIndex field) {

@@ -223,7 +223,7 @@ final class Indexer {
     }
 
     private void refuseOrBuildExtras(ChannelId channel) {
-      if (buildsExtras || !lackedRoom || !extraPlaces.areAllowed()) {
+      if (buildsExtras || !lackedRoom) {
         finish(tooCostly);
         return;
       }

@@ -1,8 +1,6 @@
 package dev.fermata.core.space.leader;
 
 import dev.fermata.core.admission.Budgets;
-import dev.fermata.core.control.Formats;
-import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ApplyPuts;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Settle;
@@ -29,7 +27,7 @@ final class LargeCommits {
 
   private final Holds holds;
   private final DeadlineQueue deadlines;
-  private final Router router;
+
   private final SpaceLeader.Host host;
   private final int maxPuts;
   private boolean working;
@@ -38,11 +36,10 @@ final class LargeCommits {
   /** At most one for each open attempt and each time that its prepare is sent. */
   private final Queue<Consumer<Runnable>> prepares = new ArrayDeque<>();
 
-  LargeCommits(
-      Holds holds, DeadlineQueue deadlines, Router router, Budgets budgets, SpaceLeader.Host host) {
+  LargeCommits(Holds holds, DeadlineQueue deadlines, Budgets budgets, SpaceLeader.Host host) {
     this.holds = holds;
     this.deadlines = deadlines;
-    this.router = router;
+
     this.host = host;
     this.maxPuts = Math.max(1, budgets.sliceBytes() / BYTES_OF_A_PUT);
     if (holds.oldestCommitting().isPresent()) {
@@ -76,9 +73,7 @@ final class LargeCommits {
   Settle limit(Settle settle) {
     for (var decision : settle.getDecisionsList()) {
       var hold = holds.get(decision.getAttempt());
-      if (hold != null
-          && isLarge(hold.prepare())
-          && Formats.isOn(Formats.SLICED_COMMITS, router.view())) {
+      if (hold != null && isLarge(hold.prepare())) {
         return settle.toBuilder().setMaxPuts(maxPuts).build();
       }
     }

@@ -87,8 +87,7 @@ public final class SpaceLeader {
     this.host = host;
     this.deadlines = new DeadlineQueue(loop);
     this.indexer =
-        new Indexer(
-            space.channels, new ExtraPlaces(space.channels, deadlines, router), scheduler, host);
+        new Indexer(space.channels, new ExtraPlaces(space.channels, deadlines), scheduler, host);
     this.finder = new MatchFinder(space, deadlines, scheduler.budgets());
     this.timestampCache = new TimestampCache(sequencer);
     this.snapshotReader = new SnapshotReader(space, deadlines, scheduler, timestampCache);
@@ -97,7 +96,7 @@ public final class SpaceLeader {
     this.subscribers = new Subscribers(watchers, deadlines, loop);
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
     this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);
-    this.largeCommits = new LargeCommits(space.holds, deadlines, router, scheduler.budgets(), host);
+    this.largeCommits = new LargeCommits(space.holds, deadlines, scheduler.budgets(), host);
     this.holdMemory = scheduler.memory().open(MemoryBudget.Use.HOLDS);
     holdMemory.set(space.holds.bytes());
     space.observe(events);

@@ -2,7 +2,6 @@ package dev.fermata.core.worker.calls;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
@@ -41,7 +40,6 @@ public final class Caller {
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
   private static final int NOT_IMPLEMENTED = 501;
-  private static final int BAD_GATEWAY = 502;
 
   /** The timeout of one attempt at a detached call, if its operation has none. */
   private static final long DETACHED_TIMEOUT_MILLIS = 60_000;
@@ -361,7 +359,7 @@ public final class Caller {
         yield Answer.newBuilder()
             .setCall(grant.intent.getCall())
             .setKind(Answer.Kind.LOST)
-            .setAttempt(attempt.setStale(hasDetails() && broken.equals(CallTransport.Broken.STALE)))
+            .setAttempt(attempt.setStale(broken.equals(CallTransport.Broken.STALE)))
             .build();
       }
     };
@@ -377,23 +375,16 @@ public final class Caller {
       return answer(call, status, ByteString.EMPTY);
     }
     boolean truncated = response.truncated() && Retries.isSuccess(status);
-    if (truncated && !hasDetails()) {
-      return answer(call, BAD_GATEWAY, ByteString.copyFromUtf8("the answer was too large"));
-    }
+
     var body = response.body();
     var answer = answer(call, status, body).toBuilder();
     if (!Retries.isSuccess(status) || grant.intent.getHttp().getReadsHeaders()) {
       answer.addAllHeaders(response.headers());
     }
-    if (Formats.isOn(Formats.ANSWER_CHARSETS, router.view())) {
-      answer.setCharset(DeclaredCharsets.of(response.headers()));
-    }
+    answer.setCharset(DeclaredCharsets.of(response.headers()));
     boolean retried = Retries.retries(grant.intent, status);
     boolean tokenRejected =
-        response.tokenRejected()
-            && !retried
-            && grant.intent.getKind() == Intent.Kind.KEYED
-            && hasDetails();
+        response.tokenRejected() && !retried && grant.intent.getKind() == Intent.Kind.KEYED;
     if (retried || tokenRejected) {
       long retryAfter = Retries.retryAfterMillis(response.headers(), loop.wallMillis());
       answer.setAttempt(
@@ -402,8 +393,7 @@ public final class Caller {
     if (answer.hasAttempt() || response.truncated()) {
       answer.setBody(body.substring(0, Math.min(body.size(), MAX_EXCERPT_BYTES)));
     }
-    boolean unended = truncated && body.size() < LEAST_OVERSIZED_BYTES;
-    answer.setUnended(unended && Formats.isOn(Formats.ANSWER_CHARSETS, router.view()));
+    answer.setUnended(truncated && body.size() < LEAST_OVERSIZED_BYTES);
     return answer.setTruncated(truncated).build();
   }
 
@@ -411,20 +401,14 @@ public final class Caller {
    * Ties a detached call's 202 or refusal to this attempt. Such a call can be resent after either,
    * and a late copy of the report must not count for the new attempt.
    */
-  private Answer withSenderNonce(Grant grant, Answer answer) {
+  private static Answer withSenderNonce(Grant grant, Answer answer) {
     boolean needed =
         grant.intent.getDetached() && answer.getKind() != Answer.Kind.VALUE && !answer.hasAttempt();
-    return needed && Formats.isOn(Formats.RESPONSE_NONCE, router.view())
-        ? answer.toBuilder().setSenderNonce(grant.nonce).build()
-        : answer;
+    return needed ? answer.toBuilder().setSenderNonce(grant.nonce).build() : answer;
   }
 
-  private FailedAttempt.Builder attemptOf(Grant grant) {
-    return FailedAttempt.newBuilder().setNonce(grant.nonce).setEarlyRetries(hasDetails());
-  }
-
-  private boolean hasDetails() {
-    return Formats.isOn(Formats.ATTEMPT_DETAILS, router.view());
+  private static FailedAttempt.Builder attemptOf(Grant grant) {
+    return FailedAttempt.newBuilder().setNonce(grant.nonce).setEarlyRetries(true);
   }
 
   /** Builds an answer from a service's response, or from a reply that the service posted later. */

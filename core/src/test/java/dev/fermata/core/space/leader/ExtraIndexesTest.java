@@ -2,7 +2,6 @@ package dev.fermata.core.space.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Contender;
@@ -119,18 +118,6 @@ class ExtraIndexesTest {
         rig.await(then -> rig.commit(Contender.getDefaultInstance(), part.build(), then));
 
     assertThat(ended.position()).isNotNull();
-  }
-
-  @Test
-  void noneIsBuiltBeforeEveryNodeKnowsThem() {
-    var view = rig.router.view().toBuilder();
-    rig.router.see(view.setVersion(2).setFormat(Formats.EXTRA_INDEXES - 1).build());
-
-    check(counts(0));
-    rig.runUntil(() -> !answers.isEmpty());
-
-    assertThat(answers).containsExactly("too costly");
-    assertThat(extraFields()).isEmpty();
   }
 
   private void takeAllPlaces() {

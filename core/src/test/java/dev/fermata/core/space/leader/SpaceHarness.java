@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.admission.LaneScheduler;
-import dev.fermata.core.control.Formats;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
@@ -156,7 +155,7 @@ public final class SpaceHarness {
         new Router(Owner.newBuilder().setNode("n1").build(), Lanes.ONE, 0, loop, new NoPeers());
     scheduler = new LaneScheduler(0, loop, budgets, Monitor.NONE);
     snapshots = new Snapshots(router, loop, scheduler, this::nextPosition);
-    var view = View.newBuilder().setVersion(1).setFormat(Formats.NEWEST);
+    var view = View.newBuilder().setVersion(1);
     for (int group = 0; group <= shards; group++) {
       view.addGroupsBuilder().addReplicas("n1");
     }
