@@ -246,3 +246,15 @@ A second reader accepted the mark, but found that its first form also excused a 
 | `ReplacementTest.fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed` | The same | It begins with four voters. It used to get there by the old rule of admission. The faults and the assertions are the same. |
 | `RulesTest`, `ADMISSION_HEARS_EVERYONE` | `FENCED_VOTES_ARE_DISCARDED` | The same story. The old one showed harm only on a build without that later rule. |
 | `ReplicasTest.fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown`, `SimulationTest.norInAGroupOfFiveDuringAnUpgrade`, `SplitTest.attemptsAreNumberedAsBefore…`, `RewindAfterUpgradeTest`, `CharsetsTest.noCharsetIsRecorded…`, `PositionsTest.noProxyIsAsked…`, `ExtraIndexesTest.noneIsBuiltBefore…`, `KnownLateRequestsTest.norOneInAClusterThatIsStillAtFormat7`, and three cases of `LoneVoterTest` under format 7 | None | Each tested a cluster that runs under a format before 8, which cannot exist any more. |
+## One edition
+
+The interpreter now has one set of rules for values, so tests that held an old workflow to its old behaviour have nothing left to test. None has had a second reader yet.
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `OldConstantsTest`, both cases | `ExactnessTest.textThatLooksLikeAnIdentityHashIsKept`, `theFormattersConstantsHaveTheRootLocale` | They make the same assertions for today's rules. The others demanded the old bugs. |
+| `ExactnessTest.anOldWorkflowsForkCopiesAViewOfASortedSetAsItDidBefore` | `aForkCopiesAViewOfASortedSetAsAView` | It keeps the case of today's rules. |
+| `ExactnessTest.anOldWorkflowKeepsTheLocaleOfTheFormattersConstants`, `anOldWorkflowMakesTheTextThatItMadeBefore` | The two in the first row | The same programs, held to the right answer. |
+| `ExactnessTest.anOldWorkflowGetsTheHashThatALibrarysRecordDefines`, `HttpBindingTest.aWorkflowOfTheFirstEncodingStillCannotReadAnEmpty200`, `KnownTextBugsTest.anOldWorkflowPrintsSuchAViewAsItDidBefore`, `ValuesTest.aStartedWorkflowKeepsItsEncoding` | None | Each tested only a deleted edition. |
+| `KnownOldRuleBugsTest`, the cases of bugs 22 and 76 | The same cases, without the mark | They keep their assertions for today's rules. |
+| `UnsavedHistoryTest`, two cases | `aWorkflowThatHoldsAJoinerIsSaved`, `aWorkflowThatCannotBeSavedIsPaused` | They keep the halves for an upgraded cluster, which is now the only kind. |

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.continuations.codec.HostObjects;
 import dev.fermata.continuations.codec.UnsavableException;
-import dev.fermata.continuations.library.Edition;
-import dev.fermata.continuations.library.Hashes;
 import dev.fermata.continuations.runtime.Step;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -96,25 +94,16 @@ class ExactnessTest {
   }
 
   @Test
-  void anOldWorkflowsForkCopiesAViewOfASortedSetAsItDidBefore() {
+  void aForkCopiesAViewOfASortedSetAsAView() {
     var program =
         Source.load(
             "",
             "SortedSet<Integer> s = new TreeSet<>(List.of(1)); return List.of(s, s.headSet(9));");
     var both = ((Step.Returned) Run.straight(program, "run")).value();
 
-    for (var edition : Edition.values()) {
-      var host =
-          new HostObjects() {
-            @Override
-            public Edition editionOfCopies() {
-              return edition;
-            }
-          };
-      var copy = (List<?>) program.copy(both, host);
-      ((Set<?>) copy.getFirst()).clear();
-      assertThat((Set<?>) copy.getLast()).hasSize(edition.isBefore(Edition.THIRD) ? 1 : 0);
-    }
+    var copy = (List<?>) program.copy(both, HostObjects.NONE);
+    ((Set<?>) copy.getFirst()).clear();
+    assertThat((Set<?>) copy.getLast()).isEmpty();
   }
 
   @Test
@@ -136,8 +125,7 @@ class ExactnessTest {
   @ParameterizedTest
   @CsvSource({
     "java.net.URI.create(\"mailto:x\").getHost(), java.net.URI.getHost()",
-    "new Object() {}.getClass().getCanonicalName(), getCanonicalName",
-    "((Object) new Object() { public String toString() { return null; } }).toString(), Text.scrub"
+    "new Object() {}.getClass().getCanonicalName(), getCanonicalName"
   })
   void theMessageForANullResultNamesWhatItAlwaysHas(String call, String named) {
     var body =
@@ -147,44 +135,21 @@ class ExactnessTest {
   }
 
   @Test
-  void anOldWorkflowKeepsTheLocaleOfTheFormattersConstants() {
+  void theFormattersConstantsHaveTheRootLocale() {
     var body =
         "var f = java.time.format.DateTimeFormatter.ISO_DATE; host.take(); return f.getLocale().toString();";
     var program = Source.load(MEMBERS, body);
 
-    assertThat(Edition.SECOND.run(() -> Run.straight(program, "run")))
-        .isEqualTo(new Step.Returned(""));
-    assertThat(Edition.FIRST.run(() -> Run.straight(program, "run")))
-        .isEqualTo(
-            new Step.Returned(java.time.format.DateTimeFormatter.ISO_DATE.getLocale().toString()));
-  }
-
-  /** Like the API's channels, it is no class of the program, and has a hash of its own. */
-  public record Handle(String name, Class<?> type) {
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Handle handle && name.equals(handle.name);
-    }
-
-    @Override
-    public int hashCode() {
-      return name.hashCode();
-    }
+    assertThat(Run.straight(program, "run")).isEqualTo(new Step.Returned(""));
   }
 
   @Test
-  void anOldWorkflowGetsTheHashThatALibrarysRecordDefines() {
-    assertThat(Edition.FIRST.run(() -> Hashes.of(new Handle("stock", String.class))))
-        .isEqualTo("stock".hashCode());
-  }
-
-  @Test
-  void anOldWorkflowMakesTheTextThatItMadeBefore() {
+  void textThatLooksLikeAnIdentityHashIsKept() {
     var program =
         Source.load(MEMBERS, "return \"\" + new R(\"[B@12\", List.of(new int[0], \"[I@1\"), 1);");
 
-    assertThat(Edition.FIRST.run(() -> Run.straight(program, "run")))
-        .isEqualTo(new Step.Returned("R[s=[B, o=[[I, [I], n=1]"));
+    assertThat(Run.straight(program, "run"))
+        .isEqualTo(new Step.Returned("R[s=[B@12, o=[[I, [I@1], n=1]"));
   }
 
   @ParameterizedTest

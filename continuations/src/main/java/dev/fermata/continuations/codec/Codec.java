@@ -2,8 +2,6 @@ package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
-import dev.fermata.continuations.library.Derived;
-import dev.fermata.continuations.library.Edition;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
@@ -30,9 +28,7 @@ public final class Codec {
   /** Raise this with any change to the format, the shapes, or the frames that the loader makes. */
   private static final byte VERSION = 4;
 
-  private static final int MAX_BYTES = 16 << 20;
-
-  /** From the third edition on, a host may compress a large checkpoint. */
+  /** A host may compress a large checkpoint. */
   public static final int MAX_COMPRESSIBLE_BYTES = 64 << 20;
 
   private static final int HASH_BYTES = 16;
@@ -70,14 +66,14 @@ public final class Codec {
   }
 
   public byte[] save(@Nullable Object root, HostObjects host) {
-    boolean third = !host.editionOfCheckpoints().isBefore(Edition.THIRD);
-    var writer = new StepWriter(header(), third ? MAX_COMPRESSIBLE_BYTES : MAX_BYTES);
+
+    var writer = new StepWriter(header(), MAX_COMPRESSIBLE_BYTES);
     meteredOr(
         thrown ->
             thrown instanceof UnsavableException unsavable
                 ? unsavable
                 : new UnsavableException("Cannot save: " + whatIs(thrown)),
-        () -> new Walk(constants, third, value -> shapeOf(value, host), writer).from(root));
+        () -> new Walk(constants, true, value -> shapeOf(value, host), writer).from(root));
     byte[] bytes = writer.toBytes(Integer.BYTES);
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, checksum(bytes));
     return bytes;
@@ -138,30 +134,15 @@ public final class Codec {
   }
 
   private Shape shapeOf(Object value, HostObjects host) {
-    Edition edition = host.editionOfCheckpoints();
-    boolean third = !edition.isBefore(Edition.THIRD);
-    if (third && constants.isInner(value)) {
+    if (constants.isInner(value)) {
       return constants.innerShape;
     }
-    var scalar = third && Leaves.isScalar(value) ? IdentityShapes.ofScalar(value) : null;
+    var scalar = Leaves.isScalar(value) ? IdentityShapes.ofScalar(value) : null;
     if (scalar != null) {
       return scalar;
     }
     List<?> parts = shapes.isHosts(value.getClass()) ? host.takeApart(value) : null;
-    if (parts != null) {
-      return hosted(parts, host);
-    }
-    if (!third && needsThirdEdition(value)) {
-      return Shape.unsavable(value.getClass(), Kind.MUTABLE);
-    }
-    var shape = shapes.of(value, edition);
-    return edition == Edition.FIRST ? ExactShapes.checked(value, shape) : shape;
-  }
-
-  private static boolean needsThirdEdition(Object value) {
-    return value instanceof Throwable thrown
-        ? !ThrowableState.of(thrown).isPlain()
-        : Derived.needsThirdEdition(value);
+    return parts != null ? hosted(parts, host) : shapes.exactlyOf(value);
   }
 
   private Shape shapeNamed(String name, HostObjects host) {

@@ -33,7 +33,10 @@ final class Constants {
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Shapes shapes;
 
-  /** What the host's records hold. These are numbered apart, since the third edition added them. */
+  /**
+   * What the host's records hold. These are numbered apart, since a checkpoint's header counts the
+   * others.
+   */
   private final List<Object> inner = new ArrayList<>();
 
   private final IdentityHashMap<Object, Integer> innerNumbers = new IdentityHashMap<>();

@@ -2,10 +2,7 @@ package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
-import dev.fermata.continuations.library.Derived;
-import dev.fermata.continuations.library.Edition;
 import java.util.ConcurrentModificationException;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One deep copy. Objects that are provably immutable are shared, which is usually all of them. */
@@ -39,25 +36,7 @@ final class Copy {
     Object replacement = shapes.isHosts(value.getClass()) ? host.copy(value) : value;
     return replacement != value || isFrozen(value, 0)
         ? Shape.built(Object.class, Kind.VALUE, _ -> Parts.NONE, _ -> replacement)
-        : ownShapeOf(value);
-  }
-
-  /** Before the third edition, a copy of such a view was a set of its own. A replay needs that. */
-  private Shape ownShapeOf(Object value) {
-    Edition edition = host.editionOfCopies();
-    if (edition.isBefore(Edition.THIRD)
-        && Derived.needsThirdEdition(value)
-        && Derived.behind(value) instanceof TreeSet<?> view) {
-      Shape set = shapes.of(view, edition);
-      return new Shape(
-          set.name(),
-          set.kind(),
-          _ -> set.head().apply(view),
-          set.create(),
-          _ -> set.body().apply(view),
-          set.fill());
-    }
-    return shapes.of(value, edition);
+        : shapes.exactlyOf(value);
   }
 
   private boolean isFrozen(@Nullable Object value, int depth) {

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shapes that take precedence over those in {@link Shapes}, which would restore these values as
  * something a little different, or not at all. They are kept apart because the numbers of a
- * program's constants depend on the others, and because older nodes cannot read them.
+ * program's constants depend on the others.
  */
 final class ExactShapes {
   private static final Map<String, Shape> BY_NAME = new HashMap<>();
@@ -222,14 +222,10 @@ final class ExactShapes {
     fields.sort(Comparator.comparing(Field::getName));
     for (var field : fields) {
       Object held = ObjectShapes.reflect(() -> field.get(null));
-      Object value = held instanceof DateTimeFormatter it ? Portable.copyInRootLocale(it) : held;
+      Object value = held instanceof DateTimeFormatter it ? Portable.inRootLocale(it) : held;
       String name = type.getSimpleName() + "." + field.getName();
       CONSTANTS.put(name, value);
       CONSTANT_NAMES.putIfAbsent(value, name);
-      if (held instanceof DateTimeFormatter it) { // As workflows of the first edition have it.
-        CONSTANTS.put("Jdk" + name, Portable.copyInMachineLocale(it));
-        CONSTANT_NAMES.putIfAbsent(Portable.copyInMachineLocale(it), "Jdk" + name);
-      }
     }
   }
 

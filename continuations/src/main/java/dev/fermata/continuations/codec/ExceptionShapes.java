@@ -7,7 +7,7 @@ import dev.fermata.continuations.library.Messages;
 import java.util.Arrays;
 import java.util.function.Function;
 
-/** The third edition's shapes of exceptions, which add a {@link ThrowableState} to the others. */
+/** The shapes of exceptions, which add a {@link ThrowableState} to the others. */
 final class ExceptionShapes {
   /** Starts the name of each. */
   static final String PREFIX = "Exact ";

@@ -1,6 +1,5 @@
 package dev.fermata.continuations.codec;
 
-import dev.fermata.continuations.library.Edition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,15 +31,5 @@ public interface HostObjects {
    */
   default Object copy(Object object) {
     return object;
-  }
-
-  /** A replay must make the copies that the first run made. */
-  default Edition editionOfCopies() {
-    return Edition.LATEST;
-  }
-
-  /** The latest edition that every node can read. */
-  default Edition editionOfCheckpoints() {
-    return Edition.LATEST;
   }
 }

@@ -29,8 +29,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The third edition's shapes of values, which keep {@code ==} for what the JDK caches, and for the
- * parts that a value hands out.
+ * The shapes of values that keep {@code ==} for what the JDK caches, and for the parts that a value
+ * hands out.
  */
 final class IdentityShapes {
   private static final Map<String, Shape> BY_NAME = new HashMap<>();

@@ -7,7 +7,6 @@ import static dev.fermata.continuations.codec.Shape.Kind.VALUE;
 import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.library.Cursor;
 import dev.fermata.continuations.library.Derived;
-import dev.fermata.continuations.library.Edition;
 import dev.fermata.continuations.library.Entries;
 import dev.fermata.continuations.library.EnumCursor;
 import dev.fermata.continuations.library.ListCursor;
@@ -109,20 +108,15 @@ final class Shapes {
     return known;
   }
 
-  /** The edition's best shape for this value. All but the first refuse what they would change. */
-  Shape of(Object value, Edition edition) {
+  /** The best shape for this value. It refuses a value that it would change. */
+  Shape exactlyOf(Object value) {
     Class<?> type = value.getClass();
-    if (edition == Edition.FIRST) {
-      return of(type);
-    }
-    boolean third = edition != Edition.SECOND;
     Shape exact = ExactShapes.of(value);
-    exact = exact == null && third ? IdentityShapes.of(value) : exact;
+    exact = exact == null ? IdentityShapes.of(value) : exact;
     if (exact != null) {
       return exact;
     }
-    return ExactShapes.checked(
-        value, third && value instanceof Throwable ? ofException(type) : of(type));
+    return ExactShapes.checked(value, value instanceof Throwable ? ofException(type) : of(type));
   }
 
   private Shape ofException(Class<?> type) {

@@ -62,13 +62,6 @@ public final class Derived implements InvocationHandler {
         && derived.recipe.method().getName().startsWith("unmodifiable");
   }
 
-  /** Whether it was made by a recipe that the third edition added. */
-  public static boolean needsThirdEdition(Object value) {
-    return isDerived(value.getClass())
-        && Proxy.getInvocationHandler(value) instanceof Derived derived
-        && derived.recipe.name().matches("Sorted(Set|Map)\\.(head|tail|sub).*");
-  }
-
   /** Returns the first operand that a derived value was made from, or null for any other value. */
   static @Nullable Object sourceOf(Object value) {
     return isDerived(value.getClass())

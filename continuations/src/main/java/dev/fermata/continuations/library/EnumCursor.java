@@ -30,8 +30,7 @@ public final class EnumCursor<E> implements Iterator<E>, View {
 
   static boolean suits(Collection<?> source) {
     Object origin = originOf(source);
-    return (origin instanceof EnumSet || origin instanceof EnumMap)
-        && Edition.current() != Edition.FIRST;
+    return origin instanceof EnumSet || origin instanceof EnumMap;
   }
 
   private static Object originOf(Object view) {

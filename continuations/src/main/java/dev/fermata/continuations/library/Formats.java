@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Locale;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,19 +20,11 @@ public final class Formats {
       Pattern.compile("%(\\d{1,9}\\$)?([-#+ 0,(<]*+)(\\d*+(?:\\.\\d++)?)([tT]?[a-zA-Z%])");
 
   private static final Pattern MACHINE_DEPENDENT = Pattern.compile("%[-#+ ,(<\\d$.]*+[tThHn]");
-  private static final ScopedValue<Boolean> AS_THE_JDK_DOES = ScopedValue.newInstance();
 
   private Formats() {}
 
-  /** Runs code with the JDK's own formatting, for old workflows whose replay must not change. */
-  public static <T> T asTheJdkDoes(Supplier<T> code) {
-    return ScopedValue.where(AS_THE_JDK_DOES, true).call(code::get);
-  }
-
   static String format(@Nullable Locale locale, String format, @Nullable Object[] arguments) {
-    if (AS_THE_JDK_DOES.isBound()) {
-      return String.format(locale, format, arguments);
-    }
+
     var given = locale == null ? Locale.ROOT : locale;
     return arguments != null && MACHINE_DEPENDENT.matcher(format).find()
         ? rewritten(given, format, arguments)

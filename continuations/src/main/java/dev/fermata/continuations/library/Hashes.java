@@ -71,8 +71,7 @@ public final class Hashes {
       case Object _ when Derived.isDerived(value.getClass()) -> 0;
       case Object _ when Ordered.isProgramMade(value) -> ofIdentity(value);
       case MathContext context -> context.getPrecision() + 59 * hashCode(context.getRoundingMode());
-      case Record record when Edition.current() == Edition.FIRST && definesItsHash(record) ->
-          record.hashCode();
+
       case Record record when Modifier.isPublic(record.getClass().getModifiers()) ->
           ofComponents(record);
       default -> hashesAnIdentity(value) ? ofIdentity(value) : value.hashCode();
@@ -89,15 +88,6 @@ public final class Hashes {
         || value instanceof DecimalFormatSymbols
         || value instanceof CompactNumberFormat
         || value instanceof DynamicConstantDesc;
-  }
-
-  /** The method that the compiler generates for a record is final. */
-  private static boolean definesItsHash(Record record) {
-    try {
-      return !Modifier.isFinal(record.getClass().getMethod("hashCode").getModifiers());
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("every class has hashCode", e);
-    }
   }
 
   private static int ofComponents(Record record) {

@@ -31,7 +31,7 @@ public final class JdkCaches {
   public static String handedOut(@Nullable Object owner, String text) {
     if (text != null) {
       for (var type : OWNERS) {
-        if (type.isInstance(owner) && !Edition.current().isBefore(Edition.THIRD)) {
+        if (type.isInstance(owner)) {
           return interned(text);
         }
       }
@@ -41,9 +41,7 @@ public final class JdkCaches {
 
   /** For the digits that a {@code BigDecimal} keeps. A program gets a copy each time. */
   public static BigInteger digits(BigInteger kept) {
-    if (Edition.current().isBefore(Edition.THIRD)) {
-      return kept;
-    }
+
     return kept.bitLength() < Long.SIZE
         ? BigInteger.valueOf(kept.longValue())
         : kept.negate().negate();

@@ -56,9 +56,7 @@ public final class Messages {
     if (message == null) {
       return message;
     }
-    if (Edition.current().isBefore(Edition.THIRD)) {
-      return LOADER.matcher(message).replaceAll("$1");
-    }
+
     String portable = withoutOurLoaders(message);
     if (hasVaryingText(portable)) {
       var chain = Stream.iterate(thrown, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSES);

@@ -117,12 +117,11 @@ public final class Ordered {
         value,
         (first, second) -> {
           throw new IllegalStateException(
-              Text.scrub(
-                  "Duplicate key (attempted merging values "
-                      + Printed.of(first)
-                      + " and "
-                      + Printed.of(second)
-                      + ")"));
+              "Duplicate key (attempted merging values "
+                  + Printed.of(first)
+                  + " and "
+                  + Printed.of(second)
+                  + ")");
         });
   }
 

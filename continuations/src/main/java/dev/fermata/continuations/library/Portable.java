@@ -40,28 +40,10 @@ public final class Portable {
   private static final Map<DateTimeFormatter, DateTimeFormatter> IN_ROOT_LOCALE =
       new ConcurrentHashMap<>();
 
-  private static final Map<DateTimeFormatter, DateTimeFormatter> IN_MACHINE_LOCALE =
-      new ConcurrentHashMap<>();
-
   private Portable() {}
 
-  /** The loader passes each of {@code DateTimeFormatter}'s constants through this. */
+  /** The loader passes the JDK's constant formatters through this. It is one copy each time. */
   public static DateTimeFormatter inRootLocale(DateTimeFormatter constant) {
-    Text.reportDifference();
-    return Edition.current() == Edition.FIRST
-        ? copyInMachineLocale(constant)
-        : copyInRootLocale(constant);
-  }
-
-  /** What the constant was before nodes set their default locale. It is the same copy each time. */
-  public static DateTimeFormatter copyInMachineLocale(DateTimeFormatter constant) {
-    var machine =
-        Locale.of(System.getProperty("user.language", ""), System.getProperty("user.country", ""));
-    return IN_MACHINE_LOCALE.computeIfAbsent(constant, _ -> constant.withLocale(machine));
-  }
-
-  /** Returns the same copy each time. */
-  public static DateTimeFormatter copyInRootLocale(DateTimeFormatter constant) {
     return IN_ROOT_LOCALE.computeIfAbsent(constant, _ -> constant.withLocale(Locale.ROOT));
   }
 

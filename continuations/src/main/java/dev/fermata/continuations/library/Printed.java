@@ -45,9 +45,6 @@ public final class Printed {
         }
       };
 
-  /** The second edition's search, which also went through a formatter's literals. */
-  private static final Pattern DEFAULTING = Pattern.compile("(\\$DefaultValueParser)@\\p{XDigit}+");
-
   private static final Pattern LITERAL_OR_DEFAULTING =
       Pattern.compile("('[^']*+')|(\\$DefaultValueParser)@\\p{XDigit}+");
 
@@ -59,10 +56,7 @@ public final class Printed {
 
   /** Returns the value itself, or an object that prints in its place. */
   public static @Nullable Object of(@Nullable Object value) {
-    return value == null
-            || value instanceof String
-            || printsItself(value)
-            || Edition.current() == Edition.FIRST
+    return value == null || value instanceof String || printsItself(value)
         ? value
         : new Printed(value);
   }
@@ -92,9 +86,7 @@ public final class Printed {
    * in parts that cannot be reached. It shows its class's name instead.
    */
   private static boolean isOpaque(Object value) {
-    if (Edition.current().isBefore(Edition.THIRD)) {
-      return value instanceof Collector;
-    }
+
     return value instanceof Collector
         || value instanceof Gatherer
         || value instanceof Spliterator
@@ -174,7 +166,7 @@ public final class Printed {
     if (AUTHOR_OF_TO_STRING.get(value.getClass()) == Object.class || isOpaque(value)) {
       return Text.nameOf(value);
     }
-    Object wrapped = Edition.current().isBefore(Edition.THIRD) ? null : Wrappers.sourceOf(value);
+    Object wrapped = Wrappers.sourceOf(value);
     return switch (value) {
       case Object _ when wrapped != null -> text(wrapped);
       case Object _ when Derived.isUnmodifiableView(value) -> text(Derived.sourceOf(value));
@@ -201,9 +193,7 @@ public final class Printed {
    * own text is in the quoted literals, which stay as they are.
    */
   private static String withoutIdentity(DateTimeFormatter formatter) {
-    return Edition.current().isBefore(Edition.THIRD)
-        ? DEFAULTING.matcher(formatter.toString()).replaceAll("$1")
-        : LITERAL_OR_DEFAULTING.matcher(formatter.toString()).replaceAll("$1$2");
+    return LITERAL_OR_DEFAULTING.matcher(formatter.toString()).replaceAll("$1$2");
   }
 
   /** The JDK would use the machine's locale. */

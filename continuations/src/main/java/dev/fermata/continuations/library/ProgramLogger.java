@@ -83,7 +83,7 @@ public final class ProgramLogger extends LegacyAbstractLogger implements System.
 
   private static void write(String level, @Nullable String message, @Nullable Throwable thrown) {
     var cause = thrown == null ? "" : " (" + Location.of(thrown) + ": " + Printed.of(thrown) + ")";
-    Frames.current().log(level, Text.scrub(message + cause));
+    Frames.current().log(level, message + cause);
   }
 
   @Override

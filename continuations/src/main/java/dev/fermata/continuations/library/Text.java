@@ -4,53 +4,11 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Text that does not depend on the machine's locale or on where an object lies in memory. */
 public final class Text {
-  /**
-   * What {@code Object.toString} prints for an array or an object that is not the program's, and
-   * how the JVM's messages name our class loader.
-   */
-  private static final Pattern IDENTITY =
-      Pattern.compile(
-          "(\\[[ZBCSIJFD]|\\[L[\\w.$]+;|\\b(?:javax?|dev\\.fermata)\\.[\\w.$]*\\.[A-Z][\\w$]*"
-              + "|loader 'program' )"
-              + "(?:/0x\\p{XDigit}+)?@\\p{XDigit}{1,8}\\b");
-
-  private static final ScopedValue<Runnable> ON_LOOKALIKE = ScopedValue.newInstance();
-
   private Text() {}
-
-  /**
-   * Runs code, and reports whenever it gets text or a formatter that the first edition would have
-   * changed.
-   */
-  public static <T> T noticingLookalikes(Runnable report, Supplier<T> code) {
-    return ScopedValue.where(ON_LOOKALIKE, report).call(code::get);
-  }
-
-  static void reportDifference() {
-    if (ON_LOOKALIKE.isBound()) {
-      ON_LOOKALIKE.get().run();
-    }
-  }
-
-  /**
-   * Removes whatever looks like an identity hash, even from data. Only the first {@link Edition}
-   * does this; for all others, {@link Printed} keeps those hashes from getting into text.
-   */
-  public static String scrub(String text) {
-    if (text == null || text.indexOf('@') < 0) {
-      return text;
-    }
-    if (ON_LOOKALIKE.isBound() && IDENTITY.matcher(text).find()) {
-      ON_LOOKALIKE.get().run();
-    }
-    return Edition.current() == Edition.FIRST ? IDENTITY.matcher(text).replaceAll("$1") : text;
-  }
 
   /** The {@code toString} of an object that has none. */
   public static String nameOf(Object value) {
@@ -84,7 +42,7 @@ public final class Text {
 
   @StandsIn(String.class)
   public static String valueOf(@Nullable Object value) {
-    return value instanceof String text ? text : scrub(toString(value));
+    return value instanceof String text ? text : toString(value);
   }
 
   @StandsIn(StringBuilder.class)

@@ -115,9 +115,6 @@ final class Substitutions {
           "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "exp",
           "expm1", "log", "log10", "log1p", "pow", "cbrt", "hypot");
 
-  private static final Set<String> PRINTING =
-      Set.of("toString", "deepToString", "getMessage", "format", "formatted");
-
   private static final String DECIMAL_FORMAT_IN_DEFAULT_LOCALE =
       "java/text/DecimalFormat<init>(Ljava/lang/String;)V";
 
@@ -201,10 +198,6 @@ final class Substitutions {
       case MethodInsnNode call when call.owner.equals("java/lang/Math") ->
           call.owner = INEXACT.contains(call.name) ? "java/lang/StrictMath" : call.owner;
       case MethodInsnNode call -> {
-        if (mayPrintIdentity(call)) {
-          code.insert(call, call(Text.class, "scrub", String.class));
-        }
-        // These go ahead of that, since the JVM's message for a null names the last call.
         if (mayHandOutACachedString(call)) {
           code.insertBefore(call, new InsnNode(DUP));
           code.insert(call, call(JdkCaches.class, "handedOut", Object.class, String.class));
@@ -219,7 +212,6 @@ final class Substitutions {
         code.set(call, new InsnNode(POP));
       }
       case InvokeDynamicInsnNode call when call.name.equals("toString") || joinsObjects(call) -> {
-        code.insert(call, call(Text.class, "scrub", String.class));
         call.bsmArgs = Stream.concat(Stream.of(call.bsm), Arrays.stream(call.bsmArgs)).toArray();
         call.bsm = PRINT;
       }
@@ -425,12 +417,6 @@ final class Substitutions {
 
   private static Handle handle(MethodInsnNode call) {
     return new Handle(H_INVOKESTATIC, call.owner, call.name, call.desc, false);
-  }
-
-  private static boolean mayPrintIdentity(MethodInsnNode call) {
-    return PRINTING.contains(call.name)
-        && call.desc.endsWith(")Ljava/lang/String;")
-        && !call.owner.equals("java/lang/StringBuilder");
   }
 
   private static boolean joinsObjects(InvokeDynamicInsnNode call) {

@@ -37,7 +37,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.Encoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -566,7 +566,7 @@ public final class ClientService {
         .setWorkflow(id)
         .setType(type)
         .setInput(input)
-        .setEncoding(Encoding.V3.number())
+        .setEncoding(Encoder.VERSION)
         .setSecret(ByteString.copyFrom(secret))
         .setWallMillis(loop.wallMillis());
   }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.Encoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -19,14 +19,13 @@ final class LatestDeploy {
   private final Worker worker;
   private final Ending ending;
   private final Map<String, ByteString> latest;
-  private final int encoding;
+
   private final Map<ByteString, Program> loaded = new LinkedHashMap<>();
 
   LatestDeploy(Worker worker, Ending ending) {
     this.worker = worker;
     this.ending = ending;
     latest = worker.router.view().getTypesMap();
-    encoding = Encoding.V3.number();
   }
 
   /** Loads the programs that the children need, and then calls back. */
@@ -57,7 +56,7 @@ final class LatestDeploy {
       if (problem.isPresent()) {
         child.setOutdated("%.400s".formatted(problem.get()));
       } else if (program != null) {
-        child.setProgram(program.hash()).setEncoding(Math.max(encoding, child.getEncoding()));
+        child.setProgram(program.hash()).setEncoding(Encoder.VERSION);
       }
     }
     return moved.build();
@@ -65,6 +64,6 @@ final class LatestDeploy {
 
   private @Nullable ByteString newerProgram(Start child) {
     var hash = latest.get(child.getType());
-    return child.getProgram().equals(hash) && child.getEncoding() >= encoding ? null : hash;
+    return child.getProgram().equals(hash) ? null : hash;
   }
 }

@@ -29,7 +29,6 @@ import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.Timeouts;
-import dev.fermata.core.workflow.binding.Encoding;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -825,8 +824,7 @@ final class Run {
   private void open(History loaded, Load.@Nullable Builder load) {
 
     int maxBytes = supervision.maxCheckpointBytes();
-    var history =
-        loaded.toBuilder().setLargeCheckpoints(true).setMaxCheckpointBytes(maxBytes).build();
+    var history = loaded.toBuilder().setMaxCheckpointBytes(maxBytes).build();
     trace = history.getStart().getTrace();
     permit.startedBy(history.getStart());
     var checkpoint = history.getCheckpoint();
@@ -850,7 +848,7 @@ final class Run {
                 program ->
                     skippingDamage(
                         () -> {
-                          predatesNotes = !Encoding.of(history.getStart()).isAtLeast(Encoding.V2);
+                          predatesNotes = history.getStart().getEncoding() < 2;
                           told.setTakesNotes(true).setTakesFullNotes(true);
                           execution = supervision.open(program, told.build());
                           if (load != null) {

@@ -6,7 +6,6 @@ import dev.fermata.api.Pattern;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.binding.Conditions;
-import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.List;
 
@@ -15,28 +14,26 @@ import java.util.List;
  * when a record's constructor makes it lower case. A shard compares what is stored, so such a match
  * would miss the very tuple that was read.
  *
- * <p>The paths of those values are kept as notes in {@link OwnChannels}, from {@link Encoding#V3}.
+ * <p>The paths of those values are kept as notes in {@link OwnChannels}.
  */
 final class AlteredValues {
   /** From this many paths on, only the record's own fields are noted. A map has any number. */
   private static final int MAX_PATHS = 64;
 
   private final OwnChannels channels;
-  private final Encoding encoding;
 
-  AlteredValues(OwnChannels channels, Encoding encoding) {
+  AlteredValues(OwnChannels channels) {
     this.channels = channels;
-    this.encoding = encoding;
   }
 
   void matched(int branch, Wait.Matching matching, Finding finding) {
-    if (matching.asked().isEmpty() || !encoding.isAtLeast(Encoding.V3)) {
+    if (matching.asked().isEmpty()) {
       return;
     }
     for (var pick : finding.getPicksList()) {
       var channel = matching.asked().get(pick.getWant()).pattern().channel();
       if (channel.shared()) {
-        Conditions.alteredPaths(channel.type(), pick.getTuple(), encoding)
+        Conditions.alteredPaths(channel.type(), pick.getTuple())
             .forEach(path -> note(branch, channel, path));
       }
     }
@@ -54,7 +51,7 @@ final class AlteredValues {
         throw refusal(channel, altered);
       }
       for (var condition : pattern.conditions()) {
-        var tested = textOf(Conditions.pathOf(channel, condition.field(), encoding));
+        var tested = textOf(Conditions.pathOf(channel, condition.field()));
         if (tested.startsWith(altered) || altered.startsWith(tested)) {
           throw refusal(channel, altered);
         }

@@ -6,7 +6,6 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Limits;
-import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.binding.UnknownFields;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.ArrayList;
@@ -24,8 +23,6 @@ import java.util.function.Predicate;
  * the commit, when all takes and puts are known. Until then, another record must not look at it.
  *
  * <p>The state is kept as notes in {@link OwnChannels}, where it follows joins and cancellations.
- * Workflows of an encoding before {@link Encoding#V2} make no notes, and are judged by their net
- * effects alone.
  */
 final class CarriedFields {
   private static final ByteString NO_FIELDS = ByteString.copyFromUtf8("{}");
@@ -67,14 +64,12 @@ final class CarriedFields {
 
   private final OwnChannels channels;
   private final ChannelTypes types;
-  private final Encoding encoding;
   private final ByteString input;
 
-  CarriedFields(OwnChannels channels, ChannelTypes types, Encoding encoding, ByteString input) {
+  CarriedFields(OwnChannels channels, ChannelTypes types, ByteString input) {
     this.input = input;
     this.channels = channels;
     this.types = types;
-    this.encoding = encoding;
   }
 
   /**
@@ -82,9 +77,7 @@ final class CarriedFields {
    * tuple that still lacks a field.
    */
   void matched(int branch, Wait.Matching matching, Finding finding) {
-    if (!makesNotes()) {
-      return;
-    }
+
     for (int i = 0; i < matching.asked().size(); i++) {
       if (matching.wants().get(i).shared()) {
         looked(branch, matching.wants().get(i).channel(), recordOf(matching, i));
@@ -109,7 +102,7 @@ final class CarriedFields {
 
   /** Throws {@link Stop} if a match may be waiting for a field that a staged tuple still lacks. */
   void blocked(Wait.Matching matching) {
-    for (int i = 0; makesNotes() && i < matching.asked().size(); i++) {
+    for (int i = 0; i < matching.asked().size(); i++) {
       if (matching.wants().get(i).shared()) {
         checkComplete(matching.wants().get(i).channel(), recordOf(matching, i));
       }
@@ -139,7 +132,7 @@ final class CarriedFields {
   /** The changes that a commit would make. Throws {@link Stop} if they might lose a field. */
   List<Delta> deltas() {
     var deltas = channels.deltas();
-    if (types.put().isEmpty() || (makesNotes() && !channels.hasNotes())) {
+    if (types.put().isEmpty() || !channels.hasNotes()) {
       return deltas;
     }
     var unknown = unknownFields(deltas);
@@ -158,14 +151,12 @@ final class CarriedFields {
       forms.forEach((tuple, change) -> net.merge(blank.setTuple(tuple).build(), change, Long::sum));
       var name = delta.getChannel().getName();
       for (var record : types.putOn(name)) {
-        if (makesNotes() && delta.getChange() > 0 && isWrittenBy(delta, record)) {
+        if (delta.getChange() > 0 && isWrittenBy(delta, record)) {
           forms.forEach((tuple, copies) -> puts.add(new Put(name, record, tuple, copies)));
         }
       }
     }
-    if (makesNotes()) {
-      checkMeant(puts, unknownFields(deltas));
-    }
+    checkMeant(puts, unknownFields(deltas));
     var restored = new ArrayList<Delta>();
     net.forEach(
         (delta, change) -> {
@@ -181,16 +172,14 @@ final class CarriedFields {
   /** A consumer's tuple, with the key that was added to it if the record reads that. */
   private ByteString asGiven(ByteString stored, Class<?> record) {
     boolean readsKey =
-        encoding.isAtLeast(Encoding.V3)
-            && UnknownFields.areIn(stored, record, encoding)
-            && !UnknownFields.without(stored, record, encoding)
-                .equals(UnknownFields.without(input, record, encoding));
+        UnknownFields.areIn(stored, record)
+            && !UnknownFields.without(stored, record).equals(UnknownFields.without(input, record));
     return readsKey ? input : stored;
   }
 
   private void taken(int branch, ChannelId from, Class<?> record, ByteString tuple, long copies) {
-    if (UnknownFields.areIn(tuple, record, encoding)) {
-      var asRead = UnknownFields.without(tuple, record, encoding);
+    if (UnknownFields.areIn(tuple, record)) {
+      var asRead = UnknownFields.without(tuple, record);
       channels.note(branch, Note.HELD.about(record, from, asRead), tuple, copies);
       channels.note(branch, ANY_HELD, NO_FIELDS, 1);
     }
@@ -255,12 +244,12 @@ final class CarriedFields {
   }
 
   private UnknownFields unknownFields(List<Delta> deltas) {
-    var unknown = new UnknownFields(encoding);
+    var unknown = new UnknownFields();
     for (var delta : deltas) {
       if (delta.getChange() < 0 && !delta.getTuple().equals(NO_FIELDS)) {
         var name = delta.getChannel().getName();
         for (var record : types.takenFrom(name)) {
-          if (!makesNotes() || !UnknownFields.areIn(delta.getTuple(), record, encoding)) {
+          if (!UnknownFields.areIn(delta.getTuple(), record)) {
             unknown.taken(name, record, delta.getTuple(), -delta.getChange());
           }
         }
@@ -301,7 +290,7 @@ final class CarriedFields {
     }
     try {
       for (var record : types.putOn(channel.getName())) {
-        if (makesNotes() && !isWrittenBy(delta, record)) {
+        if (!isWrittenBy(delta, record)) {
           continue;
         }
         var restored = unknown.restore(record, delta.getTuple(), delta.getChange());
@@ -329,11 +318,7 @@ final class CarriedFields {
   }
 
   private boolean isWrittenBy(Delta put, Class<?> record) {
-    return UnknownFields.isWrittenBy(put.getTuple(), record, encoding);
-  }
-
-  private boolean makesNotes() {
-    return encoding.isAtLeast(Encoding.V2);
+    return UnknownFields.isWrittenBy(put.getTuple(), record);
   }
 
   private static boolean changes(Map<ByteString, Long> restored, ByteString tuple) {

@@ -11,7 +11,6 @@ import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.EventOrBuilder;
 import dev.fermata.core.schema.journal.Events;
-import dev.fermata.core.workflow.binding.Encoding;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,9 +28,6 @@ final class JournalTail {
   private static final int BYTES_FOR_ONE_EVENT = 1_024;
   private static final byte[] NO_BYTES = {};
   private static final int INITIAL_BYTES = 128;
-
-  /** Whether every node can read an event that is written in {@link EventParts}. */
-  private final boolean splitsEvents;
 
   private long checkpointAt;
 
@@ -60,8 +56,8 @@ final class JournalTail {
    * @param events all events from the checkpoint on, which are to be replayed
    * @param drained how many of them the home already has
    */
-  private JournalTail(long checkpointAt, List<Event> events, int drained, boolean splitsEvents) {
-    this.splitsEvents = splitsEvents;
+  private JournalTail(long checkpointAt, List<Event> events, int drained) {
+
     this.checkpointAt = checkpointAt;
     stored = bytesOf(events.subList(0, drained));
     events.subList(drained, events.size()).forEach(this::addFresh);
@@ -93,8 +89,8 @@ final class JournalTail {
         history.getUntil(),
         events.size());
     var finished = EventParts.withoutUnfinished(events);
-    boolean splitsEvents = Encoding.of(history.getStart()).isAtLeast(Encoding.V2);
-    return new JournalTail(from, finished, finished.size(), splitsEvents);
+
+    return new JournalTail(from, finished, finished.size());
   }
 
   /** Returns this journal, cut before the given event, which must not precede the checkpoint. */
@@ -103,8 +99,7 @@ final class JournalTail {
     int drained = events.size();
     events.addAll(parse(ByteString.copyFrom(fresh, 0, freshBytes)));
     int kept = (int) Math.min(event - checkpointAt, events.size());
-    return new JournalTail(
-        checkpointAt, events.subList(0, kept), Math.min(drained, kept), splitsEvents);
+    return new JournalTail(checkpointAt, events.subList(0, kept), Math.min(drained, kept));
   }
 
   long length() {
@@ -165,7 +160,7 @@ final class JournalTail {
     }
     if (expected == null) {
       Budget.EVENTS.check(length + 1, branch::location);
-      for (var part : splitsEvents ? EventParts.split(event) : List.of(event)) {
+      for (var part : EventParts.split(event)) {
         addFresh(part);
         position = ++length;
       }

@@ -5,7 +5,6 @@ import dev.fermata.api.Channel;
 import dev.fermata.core.schema.Malformed;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.workflow.binding.Decoder;
-import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.binding.TypeMismatch;
 import java.util.HashSet;
 import java.util.Set;
@@ -20,14 +19,9 @@ final class MalformedTuples {
 
   private record Known(Class<?> type, ByteString tuple) {}
 
-  private final Encoding encoding;
   private Set<Known> known = Set.of();
   private long knownBytes;
   private Malformed unreported = Malformed.getDefaultInstance();
-
-  MalformedTuples(Encoding encoding) {
-    this.encoding = encoding;
-  }
 
   /** Runs the record's constructor, which may reject the tuple too. */
   boolean fits(Channel<?> channel, ByteString tuple) {
@@ -35,7 +29,7 @@ final class MalformedTuples {
       return false;
     }
     try {
-      var _ = Decoder.TUPLE.decode(tuple, channel.type(), encoding);
+      var _ = Decoder.TUPLE.decode(tuple, channel.type());
       return true;
     } catch (TypeMismatch mismatch) {
       note(channel, tuple, mismatch);

@@ -6,8 +6,6 @@ import dev.fermata.api.Fork;
 import dev.fermata.api.Waits;
 import dev.fermata.api.Workflow;
 import dev.fermata.continuations.Suspendable;
-import dev.fermata.continuations.library.Edition;
-import dev.fermata.continuations.library.Text;
 import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.loader.Host;
 import dev.fermata.continuations.loader.HostCall;
@@ -16,11 +14,9 @@ import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Thrown;
-import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.binding.Decoder;
-import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.binding.TypeMismatch;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -37,8 +33,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A JAR's types of workflow, checked and ready to run. Immutable, and shared by all threads. */
@@ -52,7 +46,7 @@ public final class Program {
 
   /** The built-in program. Its one type takes the body of a transaction as its input. */
   public static final Program TRANSACTIONS =
-      new Program(ByteString.EMPTY, ByteString.EMPTY, null, new TreeMap<>(), false, null);
+      new Program(ByteString.EMPTY, ByteString.EMPTY, null, new TreeMap<>(), false);
 
   private static final Host HOST =
       new Host(
@@ -86,17 +80,13 @@ public final class Program {
   private final Set<String> readOnlyTypes = new HashSet<>();
   private final boolean resumesAtEveryWait;
 
-  /** The same JAR with the constants that the first edition gave it, if those are others. */
-  private final @Nullable Program firstEdition;
-
   private Program(
       ByteString hash,
       ByteString jar,
       @Nullable Suspendable code,
       SortedMap<String, Entry> workflows,
-      boolean resumesAtEveryWait,
-      @Nullable Program firstEdition) {
-    this.firstEdition = firstEdition;
+      boolean resumesAtEveryWait) {
+
     this.hash = hash;
     this.jar = jar;
     this.code = code;
@@ -126,11 +116,7 @@ public final class Program {
 
   private static Program load(ByteString jar, Host host) throws Refused {
     try {
-      Supplier<Suspendable> loading =
-          () -> Suspendable.load(ClassFiles.ofJar(jar.toByteArray()), host);
-      var differs = new AtomicBoolean();
-      var code = Text.noticingLookalikes(() -> differs.set(true), loading);
-      return of(jar, code, differs.get() ? loadFirstEdition(jar, loading) : null);
+      return of(jar, Suspendable.load(ClassFiles.ofJar(jar.toByteArray()), host));
     } catch (ProgramRefusedException e) {
       throw new Refused(e.problems().stream().map(Problem::toString).toList());
     } catch (LinkageError | TypeNotPresentException e) {
@@ -143,27 +129,10 @@ public final class Program {
     }
   }
 
-  private static @Nullable Program loadFirstEdition(ByteString jar, Supplier<Suspendable> loading)
-      throws Refused {
-    try {
-      return of(jar, Edition.FIRST.run(loading), null);
-    } catch (ProgramRefusedException _) {
-      return null; // Then no workflow of that edition has ever run on it.
-    }
-  }
-
-  private static Program of(ByteString jar, Suspendable code, @Nullable Program firstEdition)
-      throws Refused {
+  private static Program of(ByteString jar, Suspendable code) throws Refused {
     var workflows = new TreeMap<String, Entry>();
     workflowsIn(code.classes()).forEach((type, method) -> workflows.put(type, code.entry(method)));
-    return new Program(Digests.sha256(jar), jar, code, workflows, false, firstEdition);
-  }
-
-  /** Returns the program as this workflow must see it, so that its replay does not change. */
-  Program seenBy(Start start) {
-    return firstEdition != null && Encoding.of(start).edition() == Edition.FIRST
-        ? firstEdition
-        : this;
+    return new Program(Digests.sha256(jar), jar, code, workflows, false);
   }
 
   /** A JAR of these classes from the class path, with all that they use. For tests. */
@@ -176,7 +145,7 @@ public final class Program {
    * from that alone. Tests use this to find state that cannot be saved.
    */
   public Program resumingAtEveryWait() {
-    return new Program(hash, jar, code, workflows, code != null, firstEdition);
+    return new Program(hash, jar, code, workflows, code != null);
   }
 
   /** Why it must not be deployed now. If it was deployed by an earlier version, it still runs. */
@@ -227,18 +196,15 @@ public final class Program {
 
   /** Returns why a workflow of this type cannot start with this input, or empty if it can. */
   public Optional<String> problemWith(String type, ByteString input) {
-    return problemWith(type, input, Encoding.LATEST);
-  }
 
-  public Optional<String> problemWith(String type, ByteString input, Encoding encoding) {
-    return problemWith(type, input, encoding, Decoder.INPUT);
+    return problemWith(type, input, Decoder.INPUT);
   }
 
   public Optional<String> problemWith(StartOrBuilder start) {
     if (cannotTake(start)) {
       return Optional.of(READ_ONLY_CONSUMER);
     }
-    return problemWith(start.getType(), start.getInput(), Encoding.LATEST, decoderOf(start));
+    return problemWith(start.getType(), start.getInput(), decoderOf(start));
   }
 
   /** A consumer's type may have been deployed again as read-only, and would leave its tuple. */
@@ -251,10 +217,9 @@ public final class Program {
     return start.hasTake() ? Decoder.TUPLE : Decoder.INPUT;
   }
 
-  private Optional<String> problemWith(
-      String type, ByteString input, Encoding encoding, Decoder decoder) {
+  private Optional<String> problemWith(String type, ByteString input, Decoder decoder) {
     try {
-      var _ = input(type, input, encoding, decoder);
+      var _ = input(type, input, decoder);
       return Optional.empty();
     } catch (IllegalArgumentException | Halt | LinkageError e) {
       Thrown.admit(e);
@@ -276,7 +241,7 @@ public final class Program {
     if (cannotTake(start)) {
       throw new Stop(Stop.FAILED, READ_ONLY_CONSUMER);
     }
-    var input = input(start.getType(), start.getInput(), Encoding.of(start), decoderOf(start));
+    var input = input(start.getType(), start.getInput(), decoderOf(start));
     if (input instanceof Transaction transaction) {
       return transaction.readAs(start.getTakeOutlinesList()).runOn(interpreter);
     }
@@ -305,7 +270,7 @@ public final class Program {
     return resumesAtEveryWait;
   }
 
-  private Object input(String type, ByteString json, Encoding encoding, Decoder decoder) {
+  private Object input(String type, ByteString json, Decoder decoder) {
     if (code == null && type.equals(TRANSACTION)) {
       return Transaction.parse(json);
     }
@@ -316,8 +281,7 @@ public final class Program {
     }
     try {
       var record = entry.method().getParameterTypes()[1];
-      Supplier<Object> decode = () -> decoder.decode(json, record, encoding);
-      return encoding.edition().run(decode);
+      return decoder.decode(json, record);
     } catch (TypeMismatch mismatch) {
       throw new IllegalArgumentException(mismatch.describe("input"), mismatch);
     }

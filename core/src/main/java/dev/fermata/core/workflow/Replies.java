@@ -8,7 +8,6 @@ import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.binding.Decoder;
-import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.core.workflow.binding.TypeMismatch;
 import java.util.ArrayList;
@@ -20,9 +19,9 @@ import java.util.TreeMap;
 final class Replies {
   private Replies() {}
 
-  static Reply to(Wait.Matching matching, Finding finding, Location where, Encoding encoding) {
+  static Reply to(Wait.Matching matching, Finding finding, Location where) {
     try {
-      return new Reply.Value(value(matching, finding, encoding));
+      return new Reply.Value(value(matching, finding));
     } catch (TypeMismatch mismatch) {
       var channel = matching.wants().getFirst().channel().getName();
       var problem =
@@ -32,13 +31,13 @@ final class Replies {
     }
   }
 
-  static Reply to(Wait.Calling calling, Answer answer, Location where, Encoding encoding) {
+  static Reply to(Wait.Calling calling, Answer answer, Location where) {
     var kind = CallFailed.Kind.LOST;
     var problem = "was lost, and may or may not have arrived";
     switch (answer.getKind()) {
       case VALUE -> {
         try {
-          return new Reply.Value(HttpAnswers.decode(answer, calling.answerType(), encoding));
+          return new Reply.Value(HttpAnswers.decode(answer, calling.answerType()));
         } catch (TypeMismatch mismatch) {
           kind = CallFailed.Kind.UNREADABLE;
           problem = "was answered, but " + mismatch.describe("answer");
@@ -68,43 +67,40 @@ final class Replies {
     return new Reply.Failure(failed, where.toString());
   }
 
-  private static Object value(Wait.Matching matching, Finding finding, Encoding encoding) {
+  private static Object value(Wait.Matching matching, Finding finding) {
     boolean matched = finding.getAlternative() > 0;
     return switch (matching.form()) {
-      case TUPLE -> tuple(matching, finding, encoding);
-      case OPTIONAL_TUPLE ->
-          matched ? Optional.of(tuple(matching, finding, encoding)) : Optional.empty();
-      case COPIES -> part(matching.asked().getFirst(), 0, finding, encoding).found();
+      case TUPLE -> tuple(matching, finding);
+      case OPTIONAL_TUPLE -> matched ? Optional.of(tuple(matching, finding)) : Optional.empty();
+      case COPIES -> part(matching.asked().getFirst(), 0, finding).found();
       case WHETHER -> matched;
       case COUNT -> finding.getCount();
-      case MATCHED -> matched(matching, finding, encoding);
-      case OPTIONAL_MATCHED ->
-          matched ? Optional.of(matched(matching, finding, encoding)) : Optional.empty();
+      case MATCHED -> matched(matching, finding);
+      case OPTIONAL_MATCHED -> matched ? Optional.of(matched(matching, finding)) : Optional.empty();
     };
   }
 
-  private static Record tuple(Wait.Matching matching, Finding finding, Encoding encoding) {
+  private static Record tuple(Wait.Matching matching, Finding finding) {
     var type = matching.asked().getFirst().pattern().channel().type();
-    return Decoder.TUPLE.decode(finding.getPicks(0).getTuple(), type, encoding);
+    return Decoder.TUPLE.decode(finding.getPicks(0).getTuple(), type);
   }
 
-  private static Matched matched(Wait.Matching matching, Finding finding, Encoding encoding) {
+  private static Matched matched(Wait.Matching matching, Finding finding) {
     var parts = new ArrayList<Matched.Part<?>>();
     for (int i = 0; i < matching.wants().size(); i++) {
       if (matching.wants().get(i).alternative() == finding.getAlternative()) {
-        parts.add(part(matching.asked().get(i), i, finding, encoding));
+        parts.add(part(matching.asked().get(i), i, finding));
       }
     }
     return new Matched(List.copyOf(parts));
   }
 
   private static <T extends Record> Matched.Part<T> part(
-      Match.Want<T> want, int index, Finding finding, Encoding encoding) {
+      Match.Want<T> want, int index, Finding finding) {
     var found = new ArrayList<Copies<T>>();
     for (var pick : finding.getPicksList()) {
       if (pick.getWant() == index) {
-        var tuple =
-            Decoder.TUPLE.decode(pick.getTuple(), want.pattern().channel().type(), encoding);
+        var tuple = Decoder.TUPLE.decode(pick.getTuple(), want.pattern().channel().type());
         found.add(new Copies<>(tuple, pick.getCopies()));
       }
     }

@@ -17,12 +17,10 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
 import dev.fermata.core.workflow.binding.Encoder;
-import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.binding.HttpRequests;
 import dev.fermata.core.workflow.matching.Want;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +39,12 @@ final class Requests {
     return Limits.channel(channel.name(), channel.key());
   }
 
-  static ByteString tuple(Record tuple, Encoding encoding) {
-    return Limits.tuple(Encoder.encodeTuple(tuple, encoding));
+  static ByteString tuple(Record tuple) {
+    return Limits.tuple(Encoder.encodeTuple(tuple));
   }
 
-  static ByteString message(@Nullable Object value, Encoding encoding) {
-    return message(Encoder.encode(value, encoding));
+  static ByteString encoded(@Nullable Object value) {
+    return message(Encoder.encode(value));
   }
 
   static ByteString message(ByteString json) {
@@ -59,26 +57,17 @@ final class Requests {
     return count == 0 ? 0 : Limits.copies(count);
   }
 
-  static Want want(int alternative, Want.Verb verb, Match.Want<?> asked, Encoding encoding) {
+  static Want want(int alternative, Want.Verb verb, Match.Want<?> asked) {
     boolean shared = asked.pattern().channel().shared();
-    var literal = literal(asked.pattern(), encoding);
+    var literal = literal(asked.pattern());
     var want = new Want(alternative, verb, literal, shared, copies(asked.copies()));
-    if (encoding != Encoding.V0) {
-      return want.translated(typed(asked.pattern(), literal, encoding));
-    }
-    // A replay recomputes private matches and their exceptions, so V0 must keep its old behaviour.
-    try {
-      boolean translate = shared || hasTypedBound(asked.pattern());
-      return translate ? want.translated(typed(asked.pattern(), literal, encoding)) : want;
-    } catch (IllegalArgumentException _) {
-      return want;
-    }
+    return want.translated(typed(asked.pattern(), literal));
   }
 
   /** Builds a call's intent, without its key. */
-  static Intent.Builder call(Operation<?, ?> operation, Record request, Encoding encoding) {
+  static Intent.Builder call(Operation<?, ?> operation, Record request) {
     var _ = name(HttpRequests.withoutPlaceholders(operation.name()));
-    var sent = HttpRequests.encode(operation, request, encoding);
+    var sent = HttpRequests.encode(operation, request);
     var intent =
         Intent.newBuilder()
             .setKind(operation.resent() ? Intent.Kind.KEYED : Intent.Kind.ONCE)
@@ -153,19 +142,17 @@ final class Requests {
   }
 
   /** The pattern that compares values as their Java types do. */
-  private static Pattern typed(
-      dev.fermata.api.Pattern<?> asked, Pattern literal, Encoding encoding) {
+  private static Pattern typed(dev.fermata.api.Pattern<?> asked, Pattern literal) {
     if (Patterns.isWildcard(literal)) {
       return literal;
     }
     var pattern = Pattern.newBuilder().setChannel(literal.getChannel());
     if (Patterns.isExact(literal)) {
-      var conditions = Conditions.exactly(asked.channel(), literal.getExact(), encoding);
+      var conditions = Conditions.exactly(asked.channel(), literal.getExact());
       return conditions.isEmpty() ? literal : pattern.addAllConditions(conditions).build();
     }
     for (var each : asked.conditions()) {
-      pattern.addAllConditions(
-          Conditions.where(asked.channel(), each.field(), each.test(), encoding));
+      pattern.addAllConditions(Conditions.where(asked.channel(), each.field(), each.test()));
     }
     return pattern.build();
   }
@@ -173,47 +160,35 @@ final class Requests {
   /**
    * Returns the pattern exactly as written. Journals hold its digest, so this must never change.
    */
-  private static Pattern literal(dev.fermata.api.Pattern<?> asked, Encoding encoding) {
+  private static Pattern literal(dev.fermata.api.Pattern<?> asked) {
     var channel = channel(asked.channel());
     if (asked instanceof dev.fermata.api.Pattern.Exactly<?> exactly) {
-      return Patterns.exactly(channel, tuple(exactly.tuple(), encoding));
+      return Patterns.exactly(channel, tuple(exactly.tuple()));
     }
     var pattern = Pattern.newBuilder().setChannel(channel);
     for (var condition : asked.conditions()) {
       var path = List.of(condition.field().split("\\.", -1));
       Conditions.checkPath(asked.channel().type(), path);
-      pattern.addConditions(test(condition.test(), encoding).addAllPath(path));
+      pattern.addConditions(test(condition.test()).addAllPath(path));
     }
     return pattern.build();
   }
 
-  private static Condition.Builder test(Is test, Encoding encoding) {
+  private static Condition.Builder test(Is test) {
     return switch (test) {
-      case Is.Equal(var value) -> Condition.newBuilder().setEqual(message(value, encoding));
+      case Is.Equal(var value) -> Condition.newBuilder().setEqual(encoded(value));
       case Is.Within within ->
           Condition.newBuilder()
               .setRange(
                   Range.newBuilder()
-                      .setLow(bound(within.low(), encoding))
+                      .setLow(bound(within.low()))
                       .setLowExcluded(within.lowExcluded())
-                      .setHigh(bound(within.high(), encoding))
+                      .setHigh(bound(within.high()))
                       .setHighExcluded(within.highExcluded()));
     };
   }
 
-  private static ByteString bound(@Nullable Object bound, Encoding encoding) {
-    return bound == null ? ByteString.EMPTY : message(bound, encoding);
-  }
-
-  /** Whether a range ends at a time or an enum, which no literal pattern can compare. */
-  private static boolean hasTypedBound(dev.fermata.api.Pattern<?> asked) {
-    return asked instanceof dev.fermata.api.Pattern.Where<?> where
-        && where.conditions().stream()
-            .flatMap(
-                each ->
-                    each.test() instanceof Is.Within within
-                        ? Stream.of(within.low(), within.high())
-                        : Stream.empty())
-            .anyMatch(end -> end != null && !(end instanceof String || end instanceof Number));
+  private static ByteString bound(@Nullable Object bound) {
+    return bound == null ? ByteString.EMPTY : encoded(bound);
   }
 }

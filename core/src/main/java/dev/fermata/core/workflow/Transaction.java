@@ -13,7 +13,6 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Outlines;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
-import dev.fermata.core.workflow.binding.Encoding;
 import dev.fermata.core.workflow.matching.Want;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -128,10 +127,7 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
       }
 
       private Step await(List<Want> wants, Wait.Form form) {
-        var compared =
-            byBytes
-                ? wants
-                : wants.stream().map(it -> byValue(it, interpreter.encoding())).toList();
+        var compared = byBytes ? wants : wants.stream().map(Transaction::byValue).toList();
         interpreter.await(new Wait.Matching(compared, List.of(), form, false, null));
         return new Step.Suspended();
       }
@@ -163,18 +159,15 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
    * Tuples that differ only in a number's scale are stored apart, but a read shows them as one. So
    * a client's {@code exactly} compares by value.
    */
-  private static Want byValue(Want want, Encoding encoding) {
+  private static Want byValue(Want want) {
     var tuple =
         Patterns.isExact(want.pattern()) ? Json.parse(want.pattern().getExact()) : ANY_TUPLE;
     if (!Conditions.hasNumber(tuple)) {
       return want;
     }
     var equal = Condition.newBuilder().setEqual(tuple.canonical());
-    if (encoding.isAtLeast(Encoding.V2)) {
-      equal
-          .getOutlineBuilder()
-          .addTypesBuilder(); // It changes no value, but may have a spare index.
-    }
+    // This outline changes no value, but may have a spare index.
+    equal.getOutlineBuilder().addTypesBuilder();
     return want.translated(want.pattern().toBuilder().clearExact().addConditions(equal).build());
   }
 

@@ -15,7 +15,6 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Events;
 import dev.fermata.core.workflow.binding.Encoder;
-import dev.fermata.core.workflow.binding.Encoding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -82,7 +81,7 @@ final class ExecutionHarness {
     return Start.newBuilder()
         .setWorkflow("w1")
         .setType(type)
-        .setEncoding(Encoding.LATEST.number())
+        .setEncoding(Encoder.VERSION)
         .setInput(Encoder.encode(input))
         .setSecret(ByteString.copyFromUtf8("sixteen bytes..."))
         .build();

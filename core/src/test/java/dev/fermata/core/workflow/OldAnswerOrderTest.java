@@ -7,7 +7,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.Encoder;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +24,7 @@ class OldAnswerOrderTest {
         Start.newBuilder()
             .setWorkflow("old")
             .setType("race")
-            .setEncoding(Encoding.V1.number())
+            .setEncoding(Encoder.VERSION)
             .setInput(ByteString.copyFromUtf8("{\"text\":\"\"}"))
             .setSecret(ByteString.copyFromUtf8("sixteen bytes..."));
     var history = History.newBuilder().setStart(start);

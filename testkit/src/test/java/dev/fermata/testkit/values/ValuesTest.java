@@ -8,13 +8,10 @@ import dev.fermata.api.Channels;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.core.workflow.binding.TypeCheck;
-import dev.fermata.testkit.Recording;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.values.Values.Everything;
 import dev.fermata.testkit.values.Values.Question;
-import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -146,13 +143,6 @@ class ValuesTest {
             Start.class, "without end")
         .forEach(
             (type, why) -> assertThat(TypeCheck.problemReading(type).orElse("")).contains(why));
-  }
-
-  /** Recorded before encodings had versions, with calls whose requests are now spelled anew. */
-  @Test
-  void aStartedWorkflowKeepsItsEncoding() throws IOException {
-    Recording.read(Path.of("src/test/resources/first-encoding.journal"))
-        .replaysWith(FirstEncoding.class);
   }
 
   private static void put(

@@ -7,7 +7,7 @@ import dev.fermata.core.schema.History;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.known.Invoices.Invoice;
 import dev.fermata.verification.known.Invoices.Payment;
@@ -117,7 +117,7 @@ class KnownRewindBugsTest {
     history
         .getStartBuilder()
         .setType("waitPadded")
-        .setEncoding(Encoding.V2.number())
+        .setEncoding(Encoder.VERSION)
         .setInput(ByteString.copyFromUtf8("{\"number\":1}"));
     var first = Execution.resume(program, history.build());
     var _ = first.run(0);

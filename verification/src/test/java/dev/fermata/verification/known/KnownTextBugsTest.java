@@ -8,7 +8,7 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.Encoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +19,7 @@ class KnownTextBugsTest {
     var start =
         Start.newBuilder()
             .setType("message")
-            .setEncoding(Encoding.V1.number())
+            .setEncoding(Encoder.VERSION)
             .setInput(ByteString.copyFromUtf8("{}"));
     var program = Program.load(Program.pack(List.of(NullText.class)));
     var pause = Execution.resume(program, History.newBuilder().setStart(start).build()).run(0);
@@ -34,7 +34,7 @@ class KnownTextBugsTest {
     var start =
         Start.newBuilder()
             .setType("view")
-            .setEncoding(Encoding.LATEST.number())
+            .setEncoding(Encoder.VERSION)
             .setInput(ByteString.copyFromUtf8("{}"));
     var program = Program.load(Program.pack(List.of(OwnText.class)));
     var pause = Execution.resume(program, History.newBuilder().setStart(start).build()).run(0);
@@ -50,7 +50,7 @@ class KnownTextBugsTest {
     var start =
         Start.newBuilder()
             .setType("part")
-            .setEncoding(Encoding.LATEST.number())
+            .setEncoding(Encoder.VERSION)
             .setInput(ByteString.copyFromUtf8("{}"));
     var program = Program.load(Program.pack(List.of(OwnText.class)));
     var pause = Execution.resume(program, History.newBuilder().setStart(start).build()).run(0);
@@ -58,18 +58,5 @@ class KnownTextBugsTest {
     assertThat(((Pause.Returned) pause).ending().getResult().toStringUtf8())
         .as("the text of the part")
         .contains("a basket");
-  }
-
-  @Test
-  void anOldWorkflowPrintsSuchAViewAsItDidBefore() throws Program.Refused {
-    var start =
-        Start.newBuilder()
-            .setType("view")
-            .setEncoding(Encoding.V2.number())
-            .setInput(ByteString.copyFromUtf8("{}"));
-    var program = Program.load(Program.pack(List.of(OwnText.class)));
-    var pause = Execution.resume(program, History.newBuilder().setStart(start).build()).run(0);
-
-    assertThat(((Pause.Returned) pause).ending().getResult().toStringUtf8()).contains("[cello]");
   }
 }

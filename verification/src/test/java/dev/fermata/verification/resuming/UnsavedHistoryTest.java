@@ -8,28 +8,25 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.binding.Encoding;
+import dev.fermata.core.workflow.binding.Encoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The replay of a workflow that an earlier version started is bounded once the upgrade is done. */
+/** A workflow's replay is bounded, by checkpoints or by a pause. */
 class UnsavedHistoryTest {
   private long checkpointAt;
 
   @Test
-  void anOldWorkflowGetsNewShapesOnlyOnceEveryNodeCanReadThem() throws Program.Refused {
-    assertThat(runOld("join", false)).isInstanceOf(Pause.Returned.class);
-    assertThat(checkpointAt).isZero();
+  void aWorkflowThatHoldsAJoinerIsSaved() throws Program.Refused {
 
-    assertThat(runOld("join", true)).isInstanceOf(Pause.Returned.class);
+    assertThat(run("join")).isInstanceOf(Pause.Returned.class);
     assertThat(checkpointAt).isGreaterThan(10_000);
   }
 
   @Test
-  void anOldWorkflowThatStillCannotBeSavedIsThenPaused() throws Program.Refused {
-    assertThat(runOld("hide", false)).isInstanceOf(Pause.Returned.class);
+  void aWorkflowThatCannotBeSavedIsPaused() throws Program.Refused {
 
-    assertThat(runOld("hide", true))
+    assertThat(run("hide"))
         .isInstanceOfSatisfying(
             Pause.Aborted.class, it -> assertThat(it.ending().getPause()).isTrue());
   }
@@ -38,7 +35,7 @@ class UnsavedHistoryTest {
   @Test
   void aWorkflowThatIsLoadedAgainAndAgainIsPausedInTime() throws Program.Refused {
     var program = Program.load(Program.pack(List.of(Holders.class)));
-    var history = oldHistory("hide", true);
+    var history = history("hide");
     var execution = Execution.resume(program, history.build());
     while (execution.run(0) instanceof Pause.Yielded) {
       var segment = execution.drain().getSegment();
@@ -54,19 +51,19 @@ class UnsavedHistoryTest {
     assertThat(history.getUntil()).isLessThanOrEqualTo(9_000);
   }
 
-  private static History.Builder oldHistory(String type, boolean upgraded) {
+  private static History.Builder history(String type) {
     var start =
         Start.newBuilder()
             .setWorkflow("old")
             .setType(type)
-            .setEncoding(Encoding.V1.number())
+            .setEncoding(Encoder.VERSION)
             .setInput(ByteString.copyFromUtf8("{}"))
             .setSecret(ByteString.copyFromUtf8("sixteen bytes..."));
-    return History.newBuilder().setStart(start).setLargeCheckpoints(upgraded);
+    return History.newBuilder().setStart(start);
   }
 
-  private Pause runOld(String type, boolean upgraded) throws Program.Refused {
-    var history = oldHistory(type, upgraded).build();
+  private Pause run(String type) throws Program.Refused {
+    var history = history(type).build();
     var execution = Execution.resume(Program.load(Program.pack(List.of(Holders.class))), history);
     var pause = execution.run(0);
     for (; pause instanceof Pause.Yielded; pause = execution.run(0)) {

@@ -75,55 +75,51 @@ public final class Conditions {
           return OutlineBuilder.of(JsonType.of(record));
         }
       };
-
-  private final Encoding encoding;
   private final boolean hasSteps;
   private final List<Condition> conditions = new ArrayList<>();
 
-  private Conditions(Channel<?> channel, Encoding encoding) {
-    this.encoding = encoding;
-    this.hasSteps = channel.shared() && encoding.isAtLeast(Encoding.V3);
+  private Conditions(Channel<?> channel) {
+    this.hasSteps = hasOutlines(channel);
   }
 
   /**
    * Returns conditions for the tuples equal to this one, or none if comparing bytes is enough. A
    * record without components stands for a counted unit, which is {@code {}} and nothing else.
    */
-  public static List<Condition> exactly(Channel<?> channel, ByteString tuple, Encoding encoding) {
+  public static List<Condition> exactly(Channel<?> channel, ByteString tuple) {
     var record = channel.type();
     var json = Json.parse(tuple);
-    if (hasOutlines(channel, encoding) && !RecordShape.of(record).components.isEmpty()) {
+    if (hasOutlines(channel) && !RecordShape.of(record).components.isEmpty()) {
       return List.of(readAs(List.of(), OUTLINES.get(record), json));
     }
-    var all = new Conditions(channel, encoding).equalTo(List.of(), JsonType.of(record), json);
+    var all = new Conditions(channel).equalTo(List.of(), JsonType.of(record), json);
     return all.size() == 1 && all.getFirst().hasEqual() && !hasNumber(json) ? List.of() : all;
   }
 
   /** Returns conditions for the tuples whose field passes the test. The name is a dotted path. */
-  public static List<Condition> where(Channel<?> channel, String name, Is test, Encoding encoding) {
-    var builder = new Conditions(channel, encoding);
+  public static List<Condition> where(Channel<?> channel, String name, Is test) {
+    var builder = new Conditions(channel);
     var field = builder.find(channel.type(), name);
     var conditions = new ArrayList<>(builder.passing(channel, field, test));
-    if (hasOutlines(channel, encoding)) {
+    if (hasOutlines(channel)) {
       conditions.addAll(field.guards);
     }
     return conditions;
   }
 
   /** Returns the names in JSON of a dotted path. */
-  public static List<String> pathOf(Channel<?> channel, String name, Encoding encoding) {
-    return new Conditions(channel, encoding).find(channel.type(), name).path;
+  public static List<String> pathOf(Channel<?> channel, String name) {
+    return new Conditions(channel).find(channel.type(), name).path;
   }
 
   /**
    * Returns the paths at which a shard sees another value than the program reads. The empty path
    * stands for a tuple with fields that is read as a record without components.
    */
-  public static List<List<String>> alteredPaths(
-      Class<? extends Record> record, ByteString tuple, Encoding encoding) {
+  public static List<List<String>> alteredPaths(Class<? extends Record> record, ByteString tuple) {
     var paths = new ArrayList<List<String>>(0);
     try {
-      var asRead = Encoder.encodeTuple(Decoder.TUPLE.decode(tuple, record, encoding), encoding);
+      var asRead = Encoder.encodeTuple(Decoder.TUPLE.decode(tuple, record));
       if (asRead.equals(tuple)) {
         return paths;
       } else if (RecordShape.of(record).components.isEmpty()) {
@@ -155,12 +151,12 @@ public final class Conditions {
           List.of(readAs(List.of(), field.outline(), operand(field, value)));
       case Is.Within within when needsSteps(field) ->
           List.of(within(field, within).setOutline(field.outline()).build());
-      case Is.Equal(var value) when hasOutlines(channel, encoding) && field.part != null ->
+      case Is.Equal(var value) when hasOutlines(channel) && field.part != null ->
           readAs(field, field.part, operand(field, value));
       case Is.Equal(var value) -> equalTo(field.path, field.type, operand(field, value));
       case Is.Within within -> {
         var range = within(field, within).addAllPath(field.path);
-        if (hasOutlines(channel, encoding) && OutlineBuilder.isNeededForRanges(field.type)) {
+        if (hasOutlines(channel) && OutlineBuilder.isNeededForRanges(field.type)) {
           range.setOutline(OutlineBuilder.of(field.type));
         }
         yield List.of(range.build());
@@ -180,8 +176,8 @@ public final class Conditions {
   }
 
   /** Only the channel's own record writes to a private channel, so its values have one form. */
-  private static boolean hasOutlines(Channel<?> channel, Encoding encoding) {
-    return channel.shared() && encoding.isAtLeast(Encoding.V2);
+  private static boolean hasOutlines(Channel<?> channel) {
+    return channel.shared();
   }
 
   /** A field that may be missing, or have another name, is looked for in the object around it. */
@@ -205,7 +201,7 @@ public final class Conditions {
     if (component == null) {
       throw new IllegalArgumentException(
           "%s has no field \"%s\". It has %s."
-              .formatted(record.getSimpleName(), name, RecordShape.of(record).names(Encoding.V0)));
+              .formatted(record.getSimpleName(), name, RecordShape.of(record).javaNames()));
     }
     return component;
   }
@@ -226,7 +222,7 @@ public final class Conditions {
       case RecordOf record -> {
         var component = component(record.type(), name);
         var type = present(record.typeOf(component));
-        yield outer.inner(title, component.name(encoding), type, OutlineBuilder.partOf(component));
+        yield outer.inner(title, component.jsonName(), type, OutlineBuilder.partOf(component));
       }
       case MapOf(var key, var value) -> {
         var part = Outline.Part.newBuilder().addNames(name).build();
@@ -285,12 +281,12 @@ public final class Conditions {
    * Encodes a test's operand. It must be a valid value of the field, or any number for a number.
    */
   private Json operand(Field field, @Nullable Object value) {
-    var json = Json.parse(Encoder.encode(value, field.type, encoding));
+    var json = Json.parse(Encoder.encode(value, field.type));
     try {
       if (field.type instanceof Scalar scalar && scalar.kind == Scalar.Kind.NUMBER) {
         var _ = json == Json.Literal.NULL ? null : Scalar.number(json);
       } else if (json != Json.Literal.NULL && !(field.type instanceof JsonType.Unsupported)) {
-        var _ = Decoder.TUPLE.decode(json, field.type, encoding);
+        var _ = Decoder.TUPLE.decode(json, field.type);
       }
       return json;
     } catch (TypeMismatch mismatch) {
@@ -341,7 +337,7 @@ public final class Conditions {
     if (type instanceof SealedOf sealed && object.at(List.of(sealed.discriminator())) != null) {
       return typesOf(object, Decoder.variant(object, sealed));
     } else if (type instanceof RecordOf record) {
-      record.shape().components.forEach(it -> types.put(it.name(encoding), record.typeOf(it)));
+      record.shape().components.forEach(it -> types.put(it.jsonName(), record.typeOf(it)));
     } else if (type instanceof MapOf(_, var value) && object instanceof Json.Fields(var fields)) {
       fields.keySet().forEach(name -> types.put(name, value));
     }
@@ -352,7 +348,7 @@ public final class Conditions {
     var low = within.low() == null ? null : operand(field, within.low());
     var high = within.high() == null ? null : operand(field, within.high());
     if (field.type instanceof EnumOf constants) {
-      var names = constants.names(encoding);
+      var names = constants.names();
       int from = low == null ? 0 : ordinal(low, constants) + (within.lowExcluded() ? 1 : 0);
       int to =
           high == null ? names.size() : ordinal(high, constants) + (within.highExcluded() ? 0 : 1);
@@ -379,7 +375,7 @@ public final class Conditions {
 
   @SuppressWarnings("EnumOrdinal") // The order of the constants is what the range asks about.
   private int ordinal(Json constant, EnumOf type) {
-    return ((Enum<?>) Decoder.TUPLE.decode(constant, type, encoding)).ordinal();
+    return ((Enum<?>) Decoder.TUPLE.decode(constant, type)).ordinal();
   }
 
   private static Range.Order orderOf(JsonType type, String title) {

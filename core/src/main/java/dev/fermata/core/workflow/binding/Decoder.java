@@ -12,7 +12,6 @@ import dev.fermata.core.workflow.binding.JsonType.SealedOf;
 import dev.fermata.core.workflow.binding.JsonType.SetOf;
 import dev.fermata.core.workflow.binding.JsonType.Unsupported;
 import java.lang.reflect.Array;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,23 +35,19 @@ public enum Decoder {
   /** For tuples. Unknown fields are ignored, and nulls are allowed since a program can put them. */
   TUPLE;
 
-  public <T> T decode(ByteString text, Class<T> type) {
-    return decode(text, type, Encoding.LATEST);
-  }
-
   /** Constructors are the program's code, so they run on a budget and may throw a halt. */
-  public <T> T decode(ByteString text, Class<T> type, Encoding encoding) {
+  public <T> T decode(ByteString text, Class<T> type) {
     Json json;
     try {
       json = Json.parse(text);
     } catch (Json.Malformed e) {
       throw new TypeMismatch("is not JSON. " + e.getMessage());
     }
-    return type.cast(decode(json, JsonType.of(type), encoding));
+    return type.cast(decode(json, JsonType.of(type)));
   }
 
-  Object decode(Json json, JsonType type, Encoding encoding) {
-    return Frames.metered(() -> present(json, type, encoding));
+  Object decode(Json json, JsonType type) {
+    return Frames.metered(() -> present(json, type));
   }
 
   /** Returns the variant of a sealed type that this object's discriminator names. */
@@ -75,9 +70,9 @@ public enum Decoder {
     return new Json.Fields(fields);
   }
 
-  private @Nullable Object value(Json json, JsonType type, Encoding encoding) {
+  private @Nullable Object value(Json json, JsonType type) {
     if (json != Json.Literal.NULL) {
-      return present(json, type, encoding);
+      return present(json, type);
     }
     if (type instanceof OptionalOf) {
       return Optional.empty();
@@ -88,74 +83,65 @@ public enum Decoder {
     throw new TypeMismatch("is missing or null");
   }
 
-  private Object present(Json json, JsonType type, Encoding encoding) {
+  private Object present(Json json, JsonType type) {
     return switch (type) {
-      case Scalar scalar -> scalar.read(encoding == Encoding.V0 ? withoutScale(json) : json);
-      case EnumOf constants -> constant(json, constants, encoding);
-      case RecordOf record -> record(fields(json), record, encoding);
-      case SealedOf sealed -> present(untagged(json, sealed), variant(json, sealed), encoding);
-      case OptionalOf(var item) -> Optional.of(present(json, item, encoding));
-      case SetOf(var item) -> new LinkedHashSet<>(items(json, item, encoding));
+      case Scalar scalar -> scalar.read(json);
+      case EnumOf constants -> constant(json, constants);
+      case RecordOf record -> record(fields(json), record);
+      case SealedOf sealed -> present(untagged(json, sealed), variant(json, sealed));
+      case OptionalOf(var item) -> Optional.of(present(json, item));
+      case SetOf(var item) -> new LinkedHashSet<>(items(json, item));
       case ListOf(var item) -> {
-        var list = items(json, item, encoding);
+        var list = items(json, item);
         yield list.contains(null) ? list : List.copyOf(list); // Forks can share an immutable list.
       }
-      case MapOf map -> map(fields(json), map, encoding);
+      case MapOf map -> map(fields(json), map);
       case Unsupported unsupported -> throw new IllegalArgumentException(unsupported.why());
     };
   }
 
-  private static Json withoutScale(Json json) {
-    if (json instanceof Json.Decimal(var number)) {
-      BigDecimal stripped = number.stripTrailingZeros();
-      return new Json.Decimal(stripped.scale() < 0 ? stripped.setScale(0) : stripped);
-    }
-    return json;
-  }
-
-  private Object record(Map<String, Json> fields, RecordOf type, Encoding encoding) {
+  private Object record(Map<String, Json> fields, RecordOf type) {
     var shape = type.shape();
     @Nullable Object[] values = new Object[shape.components.size()];
     int known = 0;
     for (int i = 0; i < values.length; i++) {
       var component = shape.components.get(i);
-      var name = component.nameIn(fields, encoding);
+      var name = component.nameIn(fields);
       known += name == null ? 0 : 1;
       var field = name == null ? Json.Literal.NULL : Objects.requireNonNull(fields.get(name));
-      values[i] = component(field, type, component, encoding);
+      values[i] = component(field, type, component);
     }
     if (this == INPUT && known < fields.size()) {
-      for (var name : shape.undeclared(fields, encoding)) {
+      for (var name : shape.undeclared(fields)) {
         if (!JsonAnnotations.of(type.type()).isRetired(name)) {
-          throw new TypeMismatch("is not one of " + shape.names(encoding)).within("." + name);
+          throw new TypeMismatch("is not one of " + shape.names()).within("." + name);
         }
       }
     }
     return shape.construct(values);
   }
 
-  private @Nullable Object component(
-      Json json, RecordOf owner, RecordShape.Component component, Encoding encoding) {
+  private @Nullable Object component(Json json, RecordOf owner, RecordShape.Component component) {
     var type = owner.typeOf(component);
     if (json == Json.Literal.NULL && component.omittable() && !(type instanceof OptionalOf)) {
       return Array.get(Array.newInstance(component.field().getType(), 1), 0);
     }
     try {
-      return value(json, type, encoding);
+      return value(json, type);
     } catch (TypeMismatch mismatch) {
-      throw mismatch.within("." + component.name(encoding));
+      throw mismatch.within("." + component.jsonName());
     }
   }
 
-  private Object map(Map<String, Json> fields, MapOf type, Encoding encoding) {
+  private Object map(Map<String, Json> fields, MapOf type) {
     var map = new LinkedHashMap<Object, @Nullable Object>();
     for (var field : fields.entrySet()) {
       try {
-        var key = present(key(field.getKey(), type.key()), type.key(), encoding);
+        var key = present(key(field.getKey(), type.key()), type.key());
         if (map.containsKey(key)) {
           throw new TypeMismatch("is a second spelling of a key");
         }
-        map.put(key, value(field.getValue(), type.value(), encoding));
+        map.put(key, value(field.getValue(), type.value()));
       } catch (TypeMismatch mismatch) {
         throw mismatch.within("." + field.getKey());
       }
@@ -173,32 +159,30 @@ public enum Decoder {
     }
   }
 
-  private List<@Nullable Object> items(Json json, JsonType type, Encoding encoding) {
+  private List<@Nullable Object> items(Json json, JsonType type) {
     if (!(json instanceof Json.Items(var items))) {
       throw new TypeMismatch("must be an array");
     }
     var list = new ArrayList<@Nullable Object>(items.size());
     try {
-      items.forEach(item -> list.add(value(item, type, encoding)));
+      items.forEach(item -> list.add(value(item, type)));
     } catch (TypeMismatch mismatch) {
       throw mismatch.within("[" + list.size() + "]");
     }
     return list;
   }
 
-  /** Also reads a constant's Java name, which tuples of the first encoding have. */
-  private static Object constant(Json json, EnumOf type, Encoding encoding) {
+  /** Also reads a constant's Java name and its aliases. */
+  private static Object constant(Json json, EnumOf type) {
     var text = Scalar.text(json);
-    var names = type.names(encoding);
-    int index = names.contains(text) ? names.indexOf(text) : type.names(Encoding.V0).indexOf(text);
+    var names = type.names();
+    int index = names.contains(text) ? names.indexOf(text) : type.javaNames().indexOf(text);
     if (index >= 0) {
       return type.type().getEnumConstants()[index];
     }
-    if (encoding != Encoding.V0) {
-      for (var constant : type.type().getEnumConstants()) {
-        if (JsonAnnotations.of(type.type()).aliases(((Enum<?>) constant).name()).contains(text)) {
-          return constant;
-        }
+    for (var constant : type.type().getEnumConstants()) {
+      if (JsonAnnotations.of(type.type()).aliases(((Enum<?>) constant).name()).contains(text)) {
+        return constant;
       }
     }
     throw new TypeMismatch("must be one of " + names);

@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
  * its declared type only says where a sealed type's variant has to be named.
  */
 public final class Encoder {
+  /**
+   * The number of these rules, which each workflow's start records. The keys of calls are hashes of
+   * the JSON, so a workflow with another number must be converted before it runs.
+   */
+  public static final int VERSION = 3;
+
   /** Bounds the JSON as it grows, since a small graph with shared parts can expand enormously. */
   private static final int MAX_VALUES = 1 << 19;
 
@@ -46,39 +52,31 @@ public final class Encoder {
     }
   }
 
-  private final Encoding encoding;
-
   /** Whether the JSON will be decoded as the same type again, and must then be an equal value. */
   private final boolean roundTrip;
 
   private JsonWriter out = new JsonWriter();
   private int values;
 
-  private Encoder(Encoding encoding, boolean roundTrip) {
-    this.encoding = encoding;
+  private Encoder(boolean roundTrip) {
     this.roundTrip = roundTrip;
   }
 
   public static ByteString encode(@Nullable Object value) {
-    return encode(value, Encoding.LATEST);
+    return encode(value, JsonType.UNKNOWN);
   }
 
-  public static ByteString encode(@Nullable Object value, Encoding encoding) {
-    return encode(value, JsonType.UNKNOWN, encoding);
-  }
-
-  public static ByteString encode(@Nullable Object value, Type declared, Encoding encoding) {
-    return encode(value, JsonType.of(declared), encoding);
+  public static ByteString encode(@Nullable Object value, Type declared) {
+    return encode(value, JsonType.of(declared));
   }
 
   /** Also refuses a tuple that would not be equal to itself when it is taken. */
-  public static ByteString encodeTuple(Record tuple, Encoding encoding) {
-    return new Encoder(encoding, encoding != Encoding.V0)
-        .encodeSeparately(tuple, JsonType.UNKNOWN, 0);
+  public static ByteString encodeTuple(Record tuple) {
+    return new Encoder(true).encodeSeparately(tuple, JsonType.UNKNOWN, 0);
   }
 
-  static ByteString encode(@Nullable Object value, JsonType declared, Encoding encoding) {
-    return new Encoder(encoding, false).encodeSeparately(value, declared, 0);
+  static ByteString encode(@Nullable Object value, JsonType declared) {
+    return new Encoder(false).encodeSeparately(value, declared, 0);
   }
 
   /** Encodes a value into a buffer of its own, rather than into the enclosing JSON. */
@@ -105,17 +103,17 @@ public final class Encoder {
       case String text -> out.text(text);
       case Long _, Integer _ -> out.number(((Number) value).longValue());
       case Record record -> record(record, declared, depth + 1);
-      case Set<?> set when encoding != Encoding.V0 -> set(set, itemOf(declared), depth + 1);
+      case Set<?> set -> set(set, itemOf(declared), depth + 1);
       case Collection<?> items -> items(items, itemOf(declared), depth + 1);
       case Map<?, ?> map -> map(map, itemOf(declared), depth + 1);
       case Optional<?> optional -> value(optional.orElse(null), itemOf(declared), depth + 1);
-      case Enum<?> constant -> out.text(EnumOf.name(constant, encoding));
+      case Enum<?> constant -> out.text(EnumOf.name(constant));
       default -> {
         var scalar = Scalar.of(value.getClass());
         if (scalar == null) {
           throw new IllegalArgumentException(new JsonType.Unsupported(value.getClass()).why());
         }
-        scalar.write(value, encoding, out);
+        scalar.write(value, out);
       }
     }
   }
@@ -140,10 +138,10 @@ public final class Encoder {
   private void record(Record record, JsonType declared, int depth) {
     checkBounds(depth);
     var type = typeOf(record, declared);
-    var sealed = declared instanceof SealedOf it && encoding != Encoding.V0 ? it : null;
+    var sealed = declared instanceof SealedOf it ? it : null;
     out.beginObject();
-    for (var component : type.shape().sorted(encoding)) {
-      var name = component.name(encoding);
+    for (var component : type.shape().sorted) {
+      var name = component.jsonName();
       if (sealed != null && sealed.discriminator().compareTo(name) <= 0) {
         // If the variant has a field of that name, that field serves as the discriminator.
         if (!sealed.discriminator().equals(name)) {

@@ -23,7 +23,7 @@ public final class HttpAnswers {
    * Throws a {@link TypeMismatch}. An empty body counts as {@code {}}, and the body is not read at
    * all if no component comes from it.
    */
-  public static Object decode(Answer answer, Class<?> type, Encoding encoding) {
+  public static Object decode(Answer answer, Class<?> type) {
     var shape = HttpShape.of(type);
     boolean hasFields = RecordShape.of(type).components.size() > shape.parts().size();
     boolean readsText =
@@ -38,9 +38,9 @@ public final class HttpAnswers {
               : "is larger than 1 MiB");
     }
     if (readsText) {
-      return decode(inUtf8(answer, encoding), type, shape, hasFields, encoding);
+      return decode(inUtf8(answer), type, shape, hasFields);
     }
-    return decode(answer, type, shape, hasFields, encoding);
+    return decode(answer, type, shape, hasFields);
   }
 
   /** No beginning of a JSON object or array is one itself. */
@@ -62,9 +62,9 @@ public final class HttpAnswers {
     return answer.getCharset().isEmpty() ? UTF_8 : Charset.forName(answer.getCharset(), UTF_8);
   }
 
-  private static Answer inUtf8(Answer answer, Encoding encoding) {
+  private static Answer inUtf8(Answer answer) {
     if (answer.getCharset().isEmpty()) {
-      if (encoding.isAtLeast(Encoding.V3) && !answer.getBody().isValidUtf8()) {
+      if (!answer.getBody().isValidUtf8()) {
         throw new TypeMismatch("is not text in UTF-8");
       }
       return answer;
@@ -77,12 +77,10 @@ public final class HttpAnswers {
     }
   }
 
-  private static Object decode(
-      Answer answer, Class<?> type, HttpShape shape, boolean hasFields, Encoding encoding) {
-    // With encoding V0 an empty 200 was unreadable, and such workflows must replay the same way.
-    boolean strict = encoding == Encoding.V0 && answer.getStatus() == 0;
-    if (shape.parts().isEmpty() && (strict || (hasFields && !answer.getBody().isEmpty()))) {
-      return Decoder.ANSWER.decode(answer.getBody(), type, encoding);
+  private static Object decode(Answer answer, Class<?> type, HttpShape shape, boolean hasFields) {
+
+    if (shape.parts().isEmpty() && hasFields && !answer.getBody().isEmpty()) {
+      return Decoder.ANSWER.decode(answer.getBody(), type);
     }
     var fields = new TreeMap<String, Json>();
     if (hasFields && !answer.getBody().isEmpty()) {
@@ -94,9 +92,9 @@ public final class HttpAnswers {
     int status = answer.getStatus() == 0 ? OK : answer.getStatus();
     for (var part : shape.parts()) {
       var value = value(part, status, answer.getHeadersList(), answer.getBody());
-      fields.put(part.component().name(encoding), value);
+      fields.put(part.component().jsonName(), value);
     }
-    return Decoder.ANSWER.decode(new Json.Fields(fields), JsonType.of(type), encoding);
+    return Decoder.ANSWER.decode(new Json.Fields(fields), JsonType.of(type));
   }
 
   /** The reverse of {@link #decode}, for stubs. Its status is always set. */

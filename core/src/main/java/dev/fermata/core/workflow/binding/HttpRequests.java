@@ -39,22 +39,19 @@ public final class HttpRequests {
   public record Request(HttpOptions http, ByteString body) {}
 
   private final Class<?> type;
-  private final Encoding encoding;
 
   /** The components that have not yet been assigned to a part of the request. */
   private final SortedMap<String, Json> fields;
 
   private final HttpOptions.Builder http;
 
-  private HttpRequests(Record request, Encoding encoding, HttpOptions.Builder http) {
+  private HttpRequests(Record request, HttpOptions.Builder http) {
     this.type = request.getClass();
-    this.encoding = encoding;
-    this.fields =
-        new TreeMap<>(((Json.Fields) Json.parse(Encoder.encode(request, encoding))).fields());
+    this.fields = new TreeMap<>(((Json.Fields) Json.parse(Encoder.encode(request))).fields());
     this.http = http;
   }
 
-  public static Request encode(Operation<?, ?> operation, Record request, Encoding encoding) {
+  public static Request encode(Operation<?, ?> operation, Record request) {
     var options = operation.options();
     if (!options.method().isEmpty()) {
       checkMethod(options.method());
@@ -72,8 +69,8 @@ public final class HttpRequests {
             && HttpShape.of(request.getClass()).parts().isEmpty()
             && operation.name().indexOf('{') < 0;
     return usual
-        ? new Request(http.build(), Encoder.encode(request, encoding))
-        : new HttpRequests(request, encoding, http).spread(operation.name());
+        ? new Request(http.build(), Encoder.encode(request))
+        : new HttpRequests(request, http).spread(operation.name());
   }
 
   /** Refuses what a request line cannot carry as its method, and the one that opens a tunnel. */
@@ -116,8 +113,7 @@ public final class HttpRequests {
               ? value(query, part.name(), part.component())
               : HttpAnswers.value(part, 0, request.http.getHeadersList(), request.body));
     }
-    return type.cast(
-        Decoder.TUPLE.decode(new Json.Fields(fields), JsonType.of(type), Encoding.LATEST));
+    return type.cast(Decoder.TUPLE.decode(new Json.Fields(fields), JsonType.of(type)));
   }
 
   private Request spread(String name) {
@@ -150,15 +146,14 @@ public final class HttpRequests {
                 placeholder -> {
                   used.add(component(type, placeholder.group(1)));
                   var texts =
-                      HttpShape.texts(
-                          fields.get(used.getLast().name(encoding)), placeholder.group());
+                      HttpShape.texts(fields.get(used.getLast().jsonName()), placeholder.group());
                   if (texts.size() != 1 || texts.getFirst().matches("\\.{0,2}")) {
                     throw new IllegalArgumentException(
                         "%s cannot be %s in a path.".formatted(placeholder.group(), texts));
                   }
                   return Matcher.quoteReplacement(escape(texts.getFirst()));
                 });
-    used.forEach(component -> fields.remove(component.name(encoding)));
+    used.forEach(component -> fields.remove(component.jsonName()));
     return path;
   }
 
@@ -202,7 +197,7 @@ public final class HttpRequests {
   }
 
   private Json take(RecordShape.Component component) {
-    var value = fields.remove(component.name(encoding));
+    var value = fields.remove(component.jsonName());
     return value == null ? Json.Literal.NULL : value;
   }
 

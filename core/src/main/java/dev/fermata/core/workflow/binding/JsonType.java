@@ -30,16 +30,18 @@ sealed interface JsonType
 
   /** A string: the constant's name. */
   record EnumOf(Class<?> type) implements JsonType {
-    List<String> names(Encoding encoding) {
+    List<String> names() {
       return Arrays.stream(type.getEnumConstants())
-          .map(constant -> name((Enum<?>) constant, encoding))
+          .map(constant -> name((Enum<?>) constant))
           .toList();
     }
 
-    static String name(Enum<?> constant, Encoding encoding) {
-      return encoding == Encoding.V0
-          ? constant.name()
-          : JsonAnnotations.of(constant.getDeclaringClass()).jsonName(constant.name());
+    List<String> javaNames() {
+      return Arrays.stream(type.getEnumConstants()).map(it -> ((Enum<?>) it).name()).toList();
+    }
+
+    static String name(Enum<?> constant) {
+      return JsonAnnotations.of(constant.getDeclaringClass()).jsonName(constant.name());
     }
   }
 

@@ -194,8 +194,8 @@ final class OutlineBuilder {
 
   /** The constants that are read under several names, each with the written one first. */
   private static List<Outline.Part> aliased(EnumOf type) {
-    var written = type.names(Encoding.LATEST);
-    var inJava = type.names(Encoding.V0);
+    var written = type.names();
+    var inJava = type.javaNames();
     var constants = new ArrayList<Outline.Part>();
     for (int i = 0; i < written.size(); i++) {
       var aliases = new ArrayList<>(JsonAnnotations.of(type.type()).aliases(inJava.get(i)));

@@ -35,17 +35,10 @@ final class RecordShape {
   record Component(
       Field field, JsonType type, String jsonName, List<String> aliases, boolean omittable) {
 
-    String name(Encoding encoding) {
-      return encoding == Encoding.V0 ? field.getName() : jsonName;
-    }
-
     /** Returns the name under which {@code fields} holds this component, or null. */
-    @Nullable String nameIn(Map<String, Json> fields, Encoding encoding) {
-      if (fields.containsKey(name(encoding))) {
-        return name(encoding);
-      }
-      return encoding == Encoding.V0
-          ? null
+    @Nullable String nameIn(Map<String, Json> fields) {
+      return fields.containsKey(jsonName)
+          ? jsonName
           : aliases.stream().filter(fields::containsKey).findFirst().orElse(null);
     }
 
@@ -61,8 +54,9 @@ final class RecordShape {
 
   final List<Component> components = new ArrayList<>();
 
-  private final List<Component> byJavaName;
-  private final List<Component> byJsonName;
+  /** The components in the order that canonical JSON has them. */
+  final List<Component> sorted;
+
   private final Constructor<?> constructor;
 
   private RecordShape(Class<?> type) throws ReflectiveOperationException {
@@ -79,7 +73,7 @@ final class RecordShape {
     for (var component : type.getRecordComponents()) {
       var field = type.getDeclaredField(component.getName());
       field.setAccessible(true);
-      // Tuples that were stored in the first encoding have the Java name.
+
       var aliases = new ArrayList<>(annotations.aliases(field.getName()));
       aliases.add(field.getName());
       aliases.removeAll(jsonNames);
@@ -91,19 +85,13 @@ final class RecordShape {
               List.copyOf(aliases),
               component.isAnnotationPresent(Omittable.class)));
     }
-    byJavaName = components.stream().sorted(comparing(each -> each.name(Encoding.V0))).toList();
-    byJsonName = components.stream().sorted(comparing(Component::jsonName)).toList();
+    sorted = components.stream().sorted(comparing(Component::jsonName)).toList();
     constructor = type.getDeclaredConstructor(parameters.toArray(Class<?>[]::new));
     constructor.setAccessible(true);
   }
 
   static RecordShape of(Class<?> type) {
     return KNOWN.get(type);
-  }
-
-  /** The components in the order that canonical JSON has them. */
-  List<Component> sorted(Encoding encoding) {
-    return encoding == Encoding.V0 ? byJavaName : byJsonName;
   }
 
   /** The component with this name in Java, or else in JSON. */
@@ -115,14 +103,18 @@ final class RecordShape {
         .orElse(null);
   }
 
-  List<String> names(Encoding encoding) {
-    return components.stream().map(each -> each.name(encoding)).toList();
+  List<String> names() {
+    return components.stream().map(Component::jsonName).toList();
+  }
+
+  List<String> javaNames() {
+    return components.stream().map(each -> each.field().getName()).toList();
   }
 
   /** The names of those fields that no component is read from. */
-  List<String> undeclared(Map<String, Json> fields, Encoding encoding) {
+  List<String> undeclared(Map<String, Json> fields) {
     var names = new ArrayList<>(fields.keySet());
-    components.forEach(each -> names.remove(each.nameIn(fields, encoding)));
+    components.forEach(each -> names.remove(each.nameIn(fields)));
     return names;
   }
 

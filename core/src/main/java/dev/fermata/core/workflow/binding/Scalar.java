@@ -106,13 +106,13 @@ final class Scalar implements JsonType {
     }
   }
 
-  void write(Object value, Encoding encoding, JsonWriter out) {
+  void write(Object value, JsonWriter out) {
     switch (value) {
       case Boolean truth -> out.literal(truth ? Json.Literal.TRUE : Json.Literal.FALSE);
-      case BigDecimal number when encoding != Encoding.V0 -> out.numberWithScale(number);
-      case BigDecimal number -> out.number(number);
+      case BigDecimal number -> out.numberWithScale(number);
+
       case BigInteger number -> out.number(new BigDecimal(number));
-      case Double _, Float _ -> writeFloatingPoint((Number) value, encoding, out);
+      case Double _, Float _ -> writeFloatingPoint((Number) value, out);
       case Number number -> out.number(number.longValue());
       case Year year -> out.number(year.getValue());
       case YearMonth month -> out.text(Times.text(month));
@@ -120,11 +120,11 @@ final class Scalar implements JsonType {
     }
   }
 
-  private static void writeFloatingPoint(Number number, Encoding encoding, JsonWriter out) {
+  private static void writeFloatingPoint(Number number, JsonWriter out) {
     if (!Double.isFinite(number.doubleValue())) {
       throw new IllegalArgumentException("JSON has no " + number + ".");
     }
-    if (encoding != Encoding.V0 && Double.compare(number.doubleValue(), -0.0) == 0) {
+    if (Double.compare(number.doubleValue(), -0.0) == 0) {
       out.negativeZero();
     } else {
       out.number(new BigDecimal(number.toString()));

@@ -61,7 +61,7 @@ public final class TypeCheck {
       case Scalar _ -> {}
       case EnumOf constants -> {
         checkAnnotations(constants.type(), path);
-        checkDistinct(constants.names(Encoding.LATEST), "constants", path);
+        checkDistinct(constants.names(), "constants", path);
       }
       case RecordOf record -> checkRecord(record, path);
       case SealedOf sealed -> checkSealed(sealed, path);
@@ -109,7 +109,7 @@ public final class TypeCheck {
       return;
     }
     checkAnnotations(record.type(), path);
-    checkDistinct(record.shape().names(Encoding.LATEST), "fields", path);
+    checkDistinct(record.shape().names(), "fields", path);
     JsonAnnotations.of(record.type()).retired().forEach(name -> note(path + "." + name));
     for (var component : record.shape().components) {
       note(path + "." + component.jsonName());
@@ -129,7 +129,7 @@ public final class TypeCheck {
     var records = sealed.records();
     checkDistinct(records.stream().map(it -> sealed.nameOf(it.type())).toList(), "variants", path);
     for (var variant : records) {
-      if (decoded && variant.shape().names(Encoding.LATEST).contains(sealed.discriminator())) {
+      if (decoded && variant.shape().names().contains(sealed.discriminator())) {
         report(
             path,
             "the field \"%s\" names the variant, so %s cannot have it too. Rename it."

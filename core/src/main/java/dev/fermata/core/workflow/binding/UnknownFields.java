@@ -40,8 +40,6 @@ public final class UnknownFields {
 
   private record Taken(Json json, JsonType type, long copies) {}
 
-  private final Encoding encoding;
-
   /** For each record seen, its stored forms and how many copies of each are not yet put back. */
   private final Map<Seen, Map<ByteString, Long>> originals = new HashMap<>();
 
@@ -51,37 +49,32 @@ public final class UnknownFields {
   private final List<Taken> unremembered = new ArrayList<>();
   private int remembered;
 
-  public UnknownFields(Encoding encoding) {
-    this.encoding = encoding;
-  }
-
   /** Whether the tuple has a field, at any depth, that this record would lose. */
-  public static boolean areIn(ByteString tuple, Class<?> record, Encoding encoding) {
-    return areIn(tuple, JsonType.of(record), encoding);
+  public static boolean areIn(ByteString tuple, Class<?> record) {
+    return areIn(tuple, JsonType.of(record));
   }
 
-  private static boolean areIn(ByteString tuple, JsonType type, Encoding encoding) {
-    var unknown = new UnknownFields(encoding);
+  private static boolean areIn(ByteString tuple, JsonType type) {
+    var unknown = new UnknownFields();
     var _ = unknown.find("", Json.parse(tuple), type);
     return !unknown.isEmpty();
   }
 
   /** What a program puts if it reads the tuple as this record and does not change it. */
-  public static ByteString without(ByteString tuple, Class<?> record, Encoding encoding) {
+  public static ByteString without(ByteString tuple, Class<?> record) {
     var type = JsonType.of(record);
     try {
-      return Encoder.encode(
-          Decoder.TUPLE.decode(Json.parse(tuple), type, encoding), type, encoding);
+      return Encoder.encode(Decoder.TUPLE.decode(Json.parse(tuple), type), type);
     } catch (TypeMismatch | IllegalArgumentException _) {
       return ByteString.EMPTY; // The program cannot read it, or cannot write it again.
     }
   }
 
   /** Whether the tuple has just the fields that this record writes. */
-  public static boolean isWrittenBy(ByteString tuple, Class<?> record, Encoding encoding) {
+  public static boolean isWrittenBy(ByteString tuple, Class<?> record) {
     return Json.parse(tuple) instanceof Json.Fields(var fields)
-        && fields.keySet().equals(Set.copyOf(RecordShape.of(record).names(encoding)))
-        && !areIn(tuple, record, encoding);
+        && fields.keySet().equals(Set.copyOf(RecordShape.of(record).names()))
+        && !areIn(tuple, record);
   }
 
   /** Whether no tuple that was taken has a field that could be lost. */
@@ -129,7 +122,7 @@ public final class UnknownFields {
     if (type instanceof RecordOf record && json instanceof Json.Fields) {
       var stored = originals.getOrDefault(new Seen(record.type(), json.withScale()), Map.of());
       if (stored.entrySet().stream()
-          .anyMatch(it -> it.getValue() > 0 && areIn(it.getKey(), type, encoding))) {
+          .anyMatch(it -> it.getValue() > 0 && areIn(it.getKey(), type))) {
         leftOut.add(json);
       }
     }
@@ -144,7 +137,7 @@ public final class UnknownFields {
   private Json find(String channel, Json json, JsonType type) {
     if (type instanceof RecordOf record && json instanceof Json.Fields(var fields)) {
       var annotations = JsonAnnotations.of(record.type());
-      var undeclared = record.shape().undeclared(fields, encoding);
+      var undeclared = record.shape().undeclared(fields);
       undeclared.removeIf(it -> fields.get(it) == Json.Literal.NULL || annotations.isRetired(it));
       if (!undeclared.isEmpty() && !findings.containsKey(record.type())) {
         findings.put(
@@ -165,8 +158,8 @@ public final class UnknownFields {
         && (remembered > before || findings.containsKey(record.type()))) {
       remembered++;
       try {
-        var value = Decoder.TUPLE.decode(json, type, encoding);
-        var seen = new Seen(record.type(), Encoder.encode(value, type, encoding));
+        var value = Decoder.TUPLE.decode(json, type);
+        var seen = new Seen(record.type(), Encoder.encode(value, type));
         originals
             .computeIfAbsent(seen, _ -> new LinkedHashMap<>())
             .merge(json.withScale(), copies, Math::addExact);
@@ -219,7 +212,7 @@ public final class UnknownFields {
       case MapOf(_, var value) -> mapped.replaceAll((_, each) -> function.apply(each, value));
       case RecordOf record -> {
         for (var component : record.shape().components) {
-          var name = component.nameIn(fields, encoding);
+          var name = component.nameIn(fields);
           if (name != null) {
             mapped.compute(name, (_, each) -> function.apply(each, record.typeOf(component)));
           }

@@ -93,21 +93,12 @@ class HttpBindingTest {
   void textThatIsNotUtf8IsUnreadableExceptToOlderWorkflows() {
     var latin = Answer.newBuilder().setBody(ByteString.copyFrom("Müller", ISO_8859_1)).build();
 
-    assertThatThrownBy(() -> HttpAnswers.decode(latin, Text.class, Encoding.V3))
-        .hasMessageContaining("UTF-8");
-    assertThat(HttpAnswers.decode(latin, Text.class, Encoding.V2)).isInstanceOf(Text.class);
-  }
-
-  @Test
-  void aWorkflowOfTheFirstEncodingStillCannotReadAnEmpty200() {
-    assertThatThrownBy(
-            () -> HttpAnswers.decode(Answer.getDefaultInstance(), Nothing.class, Encoding.V0))
-        .isInstanceOf(TypeMismatch.class);
+    assertThatThrownBy(() -> HttpAnswers.decode(latin, Text.class)).hasMessageContaining("UTF-8");
   }
 
   private static String sent(String method, String name, Record record) {
     var operation = Operation.of("shop", name, Nothing.class).method(method);
-    var request = HttpRequests.encode(operation, record, Encoding.LATEST);
+    var request = HttpRequests.encode(operation, record);
     assertThat(HttpRequests.decode(name, request, record.getClass())).isEqualTo(record);
     var http = request.http();
     var headers = http.getHeadersList().stream().map(it -> it.getName() + ": " + it.getValue());
@@ -122,6 +113,6 @@ class HttpBindingTest {
             .setStatus(status == 200 ? 0 : status)
             .setBody(ByteString.copyFromUtf8(body));
     answer.addHeadersBuilder().setName("location").setValue("/o/7");
-    return HttpAnswers.decode(answer.build(), type, Encoding.LATEST);
+    return HttpAnswers.decode(answer.build(), type);
   }
 }
