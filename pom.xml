@@ -35,6 +35,7 @@
     <module>examples/postgres-mirror</module>
     <module>verification</module>
     <module>cli</module>
+    <module>suite</module>
   </modules>
 
   <properties>
@@ -172,6 +173,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -220,8 +226,6 @@
           <version>3.10.3</version>
           <configuration>
             <protocVersion>${protobuf.version}</protocVersion>
-            <incrementalCompilation>false</incrementalCompilation>
-            <cleanOutputDirectories>true</cleanOutputDirectories>
           </configuration>
           <executions>
             <execution>
@@ -303,6 +307,32 @@
                   <excludes>
                     <exclude>**/schema/**</exclude>
                   </excludes>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Tells the runner of the tests, in suite/, where each module's classes are. -->
+    <profile>
+      <id>suite</id>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>suite</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test.classpath</outputFile>
                 </configuration>
               </execution>
             </executions>

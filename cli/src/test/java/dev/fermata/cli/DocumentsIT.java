@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DocumentsIT {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
   private static final List<String> OF_THE_LAUNCHER =
-      List.of("build", "coverage", "dist", "format", "jdk", "publish", "test");
+      List.of("build", "check", "coverage", "dist", "format", "jdk", "lint", "publish", "test");
   private static final Pattern COMMAND =
       Pattern.compile("(?:^|[ (/])fermata ([a-z][^#|)>&;\n]*)", Pattern.MULTILINE);
   private static final Pattern WORD = Pattern.compile("'[^']*'|\"[^\"]*\"|\\S+");

@@ -25,7 +25,7 @@ final class Reproduction {
 
   private Reproduction() {}
 
-  /** Fails with the script's verdict if its bug showed. Skips the test if it has no verdict. */
+  /** Fails with the script's verdict if its bug showed, and also if it has no verdict. */
   static void run(Path scratch, String script, String... arguments) throws Exception {
     Sandbox.whyNot().ifPresent(why -> assumeTrue(false, "This needs namespaces: " + why));
     var logs = Files.createDirectories(OUTPUTS.resolve(script.replace(".py", "")));
@@ -51,7 +51,10 @@ final class Reproduction {
     if (verdict.startsWith("FAIL: ")) {
       throw new AssertionError(verdict);
     }
-    assumeTrue(verdict.startsWith("PASS: "), script + " did not get to its question: " + verdict);
+    if (!verdict.startsWith("PASS: ")) {
+      // Not an AssertionError, which a known bug's mark could excuse.
+      throw new IllegalStateException(script + " did not get to its question: " + verdict);
+    }
   }
 
   private static List<String> command(String cores, String script, String... arguments) {
