@@ -25,7 +25,7 @@ sealed interface Wait {
   /**
    * @param asked the wants as the program expressed them
    * @param blocking whether the match waits for tuples that are missing
-   * @param timer the timeout of a blocking match, if it has one
+   * @param timer the match's timeout, if it has one. That has passed if the match no longer blocks
    */
   record Matching(
       List<Want> wants,
@@ -41,7 +41,11 @@ sealed interface Wait {
 
     /** Returns the non-blocking form. After a timeout, one last read decides the result. */
     Matching expired() {
-      return new Matching(wants, asked, form, false, null);
+      return new Matching(wants, asked, form, false, timer);
+    }
+
+    boolean hasExpired() {
+      return !blocking && timer != null;
     }
 
     @Override
@@ -120,7 +124,7 @@ sealed interface Wait {
     return switch (this) {
       case Calling calling -> calling.intent();
       case Sleeping sleeping -> sleeping.timer();
-      case Matching matching -> matching.timer();
+      case Matching matching -> matching.blocking() ? matching.timer() : null;
       case ReadingClock _, Joining _, Closing _ -> null;
     };
   }

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A workflow's read set, merged to one claim for each pattern, so that reading the same tuples many
@@ -16,15 +17,21 @@ import java.util.Map;
 public final class Claims {
   private final Map<Pattern, Grounded> byPattern = new LinkedHashMap<>(2);
   private final SizeEstimate sizeEstimate;
+  private final ExpiredWaits expiredWaits;
   private boolean unchecked;
+  private boolean ended;
 
-  Claims(SizeEstimate sizeEstimate) {
+  /** The claims with those of the expired waits, or null if that must be worked out again. */
+  private @Nullable Map<Pattern, Grounded> inForce;
+
+  Claims(SizeEstimate sizeEstimate, ExpiredWaits expiredWaits) {
     this.sizeEstimate = sizeEstimate;
+    this.expiredWaits = expiredWaits;
   }
 
   public List<Claim> all() {
     var all = new ArrayList<Claim>(byPattern.size());
-    byPattern.forEach((_, grounded) -> all.add(grounded.getClaim()));
+    inForce().forEach((_, grounded) -> all.add(grounded.getClaim()));
     return all;
   }
 
@@ -36,14 +43,27 @@ public final class Claims {
     return unchecked;
   }
 
+  /** Whether a wait has timed out since the last check. */
+  public boolean hasUncheckedTimeout() {
+    return !expiredWaits.unconfirmed().isEmpty();
+  }
+
   public void checked() {
     unchecked = false;
+    expiredWaits.checked();
+    inForce = null;
+  }
+
+  /** The workflow is to commit or abort, so what its expired waits have left must hold too. */
+  public void end() {
+    ended = true;
+    inForce = null;
   }
 
   /** Returns the earliest event that any of these claims depends on. An unknown claim gives 0. */
   public long firstEventBehind(List<Claim> claims) {
     return claims.stream()
-        .map(claim -> byPattern.getOrDefault(claim.getPattern(), Grounded.getDefaultInstance()))
+        .map(claim -> inForce().getOrDefault(claim.getPattern(), Grounded.getDefaultInstance()))
         .mapToLong(Grounded::getFirstEvent)
         .min()
         .orElse(0);
@@ -58,13 +78,16 @@ public final class Claims {
       }
       return;
     }
-    var earlier = known.getClaim();
-    boolean raises = claim.getMin() > earlier.getMin();
-    boolean lowers = claim.hasMax() && (!earlier.hasMax() || claim.getMax() < earlier.getMax());
-    if (raises || lowers) {
-      var merged = earlier.toBuilder().setMin(Math.max(claim.getMin(), earlier.getMin()));
-      keep((lowers ? merged.setMax(claim.getMax()) : merged).build(), known.getFirstEvent());
+    var merged = both(known.getClaim(), claim);
+    if (merged != null) {
+      keep(merged, known.getFirstEvent());
     }
+  }
+
+  /** Has the next check confirm that a wait was right to time out. */
+  void confirmTimeout(Pattern pattern, long max, long event) {
+    expiredWaits.confirm(pattern, max, event);
+    inForce = null;
   }
 
   Collection<Grounded> save() {
@@ -75,5 +98,35 @@ public final class Claims {
     var grounded = Grounded.newBuilder().setClaim(claim).setFirstEvent(firstEvent).build();
     byPattern.put(claim.getPattern(), grounded);
     unchecked = true;
+    inForce = null;
+  }
+
+  private Map<Pattern, Grounded> inForce() {
+    if (inForce != null) {
+      return inForce;
+    }
+    var more = new ArrayList<>(expiredWaits.unconfirmed());
+    more.addAll(ended ? expiredWaits.atTheEnd() : List.of());
+    var all = more.isEmpty() ? byPattern : new LinkedHashMap<>(byPattern);
+    more.forEach(it -> all.merge(it.getClaim().getPattern(), it, Claims::both));
+    inForce = all;
+    return all;
+  }
+
+  private static Grounded both(Grounded one, Grounded other) {
+    var merged = both(one.getClaim(), other.getClaim());
+    long event = Math.min(one.getFirstEvent(), other.getFirstEvent());
+    return merged == null ? one : one.toBuilder().setClaim(merged).setFirstEvent(event).build();
+  }
+
+  /** Returns what both claims say together, or null if the second adds nothing. */
+  private static @Nullable Claim both(Claim earlier, Claim claim) {
+    boolean raises = claim.getMin() > earlier.getMin();
+    boolean lowers = claim.hasMax() && (!earlier.hasMax() || claim.getMax() < earlier.getMax());
+    if (!raises && !lowers) {
+      return null;
+    }
+    var merged = earlier.toBuilder().setMin(Math.max(claim.getMin(), earlier.getMin()));
+    return (lowers ? merged.setMax(claim.getMax()) : merged).build();
   }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 
 /** Net changes to the counts of tuples. Those of private channels start from nothing. */
@@ -39,6 +40,21 @@ final class Deltas {
 
   long of(Pattern pattern) {
     return net(pattern.getChannel(), bag -> bag.count(pattern));
+  }
+
+  /** How many copies of the tuples that match have been taken, and not put back. */
+  long removedOf(Pattern pattern) {
+    var bag = removed.get(pattern.getChannel());
+    return bag == null ? 0 : bag.count(pattern);
+  }
+
+  void forEachIn(ChannelId channel, ObjLongConsumer<ByteString> action) {
+    if (removed.get(channel) instanceof Bag bag) {
+      bag.forEach((tuple, n) -> action.accept(tuple, -n));
+    }
+    if (added.get(channel) instanceof Bag bag) {
+      bag.forEach(action);
+    }
   }
 
   boolean addsTo(ChannelId channel) {

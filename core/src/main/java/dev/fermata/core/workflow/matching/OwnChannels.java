@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 
 /** One workflow's tuples: those on its private channels, those it has staged, and its claims. */
 public final class OwnChannels {
@@ -32,7 +31,8 @@ public final class OwnChannels {
   private final SizeEstimate sizeEstimate = new SizeEstimate();
   private final Deltas privateTuples = new Deltas(sizeEstimate);
   private final Staging staging = new Staging(sizeEstimate);
-  private final Claims claims = new Claims(sizeEstimate);
+  private final ExpiredWaits expiredWaits = new ExpiredWaits(staging, sizeEstimate);
+  private final Claims claims = new Claims(sizeEstimate, expiredWaits);
   private final PageCache pageCache;
 
   /** Each note stems from a claim or a staged tuple, so notes are not counted in the size again. */
@@ -130,10 +130,7 @@ public final class OwnChannels {
 
   /** Adds the claims that a finding depends on, and then takes the tuples that it picked. */
   public void apply(Finding finding, List<Want> wants, Observer observer, long event) {
-    IntPredicate inseparable = observer::isWithin;
-    Margins margins =
-        (pattern, sign, slack) ->
-            staging.margin(observer.number(), inseparable, pattern, sign, slack);
+    var margins = marginsOf(observer);
     if (finding.hasSnapshot()) {
       pageCache.readAt(finding.getSnapshot());
     } else {
@@ -143,6 +140,32 @@ public final class OwnChannels {
       var want = wants.get(pick.getWant());
       if (want.takes()) {
         put(observer.number(), want.channel(), want.shared(), pick.getTuple(), -pick.getCopies());
+        expiredWaits.took(observer.number(), want.channel(), pick.getTuple());
+      }
+    }
+  }
+
+  /**
+   * Like {@link #apply}, for the last read of a wait that has timed out.
+   *
+   * @param replayed whether the read is from the journal, and so has been checked
+   */
+  public void applyAfterTimeout(
+      Finding finding, List<Want> wants, Observer observer, long event, boolean replayed) {
+    if (finding.getAlternative() > 0 || finding.hasSnapshot()) {
+      apply(finding, wants, observer, event);
+      return;
+    }
+    apply(finding.toBuilder().clearCeilings().build(), wants, observer, event);
+    for (var ceiling : finding.getCeilingsList()) {
+      var want = wants.get(ceiling.getWant());
+      if (want.shared()) {
+        long most = ceiling.getCopies();
+        var absence = atMost(want.pattern(), most, ceiling.getSeen(), marginsOf(observer));
+        expiredWaits.add(want.pattern(), most, want.takes(), event);
+        if (!replayed) {
+          claims.confirmTimeout(want.pattern(), absence.getMax(), event);
+        }
       }
     }
   }
@@ -168,11 +191,13 @@ public final class OwnChannels {
   public void merge(int branch, int parent) {
     staging.merge(branch, parent);
     notes.merge(branch, parent);
+    expiredWaits.taken.merge(branch, parent);
   }
 
   /** Drops what these branches staged. Returns a surviving branch that depended on it, if any. */
   public Optional<Integer> drop(Set<Integer> branches, Consumer<ChannelId> changed) {
     var _ = notes.drop(branches, _ -> {});
+    var _ = expiredWaits.taken.drop(branches, _ -> {});
     return staging.drop(branches, changed);
   }
 
@@ -192,6 +217,7 @@ public final class OwnChannels {
   public SavedChannels save() {
     var saved = SavedChannels.newBuilder().addAllPrivateChannels(privateTuples.save());
     staging.save(saved);
+    expiredWaits.save(saved);
     var savedNotes = SavedChannels.newBuilder();
     notes.save(savedNotes);
     if (savedNotes.getStagedCount() + savedNotes.getSharesCount() > 0) {
@@ -207,6 +233,7 @@ public final class OwnChannels {
   public void restore(SavedChannels saved) {
     privateTuples.restore(saved.getPrivateChannelsList());
     staging.restore(saved);
+    expiredWaits.restore(saved);
     notes.restore(saved.getNotes());
     if (saved.hasSnapshot()) {
       pageCache.readAt(saved.getSnapshot());
@@ -216,6 +243,11 @@ public final class OwnChannels {
 
   private interface Margins {
     long of(Pattern pattern, int sign, long slack);
+  }
+
+  private Margins marginsOf(Observer observer) {
+    return (pattern, sign, slack) ->
+        staging.margin(observer.number(), observer::isWithin, pattern, sign, slack);
   }
 
   /** Converts a finding, which includes staged effects, into claims on committed tuples alone. */

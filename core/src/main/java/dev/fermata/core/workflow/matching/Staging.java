@@ -69,6 +69,23 @@ final class Staging {
     return margin;
   }
 
+  /** Stages this channel's takes of committed copies there too, each for the branch that has it. */
+  void copyTakesTo(Staging other, ChannelId channel) {
+    shares.forEach((branch, share) -> copyTakes(share, branch, other, channel));
+    copyTakes(net, ROOT, other, channel);
+  }
+
+  private void copyTakes(Deltas from, int branch, Staging other, ChannelId channel) {
+    from.forEachIn(
+        channel,
+        (tuple, change) -> {
+          long copies = Math.min(-change, other.net.of(channel, tuple) - net.of(channel, tuple));
+          if (copies > 0) {
+            other.stage(branch, channel, tuple, -copies);
+          }
+        });
+  }
+
   /** A joined branch's effects and observations are its parent's from now on. */
   void merge(int branch, int parent) {
     var share = shares.remove(branch);

@@ -1,0 +1,115 @@
+package dev.fermata.testkit.waits;
+
+import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+
+/** Programs that wait for replies on one channel, each for ten minutes. */
+final class Questions {
+  record Text(String text) {}
+
+  static final Channel<Text> REPLIES = Channels.named("replies", Text.class).at("");
+  static final Channel<Text> PRICES = Channels.named("prices", Text.class).at("");
+  static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class);
+  static final Operation<Text, Text> GATE = Operation.of("gate", "pass", Text.class).question();
+
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  private Questions() {}
+
+  @Workflow
+  static String asksTwice(Flow flow, Text unused) {
+    flow.call(MAIL, new Text("insurance?"));
+    var insurance = reply(flow);
+    flow.call(MAIL, new Text("confirm?"));
+    var confirmed = reply(flow);
+    return pass(flow, insurance + " " + confirmed);
+  }
+
+  @Workflow
+  static String asksAboutAPrice(Flow flow, Text unused) {
+    var price = flow.read(PRICES).text();
+    return price + " " + asksTwice(flow, unused);
+  }
+
+  @Workflow
+  static String reminds(Flow flow, Text unused) {
+    int reminders = 0;
+    while (flow.take(REPLIES, PATIENCE).isEmpty()) {
+      if (reminders == 3) {
+        return pass(flow, "gave up");
+      }
+      flow.call(MAIL, new Text("reminder " + ++reminders));
+    }
+    return reminders + " reminders";
+  }
+
+  @Workflow
+  static String waitsOn(Flow flow, Text unused) {
+    return reply(flow) + " " + flow.take(REPLIES).text();
+  }
+
+  /** The reply comes while it is busy, and other observations are checked meanwhile. */
+  @Workflow
+  static String isBusyBetween(Flow flow, Text unused) {
+    var first = reply(flow);
+    pass(flow, "");
+    flow.call(MAIL, new Text("prices: " + flow.count(PRICES)));
+    return first + " " + reply(flow);
+  }
+
+  @Workflow
+  static String putsADefault(Flow flow, Text unused) {
+    var reply = reply(flow);
+    flow.put(REPLIES, new Text(reply.equals("none") ? "default" : reply));
+    return pass(flow, reply);
+  }
+
+  @Workflow
+  static String takesBeforeToo(Flow flow, Text unused) {
+    return pass(flow, flow.take(REPLIES).text() + " " + reply(flow) + " " + reply(flow));
+  }
+
+  @Workflow
+  static String takesOneCopyTwice(Flow flow, Text unused) {
+    var first = reply(flow);
+    flow.put(REPLIES, flow.take(REPLIES));
+    return pass(flow, first + " " + flow.take(REPLIES).text());
+  }
+
+  @Workflow
+  static String dropsTheTaker(Flow flow, Text unused) {
+    var first = reply(flow);
+    var taker = flow.fork(branch -> branch.take(REPLIES).text() + branch.take(PRICES).text());
+    pass(flow, "");
+    taker.cancel();
+    return first;
+  }
+
+  @Workflow
+  static String triesFirst(Flow flow, Text unused) {
+    var first = flow.tryTake(REPLIES).map(Text::text).orElse("none");
+    return first + " " + reply(flow);
+  }
+
+  @Workflow
+  static String givesUp(Flow flow, Text unused) {
+    var reply = pass(flow, reply(flow));
+    if (reply.equals("none")) {
+      throw flow.abort("silence");
+    }
+    return reply;
+  }
+
+  private static String reply(Flow flow) {
+    return flow.take(REPLIES, PATIENCE).map(Text::text).orElse("none");
+  }
+
+  private static String pass(Flow flow, String result) {
+    flow.call(GATE, new Text(""));
+    return result;
+  }
+}

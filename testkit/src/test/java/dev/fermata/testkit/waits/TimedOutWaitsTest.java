@@ -1,0 +1,165 @@
+package dev.fermata.testkit.waits;
+
+import static dev.fermata.testkit.waits.Questions.REPLIES;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.waits.Questions.Text;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A wait that has timed out claims that nothing is left beyond what the workflow takes later. */
+@ParameterizedClass(name = "with checkpoints and failovers: {0}")
+@ValueSource(booleans = {false, true})
+class TimedOutWaitsTest {
+  private final boolean rough;
+  private final TestCluster cluster;
+  private final Stub<Text, Text> mail;
+  private final Stub<Text, Text> gate;
+
+  TimedOutWaitsTest(boolean rough) {
+    this.rough = rough;
+    cluster =
+        rough ? TestCluster.resumingAtEveryWait(Questions.class) : TestCluster.of(Questions.class);
+    mail = cluster.stub(Questions.MAIL, Text.class).answer(it -> it);
+    gate = cluster.stub(Questions.GATE, Text.class);
+  }
+
+  @Test
+  void aReplyToTheSecondQuestionIsNotGivenToTheFirst() {
+    var run = afterTimeouts("asksTwice", 1);
+    reply("yes");
+
+    assertThat(pass(run)).isEqualTo("none yes");
+    assertThat(run.status().getRewinds()).isZero();
+    assertThat(cluster.count(REPLIES)).isZero();
+  }
+
+  @Test
+  void aLoopCommitsTheRemindersThatItSent() {
+    var run = afterTimeouts("reminds", 3);
+    reply("yes");
+
+    assertThat(run.result(String.class)).isEqualTo("3 reminders");
+    assertThat(mail.requests()).hasSize(3);
+  }
+
+  @Test
+  void aSpareCopyGoesToTheLastWaitThatTimedOut() {
+    var run = afterTimeouts("reminds", 4);
+    reply("yes");
+    gate.next().answer(new Text(""));
+
+    assertThat(run.result(String.class)).isEqualTo("3 reminders");
+    assertThat(cluster.count(REPLIES)).isZero();
+  }
+
+  @Test
+  void aLaterWaitNeedsNoTimeout() {
+    var run = afterTimeouts("waitsOn", 1);
+    reply("yes");
+
+    assertThat(run.result(String.class)).isEqualTo("none yes");
+  }
+
+  @Test
+  void aReplyMayComeBeforeTheLaterWaitBegins() {
+    var run = afterTimeouts("isBusyBetween", 1);
+    reply("yes");
+
+    assertThat(pass(run)).isEqualTo("none yes");
+  }
+
+  @Test
+  void aPutThatFollowsATimeoutIsUndoneByASpareCopy() {
+    var run = afterTimeouts("putsADefault", 1);
+    reply("late");
+
+    assertThat(pass(run)).isEqualTo("late");
+    assertThat(cluster.count(REPLIES)).isOne();
+  }
+
+  @Test
+  void anAbortIsUndoneByASpareCopy() {
+    var run = afterTimeouts("givesUp", 1);
+    reply("late");
+
+    assertThat(pass(run)).isEqualTo("late");
+  }
+
+  @Test
+  void copiesTakenBeforeTheTimeoutAreNotSpare() {
+    reply("yes");
+    var run = afterTimeouts("takesBeforeToo", 1);
+    reply("yes");
+
+    assertThat(pass(run)).isEqualTo("yes none yes");
+  }
+
+  @Test
+  void copiesTakenBeforeTheTimeoutHideNoSpareOne() {
+    reply("yes");
+    var run = afterTimeouts("takesBeforeToo", 1);
+    reply("yes");
+    reply("yes");
+
+    assertThat(pass(run)).isEqualTo("yes yes yes");
+  }
+
+  @Test
+  void aCopyThatWasPutBackIsNotSpare() {
+    var run = afterTimeouts("takesOneCopyTwice", 1);
+    reply("yes");
+
+    assertThat(pass(run)).isEqualTo("none yes");
+  }
+
+  @Test
+  void aCopyThatIsTakenTwiceCountsOnce() {
+    var run = afterTimeouts("takesOneCopyTwice", 1);
+    reply("yes");
+    reply("yes");
+
+    assertThat(pass(run)).isEqualTo("yes yes");
+  }
+
+  @Test
+  void whatACancelledBranchTookIsSpare() {
+    var run = afterTimeouts("dropsTheTaker", 1);
+    reply("yes");
+
+    assertThat(pass(run)).isEqualTo("yes");
+  }
+
+  @Test
+  void aTryTakeStaysStrict() {
+    var run = afterTimeouts("triesFirst", 0);
+    reply("yes");
+    cluster.skip(ofMinutes(11));
+
+    assertThat(run.result(String.class)).isEqualTo("yes none");
+  }
+
+  private Run afterTimeouts(String type, int timeouts) {
+    var run = cluster.start(type, new Text(""));
+    cluster.skip(ofMinutes(10L * timeouts + 1));
+    return run;
+  }
+
+  private void reply(String text) {
+    if (rough) {
+      cluster.failOver();
+    }
+    cluster.put(REPLIES, new Text(text));
+    cluster.skip(ofMinutes(1));
+  }
+
+  private String pass(Run run) {
+    gate.next().answer(new Text(""));
+    return run.result(String.class);
+  }
+}
