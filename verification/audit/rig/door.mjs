@@ -30,9 +30,9 @@ async function keepDoor({ host, port }) {
     const bytes = await text(request).catch(() => null);
     // The body of an HTTP/2 request that is cut short just ends.
     if (bytes === null || (request.aborted && parsed(bytes) === bytes)) return;
-    const { 'fermata-workflow': workflow, 'idempotency-key': key, 'fermata-reply-token': token, authorization } = request.headers;
+    const { 'fermata-workflow': workflow, 'fermata-call': name, 'idempotency-key': key, 'fermata-reply-token': token, authorization } = request.headers;
     const { method, url: path, httpVersionMajor: version } = request;
-    const call = { arrived, version, method, path, workflow, key, token, authorization, bytes, request: parsed(bytes) };
+    const call = { arrived, version, method, path, workflow, name, key, token, authorization, bytes, request: parsed(bytes) };
     open.set(++calls, response);
     parentPort.postMessage({ number: calls, call });
   }

@@ -121,7 +121,8 @@ const RULES = {
       const timedOut = history.end(id).result[0].endsWith('TIMED_OUT');
       count += notices.length;
       if (notices.length > 0 && !timedOut) yield `${id} was answered, and withdrawn`;
-      if (notices.some(({ key, token }) => key !== call?.key || token !== call.token)) yield `the notice of ${id} names another call`;
+      if (notices.some(({ name, token }) => !name || name !== call?.name || token !== call.token)) yield `the notice of ${id} names another call`;
+      if (notices.some(({ key }) => !key || key === call?.key)) yield `the notice of ${id} has no key of its own`;
       if (notices.length === 0 && timedOut && history.isComplete && !history.isDisturbed(event)) yield `${id} timed out with no notice`;
     }
     return { notices: count };

@@ -42,7 +42,7 @@ export const SPRING = {
     const app = start(`--fermata.services.secrets=${SECRET}`);
     assert.ok(await within(60, async () => (await exchange(APP, 'GET', '/')).status), 'the application did not start');
     const post = async (path, body, authorization) => {
-      const headers = { 'idempotency-key': 'k', 'fermata-workflow': 'w', 'fermata-reply-token': 't', ...(authorization && { authorization }) };
+      const headers = { 'fermata-call': 'k', 'idempotency-key': 'k', 'fermata-workflow': 'w', 'fermata-reply-token': 't', ...(authorization && { authorization }) };
       return (await exchange(APP, 'POST', path, body, { headers })).status;
     };
     const stranger = { what: 'stranger', text: '' };

@@ -124,7 +124,7 @@ public record Operation<Q extends Record, A extends Record>(
   /**
    * Tells the service when nobody waits any more for a call that it has accepted with a 202: the
    * call timed out, its branch was cancelled, or the workflow ended. The notice is {@code POST
-   * BASE_URL/operation} with the body {@code {}} and that call's {@code Idempotency-Key}, and is
+   * BASE_URL/operation} with the body {@code {}} and that call's {@code Fermata-Call}, and is
    * delivered like an after-commit call.
    */
   public <R extends Q> Operation<R, A> onCancel(String operation) {

@@ -2,6 +2,7 @@ package dev.fermata.spring;
 
 /** What an operation may know of the call that it serves. Declare it as a parameter to get it. */
 public final class ServiceCall {
+  private final String id;
   private final String idempotencyKey;
   private final String workflowId;
   private final String replyToken;
@@ -9,13 +10,24 @@ public final class ServiceCall {
 
   /** Makes one by hand, for a test that calls an operation directly. */
   public ServiceCall(String idempotencyKey, String workflowId, String replyToken) {
+    this(idempotencyKey, idempotencyKey, workflowId, replyToken);
+  }
+
+  /** The same for a call whose key is not its id, such as the notice of a cancellation. */
+  public ServiceCall(String id, String idempotencyKey, String workflowId, String replyToken) {
+    this.id = id;
     this.idempotencyKey = idempotencyKey;
     this.workflowId = workflowId;
     this.replyToken = replyToken;
   }
 
+  /** Names the call. The notice of its cancellation has the same id, and a key of its own. */
+  public String id() {
+    return id;
+  }
+
   /**
-   * The same for every attempt at this call, and for no other call. Store it in the transaction
+   * The same for every attempt at this deed, and for no other deed. Store it in the transaction
    * that does the work, under a unique constraint, since two attempts can run at once.
    */
   public String idempotencyKey() {

@@ -78,11 +78,12 @@ final class ServiceServlet extends HttpServlet {
   }
 
   private static ServiceCall callOf(HttpServletRequest request) {
-    var key = header(request, "Idempotency-Key");
+    var call = header(request, "Fermata-Call");
+    var key = Objects.requireNonNullElse(request.getHeader("Idempotency-Key"), call);
     var token = header(request, "Fermata-Reply-Token");
-    // Older nodes do not escape '%' in the header, so only the token has every id exactly.
+    // The header is percent-encoded, and the token has the id as it is.
     var workflow = Homes.workflowOf(token).orElseGet(() -> header(request, "Fermata-Workflow"));
-    return new ServiceCall(key, workflow, token);
+    return new ServiceCall(call, key, workflow, token);
   }
 
   private static String header(HttpServletRequest request, String name) {

@@ -251,6 +251,7 @@ class StarterTest {
                 URI.create("http://127.0.0.1:" + port + "/fermata/billing/" + operation))
             .POST(BodyPublishers.ofString(body.replace('\'', '"')))
             .header("Authorization", "Bearer " + secret)
+            .header("Fermata-Call", "c1")
             .header("Idempotency-Key", "k1")
             .header("Fermata-Workflow", "p%C3%B6%205%")
             .header("Fermata-Reply-Token", TOKEN);

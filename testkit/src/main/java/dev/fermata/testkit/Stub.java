@@ -164,7 +164,7 @@ public final class Stub<Q extends Record, A extends Record> {
 
   /** Says whether the notice is about one of this stub's calls. */
   boolean receiveCancellation(CallTransport.Post post, Consumer<CallTransport.Result> then) {
-    if (!accepted.contains(post.idempotencyKey()) || post.operation().equals(name)) {
+    if (!accepted.contains(post.call()) || post.operation().equals(name)) {
       return false;
     }
     cancelled.add(post.replyToken());
@@ -176,7 +176,7 @@ public final class Stub<Q extends Record, A extends Record> {
 
   private CallTransport.Result respond(Q request, CallTransport.Post post) {
     if (answerer == null) {
-      accepted.add(post.idempotencyKey());
+      accepted.add(post.call());
       held.add(new Held(request, post.replyToken()));
       return new CallTransport.Responded(ACCEPTED, ByteString.EMPTY);
     }

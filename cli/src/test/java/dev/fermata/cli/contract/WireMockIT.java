@@ -182,7 +182,9 @@ class WireMockIT {
     run("cancel", "withdrawn").succeeds();
     await(() -> !requests("/notary/withdrawals").isEmpty());
     assertThat(requests("/notary/withdrawals"))
-        .extracting(WireMockIT::key)
+        .allSatisfy(
+            notice -> assertThat(key(notice)).isNotNull().isNotEqualTo(key(calls.getLast())))
+        .extracting(notice -> notice.getHeader("Fermata-Call"))
         .containsOnly(key(calls.getLast()));
   }
 

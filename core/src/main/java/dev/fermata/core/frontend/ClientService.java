@@ -31,6 +31,7 @@ import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TakeOutline;
+import dev.fermata.core.schema.TriggerRun;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
@@ -131,8 +132,9 @@ public final class ClientService {
       String type,
       ByteString input,
       @Nullable Pattern take,
+      TriggerRun run,
       Consumer<Outcome<Status>> then) {
-    var start = startOf(id, type, input);
+    var start = startOf(id, type, input).setRun(run);
     start.getStarterBuilder().setTrigger(trigger);
     start(take == null ? start : start.setTake(take), then);
   }

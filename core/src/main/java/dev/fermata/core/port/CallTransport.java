@@ -16,6 +16,7 @@ public interface CallTransport {
    * @param perishable whether it ends as {@link Broken#STALE} if it waits long for a connection,
    *     since another process may have taken the call over by then
    * @param once whether the call is lost if this request is, since it is never sent again
+   * @param call its {@code Fermata-Call}; empty for a request that no workflow makes
    */
   record Post(
       String service,
@@ -29,7 +30,38 @@ public interface CallTransport {
       long timeoutMillis,
       HttpOptions http,
       boolean perishable,
-      boolean once) {
+      boolean once,
+      String call) {
+
+    /** A request whose key also names its call. */
+    public Post(
+        String service,
+        String baseUrl,
+        String operation,
+        String workflow,
+        String idempotencyKey,
+        String replyToken,
+        String trace,
+        ByteString body,
+        long timeoutMillis,
+        HttpOptions http,
+        boolean perishable,
+        boolean once) {
+      this(
+          service,
+          baseUrl,
+          operation,
+          workflow,
+          idempotencyKey,
+          replyToken,
+          trace,
+          body,
+          timeoutMillis,
+          http,
+          perishable,
+          once,
+          idempotencyKey);
+    }
 
     /** A request that waits for a connection until its timeout. */
     public Post(
@@ -95,7 +127,8 @@ public interface CallTransport {
           timeoutMillis,
           http,
           perishable,
-          once);
+          once,
+          call);
     }
 
     public String method() {

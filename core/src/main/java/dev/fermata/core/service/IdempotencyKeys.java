@@ -1,14 +1,14 @@
 package dev.fermata.core.service;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.IntentOrBuilder;
 import dev.fermata.core.tuple.Digests;
 import java.util.Arrays;
 import java.util.Base64;
 
 /**
- * Derives the {@code Idempotency-Key} of a call. It is a hash of the call's key, because services
- * log it and operators see it, and it must not reveal the reply token.
+ * Derives the {@code Fermata-Call} and the {@code Idempotency-Key} of a request. They are hashes,
+ * because services log them and operators see them, and they must not reveal the reply token.
  */
 public final class IdempotencyKeys {
   private static final int KEY_BYTES = 16;
@@ -16,16 +16,21 @@ public final class IdempotencyKeys {
 
   private IdempotencyKeys() {}
 
-  public static String of(ByteString call) {
+  /** The text that stands for these bytes. For a call's key, that is its {@code Fermata-Call}. */
+  public static String of(ByteString source) {
     return TEXT.encodeToString(
-        Arrays.copyOf(Digests.sha256().digest(call.toByteArray()), KEY_BYTES));
+        Arrays.copyOf(Digests.sha256().digest(source.toByteArray()), KEY_BYTES));
   }
 
-  /**
-   * Returns the call key under which the service sees this request. A cancellation notice uses that
-   * of the cancelled call.
-   */
-  public static ByteString subjectOf(Intent intent) {
+  /** The {@code Idempotency-Key} with which this intent is sent. */
+  public static String of(IntentOrBuilder intent) {
+    return intent.getIdempotencyKey().isEmpty()
+        ? of(subjectOf(intent))
+        : intent.getIdempotencyKey();
+  }
+
+  /** The key of the call that this request is about. For a notice, that is the cancelled call. */
+  public static ByteString subjectOf(IntentOrBuilder intent) {
     return intent.getCancelledCall().isEmpty() ? intent.getCall() : intent.getCancelledCall();
   }
 }

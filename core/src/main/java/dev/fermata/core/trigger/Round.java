@@ -117,9 +117,9 @@ final class Round {
     watcher.abandon(run.id());
   }
 
-  void startAfterCommit(String id, String type, ByteString input, @Nullable Pattern take) {
+  void startAfterCommit(Run run, String type, ByteString input, @Nullable Pattern take) {
     bytes += input.size();
-    afterCommit.add(() -> watcher.start(id, type, input, take));
+    afterCommit.add(() -> watcher.start(run, type, input, take));
   }
 
   void logAfterCommit(String line) {

@@ -6,6 +6,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.TriggerRun;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
 import java.util.Map;
@@ -63,9 +64,14 @@ final class RunWatcher {
     runs.keySet().retainAll(ids);
   }
 
-  void start(String id, String type, ByteString input, @Nullable Pattern take) {
+  void start(TriggerState.Run run, String type, ByteString input, @Nullable Pattern take) {
+    var id = run.id();
+    var facts = TriggerRun.newBuilder().setDueWallMillis(run.scheduledMillis());
+    if (!run.series().isEmpty()) {
+      facts.setSeries(trigger + "#" + run.series());
+    }
     runs.put(id, new Pending());
-    client.startRun(trigger, id, type, input, take, observer(id));
+    client.startRun(trigger, id, type, input, take, facts.build(), observer(id));
   }
 
   /**

@@ -63,7 +63,7 @@ record Schedule(
   @Override
   public void settleMissingRuns(Round round) {
     // A run that was recorded and never started is started now. Starting twice does no harm.
-    round.missingRuns().forEach(run -> start(round, run.id(), run.scheduledMillis()));
+    round.missingRuns().forEach(run -> start(round, run));
   }
 
   @Override
@@ -83,9 +83,10 @@ record Schedule(
       state.handledMillis = due; // It was skipped early, or a clock that was ahead was here.
     } else if (state.runs.size() < (overlap == Overlap.ALLOW ? MAX_RUNS : 1)) {
       var id = round.name() + "@" + Instant.ofEpochMilli(due);
-      state.runs.add(Run.ofSchedule(id, due, round.nowMillis));
+      var run = Run.ofSchedule(id, due, round.nowMillis);
+      state.runs.add(run);
       markHandled(round, due);
-      start(round, id, due);
+      start(round, run);
     } else if (overlap == Overlap.SKIP && isOverlapped(round, due)) {
       state.skipped++;
       markHandled(round, due);
@@ -198,7 +199,7 @@ record Schedule(
         : JsonObject.of(input).with(timeField, Instant.ofEpochMilli(millis).toString()).json();
   }
 
-  private void start(Round round, String id, long millis) {
-    round.startAfterCommit(id, type, inputAt(millis).withScale(), null);
+  private void start(Round round, Run run) {
+    round.startAfterCommit(run, type, inputAt(run.scheduledMillis()).withScale(), null);
   }
 }

@@ -83,7 +83,7 @@ record StandingConsumer(
             return true;
           }
           if (failed.failures() < attempts) {
-            start(round, row, failed.failures());
+            start(round, row, failed);
           } else {
             round.move(source.channel(), row, 1, deadLetters);
             round.state.removed++;
@@ -110,15 +110,25 @@ record StandingConsumer(
           long free = row.getCount() - assigned.getOrDefault(TupleSource.digest(row), 0L);
           for (; free > 0 && hasRoom.getAsBoolean(); free--) {
             keyBytes[0] += TriggerState.keyBytes(row.getKey());
-            start(round, row, 0);
+            start(round, row, null);
           }
           return hasRoom.getAsBoolean();
         });
   }
 
-  private void start(Round round, Row row, int failures) {
-    var id = round.name() + "#" + round.randomId();
-    round.state.runs.add(new Run(id, row.getKey(), TupleSource.digest(row), failures, 0, 0));
+  private void start(Round round, Row row, @Nullable Run earlier) {
+    var random = round.randomId();
+    boolean first = earlier == null || earlier.series().isEmpty();
+    var run =
+        new Run(
+            round.name() + "#" + random,
+            row.getKey(),
+            TupleSource.digest(row),
+            first ? random : earlier.series(),
+            earlier == null ? 0 : earlier.failures(),
+            first ? round.nowMillis : earlier.scheduledMillis(),
+            0);
+    round.state.runs.add(run);
     var input =
         keyField == null
             ? row.getTuple()
@@ -128,6 +138,6 @@ record StandingConsumer(
                 .withScale();
     var channel = Limits.channel(source.channel(), row.getKey());
     var take = Patterns.exactly(channel, row.getTuple());
-    round.startAfterCommit(id, type, input, take);
+    round.startAfterCommit(run, type, input, take);
   }
 }

@@ -23,17 +23,24 @@ final class TriggerState {
    *
    * @param id the workflow's; empty while the tuple awaits a retry
    * @param digest of a consumer's tuple and its key; empty for a schedule
+   * @param series the same in all of a consumer's attempts at one tuple; empty for a schedule
+   * @param scheduledMillis a schedule's time, or when a consumer first chose the tuple
    * @param notBeforeMillis when the retry is due; for a schedule, when the run was recorded
    */
   record Run(
       String id,
       String key,
       String digest,
+      String series,
       int failures,
       long scheduledMillis,
       long notBeforeMillis) {
     static Run ofSchedule(String id, long scheduledMillis, long nowMillis) {
-      return new Run(id, "", "", 0, scheduledMillis, nowMillis);
+      return new Run(id, "", "", "", 0, scheduledMillis, nowMillis);
+    }
+
+    Run awaitingRetry(int failuresSoFar, long atMillis) {
+      return new Run("", key, digest, series, failuresSoFar, scheduledMillis, atMillis);
     }
 
     /** A time beyond the longest backoff was written by a wrong clock, and is not waited for. */
@@ -95,6 +102,7 @@ final class TriggerState {
               run.text("id"),
               run.text("key"),
               run.text("digest"),
+              run.has("series") ? run.text("series") : "",
               (int) run.number("failures", 0, 0, Integer.MAX_VALUE - 1),
               run.number("scheduled"),
               run.number("notBefore")));
@@ -110,16 +118,19 @@ final class TriggerState {
       case RunWatcher.Failed(var why, var lostItsTuple) -> {
         failed++;
         noteError(run.id() + ": " + why);
-        if (!run.digest().isEmpty()) {
-          // An equal tuple that is there by the retry is another, and has not failed yet.
-          int failures = lostItsTuple ? 0 : run.failures() + 1;
-          long backoff = backoffMillis(lostItsTuple ? 0 : run.failures());
-          runs.add(new Run("", run.key(), run.digest(), failures, 0, nowMillis + backoff));
+        if (run.digest().isEmpty()) {
+          return;
         }
+        // An equal tuple that is there by the retry of a lost one is another, and begins anew.
+        runs.add(
+            lostItsTuple
+                ? new Run("", run.key(), run.digest(), "", 0, 0, nowMillis + backoffMillis(0))
+                : run.awaitingRetry(run.failures() + 1, nowMillis + backoffMillis(run.failures())));
       }
       default -> {
-        if (run.failures() > 0) {
-          runs.add(new Run("", run.key(), run.digest(), run.failures(), 0, nowMillis));
+        // It keeps its series, since the cluster that a backup came from may have started it.
+        if (!run.digest().isEmpty()) {
+          runs.add(run.awaitingRetry(run.failures(), nowMillis));
         }
       }
     }
@@ -163,6 +174,7 @@ final class TriggerState {
                         .with("id", run.id())
                         .with("key", run.key())
                         .with("digest", run.digest())
+                        .with("series", run.series())
                         .with("failures", run.failures())
                         .with("scheduled", run.scheduledMillis())
                         .with("notBefore", run.notBeforeMillis())

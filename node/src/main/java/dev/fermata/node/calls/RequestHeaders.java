@@ -27,6 +27,7 @@ final class RequestHeaders {
   }
 
   private static final Name KEY = new Name("Idempotency-Key");
+  private static final Name CALL = new Name("Fermata-Call");
   private static final Name WORKFLOW = new Name("Fermata-Workflow");
   private static final Name TOKEN = new Name("Fermata-Reply-Token");
   private static final Name TRACE = new Name("traceparent");
@@ -109,9 +110,13 @@ final class RequestHeaders {
     if (!post.trace().isEmpty()) {
       add.accept(TRACE, Target.printable(post.trace()));
     }
-    // A request for an access token has no idempotency key, and gets none of these headers.
-    if (!post.idempotencyKey().isEmpty()) {
-      add.accept(KEY, post.idempotencyKey());
+    // A request for an access token is no workflow's call, and gets none of these headers.
+    if (!post.call().isEmpty()) {
+      // Go's HTTP client, and so many a proxy, repeats a request that has a key and no body.
+      if (!post.once() || !post.body().isEmpty()) {
+        add.accept(KEY, post.idempotencyKey());
+      }
+      add.accept(CALL, post.call());
       add.accept(WORKFLOW, Target.printable(post.workflow().replace("%", "%25")));
       add.accept(TOKEN, post.replyToken());
     }

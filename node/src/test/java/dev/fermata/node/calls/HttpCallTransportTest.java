@@ -135,6 +135,28 @@ class HttpCallTransportTest {
     assertThat(seen.getLast().connection()).isSameAs(request.connection());
   }
 
+  /** A proxy may repeat a request that has a key and no body. */
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void onlyAOnceCallWithoutABodyHasNoKey(String scheme) {
+    var http = HttpOptions.getDefaultInstance();
+    for (boolean once : List.of(true, false)) {
+      for (var body : List.of(ByteString.EMPTY, BODY)) {
+        var post =
+            new Post(
+                "service", url(scheme), "echo", "w", "k", "t", "", body, 0, http, false, once, "c");
+        var result = new CompletableFuture<Result>();
+        loop.execute(() -> outside.send(post, result::complete));
+        result.join();
+      }
+    }
+
+    assertThat(seen)
+        .extracting(it -> it.getHeader("Idempotency-Key"))
+        .containsExactly(null, "k", "k", "k");
+    assertThat(seen).extracting(it -> it.getHeader("Fermata-Call")).containsOnly("c");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a b", "a%20b", "100%"})
   void aWorkflowsIdCanBeDecodedFromItsHeader(String id) {

@@ -136,8 +136,9 @@ class RetryTest {
     assertThat(cluster.arrivals)
         .extracting(it -> it.post().operation())
         .containsExactly("ask", "withdraw", "withdraw");
-    assertThat(cluster.arrivals.stream().map(it -> it.post().idempotencyKey()).distinct())
-        .hasSize(1);
+    assertThat(cluster.arrivals.stream().map(it -> it.post().call()).distinct()).hasSize(1);
+    var keys = cluster.arrivals.stream().map(it -> it.post().idempotencyKey()).toList();
+    assertThat(keys.get(1)).isNotEqualTo(keys.get(0)).isEqualTo(keys.get(2));
   }
 
   @Test

@@ -370,6 +370,7 @@ final class Delivery {
     var notice =
         Intent.newBuilder()
             .setCall(keyOfNotice(call))
+            .setIdempotencyKey(IdempotencyKeys.of(keyOfNotice(call)))
             .setKind(Intent.Kind.KEYED)
             .setService(intent.getService())
             .setOperation(intent.getOnCancel())
@@ -390,8 +391,7 @@ final class Delivery {
   }
 
   String idempotencyKey() {
-    return IdempotencyKeys.of(
-        intent.getCancelledCall().isEmpty() ? call : intent.getCancelledCall());
+    return hasIntent() ? IdempotencyKeys.of(intent) : IdempotencyKeys.of(call);
   }
 
   CallReport report() {

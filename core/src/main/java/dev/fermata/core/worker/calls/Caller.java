@@ -284,20 +284,22 @@ public final class Caller {
   private void post(Grant grant, String baseUrl) {
     var intent = grant.intent;
     var token = new ReplyToken(grant.group.workflow, IdempotencyKeys.subjectOf(intent));
+    var call = token.callName();
     var post =
         new CallTransport.Post(
             intent.getService(),
             baseUrl,
             intent.getOperation(),
             grant.group.workflow,
-            token.idempotencyKey(),
+            intent.getIdempotencyKey().isEmpty() ? call : intent.getIdempotencyKey(),
             token.text(),
             grant.trace,
             intent.getRequest(),
             timeoutMillis(intent),
             intent.getHttp(),
             true,
-            intent.getKind() == Intent.Kind.ONCE);
+            intent.getKind() == Intent.Kind.ONCE,
+            call);
     inFlight++;
     Consumer<CallTransport.Result> then =
         result -> {

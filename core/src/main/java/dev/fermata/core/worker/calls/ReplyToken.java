@@ -37,7 +37,8 @@ public record ReplyToken(String workflow, ByteString call) {
     return TEXT.encodeToString(bytes.put(name).array());
   }
 
-  String idempotencyKey() {
+  /** The call's {@code Fermata-Call}. */
+  String callName() {
     return IdempotencyKeys.of(call);
   }
 }

@@ -18,6 +18,6 @@ class ReplyTokenTest {
 
   @Test
   void theIdempotencyKeyDoesNotRevealTheToken() {
-    assertThat(token.text()).doesNotContain(token.idempotencyKey().substring(0, 4));
+    assertThat(token.text()).doesNotContain(token.callName().substring(0, 4));
   }
 }

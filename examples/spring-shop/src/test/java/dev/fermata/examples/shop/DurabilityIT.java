@@ -166,6 +166,7 @@ class DurabilityIT {
         HttpRequest.newBuilder(
                 URI.create("http://127.0.0.1:" + port + "/fermata/shop/" + operation))
             .headers("Authorization", "Bearer " + SECRET, "Content-Type", "application/json")
+            .header("Fermata-Call", key)
             .headers("Idempotency-Key", key, "Fermata-Workflow", "w", "Fermata-Reply-Token", token)
             .timeout(Duration.ofSeconds(30))
             .POST(HttpRequest.BodyPublishers.ofString(body));

@@ -55,7 +55,7 @@ class ShopIT {
       owes ann 1602.00
 
       seq 8 | xargs -P8 -I{} curl -s http://127.0.0.1:8080/fermata/shop/invoice --retry 3 \\
-        -H "Authorization: Bearer $SHOP_SECRET" -H 'Idempotency-Key: k' -H 'Fermata-Workflow: w' \\
+        -H "Authorization: Bearer $SHOP_SECRET" -H 'Fermata-Call: k' -H 'Fermata-Workflow: w' \\
         -H 'Fermata-Reply-Token: t' --json '{"id": "w", "customer": "cy", "total": 7.50}'
       owes cy 7.50
 

@@ -254,9 +254,11 @@ public final class Models {
               .toList();
       var notices = ended.calls("withdraw");
       for (var notice : notices) {
-        if (!timedOut || accepted.stream().noneMatch(call -> call.key().equals(notice.key()))) {
+        if (!timedOut || accepted.stream().noneMatch(call -> isEndedBy(call, notice))) {
           ended.violates(
-              Rule.DELIVERED, "no call of that key was given up after a 202: %s", notice);
+              Rule.DELIVERED,
+              "it names no call that was given up after a 202, or has its key: %s",
+              notice);
         }
       }
       // A 202 is lost with its sender, and one that comes after the end may find the journal
@@ -270,6 +272,10 @@ public final class Models {
         ended.violates(Rule.DELIVERED, "it gave up %s, and never said so", accepted);
       }
       return WorkflowEffects.NONE;
+    }
+
+    private static boolean isEndedBy(Event.Call call, Event.Call notice) {
+      return call.token().equals(notice.token()) && !call.key().equals(notice.key());
     }
 
     @Override
