@@ -82,6 +82,15 @@ groups:
           summary: "{{ $value }} workflows are paused, and wait for a person."
           description: "'fermata list --paused' shows them. Migrate, resume or cancel each."
 
+      - alert: FermataFailedBranches
+        expr: >-
+          sum by (type) (increase(fermata_branches_failed_total[15m])) > 0
+          or sum by (type) (fermata_branches_failed_total unless fermata_branches_failed_total offset 15m) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Branches of {{ $labels.type }} workflows have thrown, and nothing has handled that yet."
+          description: The nodes' logs name the workflows, and 'fermata show' has the exception.
+
       - alert: FermataMalformedTuples
         expr: >-
           sum by (channel) (increase(fermata_tuples_malformed_total[15m])) > 0

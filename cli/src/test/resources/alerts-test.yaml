@@ -183,6 +183,15 @@ tests:
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="FermataMalformedTuples"}', value: 1 }]
 
+  - name: the first failed branch of a type
+    interval: 1m
+    input_series:
+      - { series: 'fermata_branches_failed_total{type="purchase"}', values: _x15 1x5 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataFailedBranches"}', value: 1 }]
+
   - name: a scrub finds damage
     interval: 1m
     input_series:

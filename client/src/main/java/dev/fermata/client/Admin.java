@@ -90,6 +90,12 @@ public final class Admin {
         "DELETE", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
   }
 
+  /** The same, but it leaves the workflow alone unless that is paused for this reason. */
+  public Status resumeIfPausedAs(String id, String reason) {
+    var path = "/v1/admin/pauses/%s?reason=%s".formatted(encode(id), encode(reason));
+    return requests.change("DELETE", path, null, TO_ANSWER, Status.class);
+  }
+
   /** Answers a workflow's open call in place of its service. False if it has another answer. */
   public boolean answer(String id, String idempotencyKey, int status, Object answer) {
     var path =

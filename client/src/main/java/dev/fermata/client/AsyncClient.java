@@ -90,6 +90,12 @@ public final class AsyncClient {
     return requests.askAsync(id, "DELETE", workflow(id), null, TO_ANSWER, Status.class);
   }
 
+  /** The same, but it leaves the workflow alone unless that is paused for this reason. */
+  public CompletableFuture<Status> cancelIfPausedAs(String id, String reason) {
+    var path = workflow(id) + "?reason=" + encode(reason);
+    return requests.askAsync(id, "DELETE", path, null, TO_ANSWER, Status.class);
+  }
+
   /** Makes one atomic change, and completes with its final status. See {@link Client#transact}. */
   public CompletableFuture<Status> transact(String id, Transaction transaction) {
     var path = "/v1/transactions/" + encode(id);

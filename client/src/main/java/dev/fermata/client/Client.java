@@ -130,6 +130,11 @@ public final class Client implements AutoCloseable {
     return block(async.cancel(id));
   }
 
+  /** The same, but it leaves the workflow alone unless that is paused for this reason. */
+  public Status cancelIfPausedAs(String id, String reason) {
+    return block(async.cancelIfPausedAs(id, reason));
+  }
+
   /**
    * Makes one atomic change that never waits for tuples, and returns its final status. The same id
    * and change again are the same transaction.

@@ -68,6 +68,17 @@ public final class WorkflowText {
       facts.add("paused", workflow.at("/paused/detail"));
       facts.add("", "It waits for 'fermata migrate', 'fermata resume' or 'fermata cancel'.");
     }
+    if (workflow.has("failedBranches")) {
+      var failed = workflow.path("failedBranches");
+      long others = failed.path("count").asLong() - 1;
+      facts.add(
+          "failed",
+          "branch %s%s at %s"
+              .formatted(
+                  failed.path("branch"),
+                  others == 0 ? "" : " (and %,d more)".formatted(others),
+                  failed.path("detail").asText()));
+    }
     if (workflow.has("malformed")) {
       var last = workflow.path("malformed");
       facts.add(
@@ -116,6 +127,9 @@ public final class WorkflowText {
             : "")
         + (status.hasNonNull("paused")
             ? ", paused (" + Table.text(status.at("/paused/reason")) + ")"
+            : "")
+        + (status.has("failedBranches") && status.path("state").asText().equals("running")
+            ? ", a branch has failed"
             : "")
         + (status.path("committing").asBoolean() ? ", committing" : "");
   }

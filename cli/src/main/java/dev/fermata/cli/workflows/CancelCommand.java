@@ -2,6 +2,7 @@ package dev.fermata.cli.workflows;
 
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
+import dev.fermata.client.Client;
 import dev.fermata.client.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,14 +21,16 @@ import picocli.CommandLine.Mixin;
     footer = {
       "%nExamples:",
       "  fermata cancel po-17 po-18",
-      "  fermata cancel --all --type purchase --prefix po-"
+      "  fermata cancel --all --type purchase --prefix po-",
+      "  fermata cancel --all --reason conflict"
     })
 public final class CancelCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;
   private static final int BETWEEN_REPORTS = 1_000;
 
-  /** A workflow may end by itself before its cancel arrives. */
-  record Result(long cancelled, List<String> committed, List<String> aborted) {}
+  /** A workflow may end, or leave the pause for which it was chosen, before its cancel arrives. */
+  record Result(
+      long cancelled, List<String> committed, List<String> aborted, List<String> movedOn) {}
 
   @ArgGroup(multiplicity = "1")
   private Selection selection = new Selection();
@@ -38,6 +41,7 @@ public final class CancelCommand implements Callable<Integer> {
   private long cancelled;
   private final List<String> committed = new ArrayList<>();
   private final List<String> aborted = new ArrayList<>();
+  private final List<String> movedOn = new ArrayList<>();
 
   @Override
   public Integer call() {
@@ -47,8 +51,8 @@ public final class CancelCommand implements Callable<Integer> {
         selection.ids(client, false).forEach(client::status);
       }
       selection
-          .ids(client, false)
-          .gather(Gatherers.mapConcurrent(AT_ONCE, client::cancel))
+          .chosen(client, false)
+          .gather(Gatherers.mapConcurrent(AT_ONCE, chosen -> cancel(client, chosen)))
           .forEachOrdered(this::count);
       report();
       selection.requireComplete();
@@ -56,8 +60,17 @@ public final class CancelCommand implements Callable<Integer> {
     }
   }
 
+  private static Status cancel(Client client, Selection.Chosen chosen) {
+    var reason = chosen.pausedAs();
+    return reason == null
+        ? client.cancel(chosen.id())
+        : client.cancelIfPausedAs(chosen.id(), reason);
+  }
+
   private void count(Status status) {
-    if (!"cancelled".equals(status.reason())) {
+    if (status.running()) {
+      movedOn.add(status.id());
+    } else if (!"cancelled".equals(status.reason())) {
       (status.committed() ? committed : aborted).add(status.id());
     } else if (++cancelled % BETWEEN_REPORTS == 0) {
       Output.tell("%,d cancelled so far...", cancelled);
@@ -68,6 +81,7 @@ public final class CancelCommand implements Callable<Integer> {
     var text = new StringBuilder("Cancelled %,d.%n".formatted(cancelled));
     committed.forEach(id -> text.append(id).append(" had committed.\n"));
     aborted.forEach(id -> text.append(id).append(" had aborted.\n"));
-    output.print(new Result(cancelled, committed, aborted), _ -> text.toString());
+    movedOn.forEach(id -> text.append(id).append(" had left that pause, and is not cancelled.\n"));
+    output.print(new Result(cancelled, committed, aborted, movedOn), _ -> text.toString());
   }
 }

@@ -2,8 +2,11 @@ package dev.fermata.cli.workflows;
 
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
+import dev.fermata.client.Client;
 import dev.fermata.client.Status;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.ArgGroup;
@@ -15,14 +18,19 @@ import picocli.CommandLine.Mixin;
     description = {
       "Lets paused workflows run again, on the program that they have. One whose trouble is still"
           + " there is paused again. To give it a fix, use 'fermata migrate'.",
-      "One that is paused as possible-repeat then makes that call. So --all leaves those out,"
-          + " unless that is the --reason.",
+      "One that is paused as restored may then repeat a call. So --all leaves those out, unless"
+          + " that is the --reason.",
       "It fails if one that was named has ended."
     },
     footer = {"%nExamples:", "  fermata resume po-17", "  fermata resume --all --reason runaway"})
 public final class ResumeCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;
-  private static final String POSSIBLE_REPEAT = "possible-repeat";
+  private static final Set<String> MAY_REPEAT_A_DEED = Set.of("possible-repeat", "restored");
+
+  /**
+   * @param leftPaused how many are still paused, by their reason
+   */
+  record Report(long resumed, long ended, Map<String, Long> leftPaused) {}
 
   @ArgGroup(multiplicity = "1")
   private Selection selection = new Selection();
@@ -30,39 +38,60 @@ public final class ResumeCommand implements Callable<Integer> {
   @Mixin private ClusterUrls cluster = new ClusterUrls();
   @Mixin private Output output = new Output();
 
-  private long running;
+  private long resumed;
   private long ended;
-  private long held;
+  private final Map<String, Long> leftPaused = new TreeMap<>();
 
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
       selection
-          .ids(client, true, this::staysPaused)
-          .gather(Gatherers.mapConcurrent(AT_ONCE, client.admin()::resume))
+          .chosen(client, true)
+          .filter(this::isMeant)
+          .gather(Gatherers.mapConcurrent(AT_ONCE, chosen -> resume(client, chosen)))
           .forEachOrdered(this::count);
-      var rest = ended == 0 ? "" : " %,d had ended.".formatted(ended);
-      var left =
-          held == 0
-              ? ""
-              : " %,d left paused as %s. Name them, or that --reason."
-                  .formatted(held, POSSIBLE_REPEAT);
-      output.print(
-          Map.of("resumed", running, "ended", ended, "possibleRepeats", held),
-          _ -> "Resumed %,d.%s%s%n".formatted(running, rest, left));
+      output.print(new Report(resumed, ended, leftPaused), _ -> text());
       selection.requireComplete();
       return ended == 0 || selection.isBulk() ? 0 : 1;
     }
   }
 
-  private boolean staysPaused(String reason) {
-    boolean stays = reason.equals(POSSIBLE_REPEAT);
-    held += stays ? 1 : 0;
-    return stays;
+  private boolean isMeant(Selection.Chosen chosen) {
+    var reason = chosen.pausedAs();
+    if (reason == null || selection.namesReason() || !MAY_REPEAT_A_DEED.contains(reason)) {
+      return true;
+    }
+    leftPaused.merge(reason, 1L, Long::sum);
+    return false;
+  }
+
+  private static Status resume(Client client, Selection.Chosen chosen) {
+    var reason = chosen.pausedAs();
+    return reason == null
+        ? client.admin().resume(chosen.id())
+        : client.admin().resumeIfPausedAs(chosen.id(), reason);
   }
 
   private void count(Status status) {
-    running += status.running() ? 1 : 0;
-    ended += status.running() ? 0 : 1;
+    var paused = status.paused();
+    if (paused != null) {
+      leftPaused.merge(paused.reason(), 1L, Long::sum);
+    } else if (status.running()) {
+      resumed++;
+    } else {
+      ended++;
+    }
+  }
+
+  private String text() {
+    var text = new StringBuilder("Resumed %,d.".formatted(resumed));
+    if (ended > 0) {
+      text.append(" %,d had ended.".formatted(ended));
+    }
+    leftPaused.forEach(
+        (reason, count) ->
+            text.append(
+                " %,d left paused as %s. Name them, or that --reason.".formatted(count, reason)));
+    return text + "\n";
   }
 }

@@ -4,7 +4,6 @@ import dev.fermata.client.Client;
 import dev.fermata.client.Filter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -14,6 +13,12 @@ import picocli.CommandLine.Parameters;
 
 /** The workflows that a command acts on: some ids, or all running ones that match a filter. */
 final class Selection {
+  /**
+   * @param pausedAs the reason of the pause for which it was chosen, if it was. The workflow may
+   *     have moved on since the list was read, so a command passes this on as its condition
+   */
+  record Chosen(String id, @Nullable String pausedAs) {}
+
   static final class Bulk {
     @Option(
         names = "--all",
@@ -59,15 +64,17 @@ final class Selection {
 
   /** The ids that were given, or else those that match, fetched a page at a time. */
   Stream<String> ids(Client client, boolean onlyPaused) {
-    return ids(client, onlyPaused, _ -> false);
+    return chosen(client, onlyPaused).map(Chosen::id);
   }
 
-  /**
-   * @param isLeftOut is asked about the reason of each match's pause, unless a reason was given
-   */
-  Stream<String> ids(Client client, boolean onlyPaused, Predicate<String> isLeftOut) {
+  boolean namesReason() {
+    return bulk != null && bulk.reason != null;
+  }
+
+  /** Like {@link #ids}, with the pause for which each was chosen. */
+  Stream<Chosen> chosen(Client client, boolean onlyPaused) {
     if (bulk == null) {
-      return ids.stream().distinct();
+      return ids.stream().distinct().map(id -> new Chosen(id, null));
     }
     if (Stream.of(bulk.type, bulk.prefix, bulk.program, bulk.reason).anyMatch(""::equals)) {
       throw new IllegalArgumentException(
@@ -80,12 +87,15 @@ final class Selection {
     var pages =
         new Listing(client, onlyPaused || bulk.paused ? filter.onlyPaused() : filter).withRetries();
     listing = pages;
-    boolean byReason = bulk.reason != null;
+    boolean byPause = onlyPaused || bulk.paused || namesReason();
     return Stream.generate(() -> pages)
         .takeWhile(Listing::hasMore)
         .flatMap(more -> more.nextPage().stream())
-        .filter(it -> byReason || !isLeftOut.test(it.path("paused").path("reason").asText()))
-        .map(status -> status.path("id").asText());
+        .map(
+            status ->
+                new Chosen(
+                    status.path("id").asText(),
+                    byPause ? status.at("/paused/reason").asText() : null));
   }
 
   /** Throws if a shard did not answer, so that its workflows were left out. */

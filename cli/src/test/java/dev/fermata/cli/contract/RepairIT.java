@@ -3,6 +3,7 @@ package dev.fermata.cli.contract;
 import static dev.fermata.cli.contract.Cli.fermata;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.verification.driver.Await;
 import java.io.IOException;
@@ -99,6 +100,50 @@ class RepairIT {
     run("resume", "--all", "--type", "payments", "--reason", "possible-repeat").succeeds();
     Await.require("the repeat", () -> rig.services.calls("batch").size() == 3);
     run("cancel", "batch").succeeds();
+  }
+
+  @Test
+  void aResumeOrACancelByReasonLeavesOtherWorkflowsAlone() throws IOException {
+    deploy(BuggyRefund.class);
+    start("reason-failed", 0);
+    start("reason-held", 1);
+    start("reason-running", 1);
+    run("answer", "reason-failed", APPROVED).succeeds();
+    Await.require("the pause", () -> status("reason-failed").has("paused"));
+    run("pause", "reason-held").succeeds();
+
+    rig.http.delete("/v1/workflows/reason-running?reason=").is(400);
+    for (var id : List.of("reason-held", "reason-running")) {
+      rig.http.delete("/v1/admin/pauses/" + id + "?reason=failed").is(200);
+      rig.http.delete("/v1/workflows/" + id + "?reason=failed").is(200);
+    }
+    assertThat(run("cancel", "--all", "--prefix", "reason-", "--reason", "failed").succeeds())
+        .contains("Cancelled 1.");
+    assertThat(status("reason-failed").path("reason").asText()).isEqualTo("cancelled");
+    assertThat(status("reason-held").at("/paused/reason").asText()).isEqualTo("operator");
+
+    assertThat(run("resume", "--all", "--prefix", "reason-", "--reason", "operator").succeeds())
+        .contains("Resumed 1.");
+    assertThat(status("reason-held").has("paused")).isFalse();
+    assertThat(run("cancel", "--all", "--prefix", "reason-").succeeds()).contains("Cancelled 2.");
+  }
+
+  @Test
+  void aBranchThatThrowsIsShownWhileItsParentWaits() throws IOException {
+    deploy(Forgetful.class);
+    rig.http.put("/v1/workflows/forgot", "{'type': 'forgetful', 'input': {'text': 'x'}}").is(202);
+    Await.require("the failure", () -> status("forgot").has("failedBranches"));
+
+    assertThat(run("show", "forgot").succeeds())
+        .contains("a branch has failed", "branch 1 at Forgetful.java:", "no such printer");
+    var metrics = new StringBuilder();
+    rig.cluster.urls().forEach(_ -> metrics.append(rig.http.get("/metrics").raw().body()));
+    assertThat(metrics).contains("fermata_branches_failed_total{type=\"forgetful\"} 1");
+    run("cancel", "forgot").succeeds();
+  }
+
+  private JsonNode status(String id) {
+    return rig.http.get("/v1/workflows/" + id).is(200);
   }
 
   private void start(String id, int parts) {

@@ -259,7 +259,12 @@ public final class ClientService {
   }
 
   public void cancel(String id, Consumer<Outcome<Status>> then) {
-    change(id, HomeRequest.newBuilder().setCancel(id), then);
+    cancel(id, "", then);
+  }
+
+  /** With a reason, it leaves the workflow alone unless that is paused for this reason. */
+  public void cancel(String id, String ifPausedAs, Consumer<Outcome<Status>> then) {
+    change(id, HomeRequest.newBuilder().setCancel(id).setIfPausedAs(ifPausedAs), then);
   }
 
   /**
@@ -278,11 +283,12 @@ public final class ClientService {
 
   /** Lets a paused workflow run again, from its journal. */
   public void resume(String id, Consumer<Outcome<Status>> then) {
-    resume(id, Stamps.NONE, then);
+    resume(id, "", Stamps.NONE, then);
   }
 
-  public void resume(String id, Position stamp, Consumer<Outcome<Status>> then) {
-    change(id, stamped(stamp).setResume(id), then);
+  /** With a reason, it leaves the workflow alone unless that is paused for this reason. */
+  public void resume(String id, String ifPausedAs, Position stamp, Consumer<Outcome<Status>> then) {
+    change(id, stamped(stamp).setResume(id).setIfPausedAs(ifPausedAs), then);
   }
 
   private static HomeRequest.Builder stamped(Position stamp) {

@@ -27,6 +27,9 @@ public interface Monitor {
   /** A workflow has skipped this many tuples that do not fit its record. */
   default void malformed(String channel, long tuples) {}
 
+  /** So many branches of a workflow have thrown while no join was there to get the exception. */
+  default void branchesFailed(String type, long branches) {}
+
   default void ended(String type, boolean committed) {}
 
   /**

@@ -141,6 +141,10 @@ final class JournalTail {
     this.wallMillis = wallMillis;
   }
 
+  long time() {
+    return wallMillis;
+  }
+
   /** Sets an observer that sees each event before it is recorded, while its branch still waits. */
   void beforeEach(BiConsumer<Branch, Event> observer) {
     this.observer = observer;

@@ -93,7 +93,8 @@ final class ClientRoutes {
   }
 
   private void cancel(Exchange exchange) {
-    clientService.cancel(exchange.subject(), withStatus(exchange, 200));
+    var reason = Parameters.pauseReason(exchange.parameter("reason"));
+    clientService.cancel(exchange.subject(), reason, withStatus(exchange, 200));
   }
 
   private void transact(Exchange exchange) {

@@ -84,6 +84,13 @@ final class Documents {
       json.writeStringField("problem", malformed.getProblem());
       json.writeEndObject();
     }
+    if (status.hasFailedBranches()) {
+      json.writeObjectFieldStart("failedBranches");
+      json.writeNumberField("count", status.getFailedBranches().getCount());
+      json.writeNumberField("branch", status.getFailedBranches().getBranch());
+      json.writeStringField("detail", status.getFailedBranches().getDetail());
+      json.writeEndObject();
+    }
     if (status.hasPaused()) {
       json.writeObjectFieldStart("paused");
       json.writeStringField("reason", status.getPaused().getReason());

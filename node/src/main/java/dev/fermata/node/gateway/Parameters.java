@@ -125,4 +125,12 @@ final class Parameters {
   static String trace(@Nullable String traceparent) {
     return traceparent != null && TRACE.matcher(traceparent).matches() ? traceparent : "";
   }
+
+  /** The reason of the pause that a request is meant for, or the empty string if it names none. */
+  static String pauseReason(@Nullable String text) {
+    if (text != null && text.isEmpty()) {
+      throw new IllegalArgumentException("'reason' is empty. Leave it out to mean any workflow.");
+    }
+    return text == null ? "" : text;
+  }
 }

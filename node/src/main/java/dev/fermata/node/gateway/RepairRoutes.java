@@ -43,7 +43,8 @@ record RepairRoutes(
   }
 
   private void resume(Exchange exchange, Position stamp) {
-    clientService.resume(exchange.subject(), stamp, ClientRoutes.withStatus(exchange, 200));
+    var reason = Parameters.pauseReason(exchange.parameter("reason"));
+    clientService.resume(exchange.subject(), reason, stamp, ClientRoutes.withStatus(exchange, 200));
   }
 
   private void migrate(Exchange exchange, Position stamp) {

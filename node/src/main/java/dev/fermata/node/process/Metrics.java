@@ -51,7 +51,8 @@ final class Metrics implements Monitor {
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
 
-  private record Counters(Counter started, Counter committed, Counter aborted) {}
+  private record Counters(
+      Counter started, Counter committed, Counter aborted, Counter failedBranches) {}
 
   private final MeterRegistry registry;
   private final Timer answerToAck;
@@ -264,6 +265,11 @@ final class Metrics implements Monitor {
   }
 
   @Override
+  public void branchesFailed(String type, long branches) {
+    types.computeIfAbsent(type, this::counters).failedBranches().increment((double) branches);
+  }
+
+  @Override
   public void startedOutdated(String type) {
     Counter.builder("fermata.workflows.started.outdated")
         .description("Starts after a commit whose input the latest deploy refuses")
@@ -367,7 +373,11 @@ final class Metrics implements Monitor {
     return new Counters(
         started.tag("type", type).register(registry),
         ended(type, "committed"),
-        ended(type, "aborted"));
+        ended(type, "aborted"),
+        Counter.builder("fermata.branches.failed")
+            .description("Branches that threw while no join was there to get the exception")
+            .tag("type", type)
+            .register(registry));
   }
 
   private Counter ended(String type, String state) {

@@ -55,8 +55,9 @@ paths:
     delete:
       operationId: cancelWorkflow
       summary: Abort a workflow, unless it has ended
+      parameters: [{ $ref: '#/components/parameters/PauseReason' }]
       responses:
-        '200': { $ref: '#/components/responses/Status', description: The final status. }
+        '200': { $ref: '#/components/responses/Status', description: 'The final status, unless `reason` has left the workflow alone.' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/transactions/{id}:
@@ -557,7 +558,9 @@ paths:
     delete:
       operationId: resumeWorkflow
       summary: Resume a paused workflow
-      parameters: [{ $ref: '#/components/parameters/Stamp' }]
+      parameters:
+        - $ref: '#/components/parameters/Stamp'
+        - $ref: '#/components/parameters/PauseReason'
       responses:
         '200': { $ref: '#/components/responses/Status' }
         default: { $ref: '#/components/responses/Problem' }
@@ -795,6 +798,11 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: Made by `fermata token`. }
   parameters:
+    PauseReason:
+      name: reason
+      in: query
+      description: Do nothing unless the workflow is paused for this reason. `GET /v1/workflows?reason=` lists those.
+      schema: { type: string, minLength: 1, examples: [conflict, restored] }
     Stamp:
       name: stamp
       in: query
@@ -943,6 +951,16 @@ components:
           properties:
             reason: { type: string }
             detail: { type: string }
+        failedBranches:
+          description: |
+            How many of its branches have thrown while no join was there to get the exception, and one of the latest.
+            The workflow goes on until it joins them.
+          type: object
+          required: [count, branch, detail]
+          properties:
+            count: { type: integer }
+            branch: { type: integer }
+            detail: { type: string, description: The line and the exception. }
         malformed:
           description: How often it has passed over a tuple that does not fit its record, and the last one.
           type: object

@@ -22,8 +22,8 @@ export function workflowPage({ id = '' }) {
     }
   }
 
-  function resume() {
-    ask('DELETE', `/v1/admin/pauses/${encodeURIComponent(id)}`).then(refresh).catch((failure) => alert(failure.message));
+  function resume({ reason }) {
+    ask('DELETE', `/v1/admin/pauses/${encodeURIComponent(id)}?reason=${encodeURIComponent(reason)}`).then(refresh).catch((failure) => alert(failure.message));
   }
 
   function migrate() {
@@ -41,7 +41,7 @@ export function workflowPage({ id = '' }) {
 }
 
 function summary(workflow, { cancel, resume, migrate }) {
-  const { paused, malformed } = workflow;
+  const { paused, malformed, failedBranches: failed } = workflow;
   const facts = {
     Type: workflow.type,
     Started: new Date(workflow.started).toLocaleString(),
@@ -60,11 +60,13 @@ function summary(workflow, { cancel, resume, migrate }) {
       span('note', paused?.reason ?? workflow.reason),
       workflow.state === 'running' && div('controls',
         h('button', { className: 'plain', onclick: migrate }, 'Migrate'),
-        paused && h('button', { className: 'plain', onclick: resume }, 'Resume'),
+        paused && h('button', { className: 'plain', onclick: () => resume(paused) }, 'Resume'),
         h('button', { className: 'danger', onclick: cancel }, 'Cancel'))),
     h('dl', {}, Object.entries(facts).filter(([, value]) => value != null)
       .map(([name, value]) => h('div', {}, h('dt', {}, name), h('dd', {}, value)))),
     [workflow.detail, paused?.detail, workflow.warning].map((text) => text && h('pre', { className: 'warning' }, text)),
+    failed && h('pre', { className: 'warning' },
+      `Branch ${failed.branch}${failed.count > 1 ? ` (and ${count(failed.count - 1)} more)` : ''} failed at ${failed.detail}`),
     malformed && h('p', { className: 'warning' },
       `It has passed over ${count(malformed.count)} malformed ${malformed.count === 1 ? 'tuple' : 'tuples'}. The last was `,
       code(malformed.tuple), ' on ',

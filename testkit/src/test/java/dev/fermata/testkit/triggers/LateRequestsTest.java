@@ -157,7 +157,7 @@ class LateRequestsTest {
     cluster.<Status>done(then -> client.pause("w", pause, then));
     cluster.failOver();
 
-    assertOvertaken(cluster.<Outcome<Status>>await(then -> client.resume("w", late, then)));
+    assertOvertaken(cluster.<Outcome<Status>>await(then -> client.resume("w", "", late, then)));
     var beforeTheDeploy = stamp();
     assertDone(deploy(SECOND, stamp()));
     assertThat(migrate(beforeTheDeploy)).isEqualTo(MigrationResult.Kind.UNKNOWN);

@@ -98,10 +98,11 @@ public final class Home {
       case INPUT -> change(command.getInput().getWorkflow(), w -> record(w, command.getInput()));
       case RECLAIM ->
           change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
-      case CANCEL -> change(command.getCancel(), this::cancel);
+      case CANCEL ->
+          change(command.getCancel(), w -> isMeant(w, command) ? cancel(w) : statusOf(w));
       case PAUSE ->
           edit(command.getPause().getWorkflow(), command, w -> w.pause(command.getPause()));
-      case RESUME -> edit(command.getResume(), command, WorkflowState::resume);
+      case RESUME -> edit(command.getResume(), command, w -> resume(w, command));
       case MIGRATE -> fenced(command.getMigrate().getWorkflow(), command, w -> migrate(w, command));
       case EXPIRE -> change(command.getExpire(), this::expire);
       case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
@@ -387,6 +388,18 @@ public final class Home {
       listener.migrated(workflow);
     }
     return HomeResponse.newBuilder().setMigrated(migrated).build();
+  }
+
+  private static void resume(WorkflowState workflow, HomeCommand command) {
+    if (isMeant(workflow, command)) {
+      workflow.resume();
+    }
+  }
+
+  /** An operator who chose workflows by the reason of their pause means no later pause or run. */
+  private static boolean isMeant(WorkflowState workflow, HomeCommand command) {
+    var reason = command.getIfPausedAs();
+    return reason.isEmpty() || reason.equals(workflow.status().getPaused().getReason());
   }
 
   private HomeResponse expire(WorkflowState workflow) {

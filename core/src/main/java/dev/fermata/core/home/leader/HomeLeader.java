@@ -168,7 +168,7 @@ public final class HomeLeader implements Home.Listener {
   }
 
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
-    var command = HomeCommand.newBuilder();
+    var command = HomeCommand.newBuilder().setIfPausedAs(request.getIfPausedAs());
     if (request.hasStamp()) {
       command.setStamp(request.getStamp());
     }
@@ -391,6 +391,11 @@ public final class HomeLeader implements Home.Listener {
           applied.run();
           if (append.getProgress().hasMalformed() && response.getAppended().getAccepted()) {
             homeMetrics.passedOver(append.getWorkflow(), append.getProgress().getMalformed());
+          }
+          if (append.getProgress().hasFailedBranches() && response.getAppended().getAccepted()) {
+            homeMetrics.branchesFailed(
+                home.workflows.find(append.getWorkflow()),
+                append.getProgress().getFailedBranches());
           }
           dispatcher.applied(append);
           if (append.hasAttempt()) {

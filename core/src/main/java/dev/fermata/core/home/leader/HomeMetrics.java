@@ -6,12 +6,14 @@ import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.FailedBranches;
 import dev.fermata.core.schema.Malformed;
 import dev.fermata.core.schema.Pulse;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,6 +110,13 @@ final class HomeMetrics implements LeaderTask {
           malformed.getChannel(),
           malformed.getKey(),
           malformed.getProblem());
+    }
+  }
+
+  /** Their worker has logged them, among the program's own lines. */
+  void branchesFailed(@Nullable WorkflowState workflow, FailedBranches failed) {
+    if (workflow != null) {
+      monitor.branchesFailed(workflow.status().getType(), failed.getCount());
     }
   }
 

@@ -700,6 +700,11 @@ public final class WorkflowState {
       status.setMalformed(
           more.toBuilder().setCount(status.getMalformed().getCount() + more.getCount()));
     }
+    if (append.getProgress().hasFailedBranches()) {
+      var more = append.getProgress().getFailedBranches();
+      status.setFailedBranches(
+          more.toBuilder().setCount(status.getFailedBranches().getCount() + more.getCount()));
+    }
     if (!append.getProgress().getWarning().isEmpty()) {
       status.setWarning(append.getProgress().getWarning());
     }
