@@ -258,3 +258,16 @@ The interpreter now has one set of rules for values, so tests that held an old w
 | `ExactnessTest.anOldWorkflowGetsTheHashThatALibrarysRecordDefines`, `HttpBindingTest.aWorkflowOfTheFirstEncodingStillCannotReadAnEmpty200`, `KnownTextBugsTest.anOldWorkflowPrintsSuchAViewAsItDidBefore`, `ValuesTest.aStartedWorkflowKeepsItsEncoding` | None | Each tested only a deleted edition. |
 | `KnownOldRuleBugsTest`, the cases of bugs 22 and 76 | The same cases, without the mark | They keep their assertions for today's rules. |
 | `UnsavedHistoryTest`, two cases | `aWorkflowThatHoldsAJoinerIsSaved`, `aWorkflowThatCannotBeSavedIsPaused` | They keep the halves for an upgraded cluster, which is now the only kind. |
+
+## Answers wait on disk
+
+See [answers-on-disk.md](answers-on-disk.md).
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `HttpCallTransportTest.answersThatWaitToBeReadAreGivenUpBeforeTheirBeginningsFillTheHeap`, `soAreAnswersTooSmallToWaitWhileUnloggedOnesFillTheHeap`, `answersToOnceCallsWaitInstead` | `answersThatFindNoMemoryWaitOnDisk`, `smallAnswersPassWhileLargeOnesWait` | The first two demanded that answers be dropped, which was the bug. The same 60 calls on the same budget must now all be answered, once and keyed, with the share never passed and nothing left over. |
+| `aNarrowConnectionGivesWholeAnswersOfAnySize` | `answersOfAnySizeComeWholeFromTheDisk` | Narrow connections are gone. The same sizes and more, with random bytes and a header, through the spool. |
+| `anAnswerThatStallsHoldsUpTheOthersOfItsServiceOnlyForAWhile`, `soDoesOneThatOnlyTrickles` | `answersThatPauseAreNotGivenUpAndHoldUpNoOthers`, `stalledAnswersThatHaveAllTheDiskHoldUpNoOtherService` | They demanded that a stalled answer be broken. Now the healthy one must come without that. One case is weaker: stalled answers that have all of the disk's allowance (thousands) delay their own service's large answers until they end. |
+| `KnownAnswerBugsTest` | `AnswersWithoutMemoryTest`, with no marks | The same services and assertions. The first case now frees the memory once the answer has come, or it could never pass. In the second the service waits 2 s for a loss and not 60; the loss came at once. |
+| `OddServicesTest.ofLargeHeadersOnlyTheSmallOnesAreKept` | `largeHeadersAreKept` | It demanded that a header vanish. |
+| `TlsEndingsTest.isWhole`, an empty 202 with no length | An empty 204, and a 201 in `aBodyWithNoLengthMayBeCut` | Stricter: such a 201 or 202 may have been cut off after its headers. |

@@ -31,14 +31,10 @@ public final class MemoryBudget {
 
     /** The histories of large workflows that have been woken. Each is held several times over. */
     WOKEN_WORKFLOWS(32),
-    /** The beginnings of answers, until they are whole or may be read on. */
-    BEGUN_ANSWERS(4),
-    /** Room for the beginnings of answers to once calls, from when those are sent. */
-    RESERVED_ANSWERS(8),
-    /** Large answers that services are sending. Each is charged as the largest possible. */
-    ANSWERS_BEING_READ(64),
+    /** Answers that services are sending, or that wait to go on. The rest are on disk. */
+    ARRIVING_ANSWERS(32),
     /** Answers that are on their way to their homes' logs. */
-    UNLOGGED_ANSWERS(64),
+    UNLOGGED_ANSWERS(16),
     /** The large requests of calls that are being sent. */
     REQUESTS_IN_FLIGHT(32),
 
@@ -74,6 +70,13 @@ public final class MemoryBudget {
         bytes += more;
         used.addAndGet(use.ordinal(), more);
       }
+    }
+
+    /** Charges these bytes only if the share has room for them. */
+    public boolean tryAdd(long more) {
+      boolean fits = more <= share(use) - used(use);
+      add(fits ? more : 0);
+      return fits;
     }
 
     public boolean isEmpty() {

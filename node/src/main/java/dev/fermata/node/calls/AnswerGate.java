@@ -1,152 +1,225 @@
 package dev.fermata.node.calls;
 
+import static dev.fermata.core.admission.MemoryBudget.Use.ARRIVING_ANSWERS;
+import static dev.fermata.core.admission.MemoryBudget.Use.UNLOGGED_ANSWERS;
+
+import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.node.loop.LaneLoop;
+import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the rest of a large answer is read. Until then it waits in its service's socket. So
- * answers come no faster than their homes log them.
+ * Holds one lane's answers from their first byte until they may go to their homes' logs. It never
+ * gives one up, however slowly it comes and however short memory is.
  *
- * <p>Each service may always have one answer being read, so that one which stalls in the middle of
- * its answers holds up no other. An answer that stalls while others of its service wait is given
- * up, as if its connection had broken. So is one whose beginning finds no room, since a service
- * cannot be kept from sending that.
+ * <ol>
+ *   <li>An answer is read as fast as it comes: onto the heap while the budget has room, and
+ *       otherwise into the {@link Spool}.
+ *   <li>One that grows beyond {@link #UNASKED_BYTES} is promised the disk space of the largest
+ *       possible. If the spool's allowance is all promised, it waits in its service's socket. Each
+ *       service may always have one, so that another's stalled answers cannot hold it up.
+ *   <li>A whole answer stays where it is until there is room for it on the way to the log.
+ * </ol>
  *
- * <p>The answer to a once call cannot be had again, so room for its beginning is reserved before it
- * is sent. If there is none, it goes over a <i>narrow</i> connection, on which an answer waits
- * after {@link #UNCHARGED_BYTES}.
+ * <p>No wait is circular: a promised answer waits only for its service, and a whole one only for
+ * the logs.
  */
 final class AnswerGate {
-  /** This much of each answer is read without asking. */
-  static final int FREE_BYTES = 16 << 10;
-
-  /** This much of each answer is not even charged. */
+  /** An answer of this size is part of what any call in flight takes, and never waits. */
   static final int UNCHARGED_BYTES = 2 << 10;
 
-  /** How much of an answer an HTTP/2 service may send unasked. */
-  static final int STREAM_BYTES = 2 * FREE_BYTES;
+  /** Half of HTTP/2's first window, so that a stream is widened before its sender has to stop. */
+  static final int UNASKED_BYTES = 32 << 10;
 
-  /** The same for HTTP/1.1, where one more read of the socket may come on top. */
-  static final int SOCKET_BYTES = FREE_BYTES + (64 << 10);
+  /** Larger answers leave most of the way to the log to these, in case their home is down. */
+  static final int SMALL_BYTES = 16 << 10;
 
-  /** Other lanes and the homes give memory back without telling. */
+  private static final int LARGE_ANSWERS_DIVISOR = 4;
+
+  /** Other lanes, the homes and the disk give room back without telling. */
   private static final long POLL_MILLIS = 5;
 
-  /** Ten seconds. They are counted in polls, so that a pause of this process is no stall. */
-  private static final long MAX_SILENT_POLLS = 10_000 / POLL_MILLIS;
+  /** The bytes of one answer. It must be {@linkplain #release released}. */
+  final class Buffer {
+    private final String service;
+    private ByteString onHeap = ByteString.EMPTY;
+    private Spool.@Nullable Entry onDisk;
+    private int size;
+    private int chargedBytes;
+    private boolean asked;
+    private boolean promised;
 
-  private final class Service {
-    final MemoryBudget.Account memory = budget.open(MemoryBudget.Use.BEGUN_ANSWERS);
+    private Buffer(String service) {
+      this.service = service;
+    }
 
-    /** What each answer is charged until it is being read. */
-    final Map<PendingCall, Integer> begun = new HashMap<>();
+    int size() {
+      return size;
+    }
 
-    final Set<PendingCall> reading = new HashSet<>();
-    final SequencedMap<PendingCall, Runnable> waiting = new LinkedHashMap<>();
+    void append(ByteString more) throws IOException {
+      size += more.size();
+      if (onDisk != null) {
+        onDisk.append(more);
+      } else if (size <= UNCHARGED_BYTES || charge()) {
+        onHeap = onHeap.concat(more);
+      } else {
+        onDisk = spool.newEntry();
+        onDisk.append(onHeap.concat(more));
+        leaveHeap();
+      }
+    }
 
-    void refund(PendingCall call) {
-      var bytes = begun.remove(call);
-      memory.add(bytes == null ? 0 : -bytes);
+    private boolean charge() {
+      boolean fits = arriving.tryAdd(size - chargedBytes);
+      chargedBytes = fits ? size : chargedBytes;
+      return fits;
+    }
+
+    private void leaveHeap() {
+      arriving.add(-chargedBytes);
+      chargedBytes = 0;
+      onHeap = ByteString.EMPTY;
+    }
+
+    /** Whether the rest of the answer must {@link #awaitSpace}. */
+    boolean needsSpace() {
+      return !asked && size > UNASKED_BYTES;
+    }
+
+    /** Calls back when the rest may be read, which is at once unless the disk is short. */
+    void awaitSpace(Runnable readOn) {
+      asked = true;
+      var queue = services.computeIfAbsent(service, _ -> new Service());
+      queue.waiting.put(this, readOn);
+      promise(queue, spool.allowanceBytes());
+      pollIfAnyWaits();
+    }
+
+    /** The answer is whole. Calls back when it may be read, and go on to its home. */
+    void awaitPassage(Runnable pass) {
+      var queue = size <= SMALL_BYTES ? wholeSmall : wholeLarge;
+      if (size <= UNCHARGED_BYTES) {
+        pass.run();
+      } else {
+        leaveService();
+        queue.put(this, pass);
+        passWholeAnswers();
+        pollIfAnyWaits();
+      }
+    }
+
+    ByteString read() throws IOException {
+      return onDisk == null ? onHeap : onDisk.read();
+    }
+
+    /** Gives back all that it holds, and ends its waits with no callback. */
+    void release() {
+      if (size <= UNCHARGED_BYTES) {
+        return;
+      }
+      wholeSmall.remove(this);
+      wholeLarge.remove(this);
+      leaveHeap();
+      if (onDisk != null) {
+        onDisk.delete();
+        onDisk = null;
+      }
+      if (promised) {
+        promised = false;
+        promisedBytes -= PendingCall.MAX_ANSWER_BYTES;
+        services.computeIfPresent(service, (_, queue) -> queue.withOnePromiseLess());
+      }
+      leaveService();
+    }
+
+    private void leaveService() {
+      var queue = asked ? services.get(service) : null;
+      if (queue != null && queue.waiting.remove(this) != null && queue.isEmpty()) {
+        services.remove(service);
+      }
+    }
+  }
+
+  /** The large answers of one service. */
+  private static final class Service {
+    final SequencedMap<Buffer, Runnable> waiting = new LinkedHashMap<>();
+    int promises;
+
+    boolean isEmpty() {
+      return promises == 0 && waiting.isEmpty();
+    }
+
+    @Nullable Service withOnePromiseLess() {
+      promises--;
+      return isEmpty() ? null : this;
     }
   }
 
   private final LaneLoop loop;
   private final MemoryBudget budget;
-  private final MemoryBudget.Account beingRead;
-  private final MemoryBudget.Account unlogged;
-  private final MemoryBudget.Account reserved;
+  private final Spool spool;
+  private final MemoryBudget.Account arriving;
+  private final MemoryBudget.Account passing;
   private final Map<String, Service> services = new HashMap<>();
+  private final SequencedMap<Buffer, Runnable> wholeSmall = new LinkedHashMap<>();
+  private final SequencedMap<Buffer, Runnable> wholeLarge = new LinkedHashMap<>();
+  private long promisedBytes;
   private boolean pollIsDue;
 
-  AnswerGate(LaneLoop loop, MemoryBudget budget) {
+  AnswerGate(LaneLoop loop, MemoryBudget budget, Spool spool) {
     this.loop = loop;
     this.budget = budget;
-    this.beingRead = budget.open(MemoryBudget.Use.ANSWERS_BEING_READ);
-    this.unlogged = budget.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
-    this.reserved = budget.open(MemoryBudget.Use.RESERVED_ANSWERS);
+    this.spool = spool;
+    this.arriving = budget.open(ARRIVING_ANSWERS);
+    this.passing = budget.open(UNLOGGED_ANSWERS);
   }
 
-  /** Reserves room for the beginning of an answer, or returns false. */
-  boolean reserve(int bytes) {
-    boolean hasRoom = !reserved.isSpent() && mayPass();
-    reserved.add(hasRoom ? bytes : 0);
-    return hasRoom;
+  Buffer newBuffer(String service) {
+    return new Buffer(service);
   }
 
-  void release(int reservedBytes) {
-    reserved.add(-reservedBytes);
-  }
-
-  /** Charges a usual beginning for an answer on a narrow connection, if there is ample room. */
-  boolean mayWiden(PendingCall call) {
-    var use = MemoryBudget.Use.BEGUN_ANSWERS;
-    return budget.used(use) < budget.share(use) / 2 && mayPass() && mayHold(call, STREAM_BYTES);
-  }
-
-  /** Charges an answer that has grown to this size, or returns false if it has no room. */
-  boolean mayHold(PendingCall call, int bytes) {
-    var service = services.computeIfAbsent(call.post.service(), _ -> new Service());
-    if (service.reading.contains(call)) {
-      return true;
-    }
-    service.refund(call);
-    if (service.memory.room() < bytes) {
-      return false;
-    }
-    service.begun.put(call, bytes);
-    service.memory.add(bytes);
-    return true;
-  }
-
-  /** Whether an answer that is whole without having waited here may wait for its home's log. */
-  boolean mayPass() {
-    return budget.used(MemoryBudget.Use.UNLOGGED_ANSWERS)
-        < budget.share(MemoryBudget.Use.BEGUN_ANSWERS);
-  }
-
-  /**
-   * Calls back when the answer may be read on, which may be at once, unless it has left by then.
-   */
-  void enter(PendingCall call, Runnable readOn) {
-    var service = services.computeIfAbsent(call.post.service(), _ -> new Service());
-    service.waiting.put(call, readOn);
-    admit(service);
-  }
-
-  /** The call has its result. */
-  void leave(PendingCall call) {
-    var service = services.get(call.post.service());
-    if (service == null) {
-      return;
-    }
-    service.waiting.remove(call);
-    service.refund(call);
-    if (service.reading.remove(call)) {
-      beingRead.add(-PendingCall.MAX_ANSWER_BYTES);
-    }
-    if (service.reading.isEmpty() && service.waiting.isEmpty() && service.begun.isEmpty()) {
-      services.remove(call.post.service());
-    }
-  }
-
-  private void admit(Service service) {
+  private void promise(Service service, long allowanceBytes) {
     while (!service.waiting.isEmpty()
-        && !unlogged.isSpent()
-        && (service.reading.isEmpty() || !beingRead.isSpent())) {
+        && (service.promises == 0
+            || promisedBytes + PendingCall.MAX_ANSWER_BYTES <= allowanceBytes)) {
       var next = service.waiting.pollFirstEntry();
-      service.reading.add(next.getKey());
-      service.refund(next.getKey());
-      beingRead.add(PendingCall.MAX_ANSWER_BYTES);
+      next.getKey().promised = true;
+      service.promises++;
+      promisedBytes += PendingCall.MAX_ANSWER_BYTES;
       next.getValue().run();
     }
-    if (!service.waiting.isEmpty() && !pollIsDue) {
+  }
+
+  private void passWholeAnswers() {
+    long share = budget.share(UNLOGGED_ANSWERS);
+    pass(wholeSmall, share);
+    pass(wholeLarge, share / LARGE_ANSWERS_DIVISOR);
+  }
+
+  /** An answer is charged here until its receiver, a task later, has charged it in turn. */
+  private void pass(SequencedMap<Buffer, Runnable> whole, long limitBytes) {
+    while (!whole.isEmpty() && budget.used(UNLOGGED_ANSWERS) < limitBytes) {
+      var next = whole.pollFirstEntry();
+      int bytes = next.getKey().size;
+      passing.add(bytes);
+      next.getValue().run();
+      loop.late(() -> passing.add(-bytes));
+    }
+  }
+
+  private void pollIfAnyWaits() {
+    boolean anyWaits =
+        !wholeSmall.isEmpty()
+            || !wholeLarge.isEmpty()
+            || services.values().stream().anyMatch(service -> !service.waiting.isEmpty());
+    if (anyWaits && !pollIsDue) {
       pollIsDue = true;
       loop.after(POLL_MILLIS, this::poll);
     }
@@ -154,17 +227,9 @@ final class AnswerGate {
 
   private void poll() {
     pollIsDue = false;
-    services.values().forEach(AnswerGate::failStalled);
-    List.copyOf(services.values()).forEach(this::admit);
-  }
-
-  private static void failStalled(Service service) {
-    if (!service.waiting.isEmpty()) {
-      for (var call : service.reading) {
-        if (call.countSilentPoll() > MAX_SILENT_POLLS) {
-          call.fail("its answer stalled, while others waited to be read");
-        }
-      }
-    }
+    passWholeAnswers();
+    long allowanceBytes = spool.allowanceBytes();
+    List.copyOf(services.values()).forEach(service -> promise(service, allowanceBytes));
+    pollIfAnyWaits();
   }
 }

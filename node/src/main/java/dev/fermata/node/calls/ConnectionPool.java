@@ -126,7 +126,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     dialling--;
     var connection =
         multiplexed
-            ? new Http2Connection(channel, loop, this, streamLimit, connector.isNarrow())
+            ? new Http2Connection(channel, loop, this, streamLimit)
             : new Http1Connection(channel, loop, this);
     connections.add(connection);
     awaitingSettings.add(connection);

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -66,7 +65,6 @@ final class Connector {
   private final LaneLoop loop;
   private final AddressResolver<InetSocketAddress> resolver;
   private final Bootstrap bootstrap;
-  private final boolean narrow;
   private @Nullable CompletableFuture<Trust> trust;
 
   Connector(LaneLoop loop) {
@@ -74,16 +72,6 @@ final class Connector {
   }
 
   Connector(LaneLoop loop, AddressResolver<InetSocketAddress> resolver) {
-    this(loop, resolver, false);
-  }
-
-  /** On its connections only very little of an answer comes before {@link AnswerGate} agrees. */
-  static Connector narrow(LaneLoop loop) {
-    return new Connector(loop, Netty.resolver(loop.thread()), true);
-  }
-
-  private Connector(LaneLoop loop, AddressResolver<InetSocketAddress> resolver, boolean narrow) {
-    this.narrow = narrow;
     this.loop = loop;
     this.resolver = resolver;
     this.bootstrap =
@@ -98,10 +86,6 @@ final class Connector {
     if (Netty.usesEpoll(loop.thread())) {
       bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, SendTimeout.UNACKNOWLEDGED_MILLIS);
     }
-  }
-
-  boolean isNarrow() {
-    return narrow;
   }
 
   void dial(Target target, Listener listener) {
@@ -143,12 +127,7 @@ final class Connector {
       Target target,
       @Nullable SslContext tls,
       Listener listener) {
-    var dialler = bootstrap;
-    if (narrow && !target.multiplexed()) {
-      var smallReads = new FixedRecvByteBufAllocator(AnswerGate.UNCHARGED_BYTES);
-      dialler = bootstrap.clone().option(ChannelOption.RECVBUF_ALLOCATOR, smallReads);
-    }
-    var attempt = dialler.connect(addresses.getFirst());
+    var attempt = bootstrap.connect(addresses.getFirst());
     var _ =
         attempt.addListener(
             done -> {

@@ -5,8 +5,10 @@ import dev.fermata.core.service.Retries;
 import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.http.ClientSession;
 import dev.fermata.node.loop.LaneLoop;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -21,6 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +34,11 @@ final class Http1Connection extends ServiceConnection {
   private static final Pattern JSON_OR_NONE = Pattern.compile("(?i)([^;]*[/+]json\\s*(;.*)?)?");
 
   private final Channel channel;
-  private final boolean secure;
   private @Nullable PendingCall pendingCall;
   private int status;
 
-  /** The response, if only the end of the connection ends its body. */
-  private @Nullable HttpResponse unframed;
+  /** The response's content type, if only the end of the connection ends its body. */
+  private @Nullable String unframedType;
 
   private long idleMillis = -1;
   private boolean spent;
@@ -49,8 +51,7 @@ final class Http1Connection extends ServiceConnection {
     super(channel, loop, owner);
     this.channel = channel;
     this.sendTimeout = channel.pipeline().get(SendTimeout.class);
-    this.secure = channel.pipeline().get(SslHandler.class) != null;
-    this.accepted = secure;
+    this.accepted = channel.pipeline().get(SslHandler.class) != null;
   }
 
   @Override
@@ -66,6 +67,10 @@ final class Http1Connection extends ServiceConnection {
                 || super.isContentAlwaysEmpty(response);
           }
         };
+    // Thousands of large answers may be ready at once, and the lane has more to do than read them.
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1));
     context.pipeline().addBefore(context.name(), null, decoder);
     restartIdleTimeout(DEFAULT_IDLE_MILLIS);
   }
@@ -104,6 +109,10 @@ final class Http1Connection extends ServiceConnection {
           && message instanceof HttpObject part
           && part.decoderResult().isSuccess()) {
         read(pendingCall, part);
+      } else if (message instanceof HttpObject part
+          && part.decoderResult().cause() instanceof TooLongFrameException) {
+        breakOff(
+            "the response had over " + (ClientSession.MAX_HEADER_BYTES >> 10) + " KiB of headers");
       } else {
         breakOff("the response was not HTTP");
       }
@@ -118,7 +127,8 @@ final class Http1Connection extends ServiceConnection {
       status = response.status().code();
       current.begin(status, response.headers());
       readKeepAlive(response);
-      unframed = secure && !current.isHead() && !isFramed(response) ? response : null;
+      boolean framed = current.isHead() || isFramed(response);
+      unframedType = framed ? null : response.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
     }
     if (HttpStatusClass.INFORMATIONAL.contains(status)) {
       return;
@@ -127,36 +137,33 @@ final class Http1Connection extends ServiceConnection {
       breakOff("the answer was too large");
     } else if (part instanceof LastHttpContent) {
       pendingCall = null;
-      current.answered(mayBeCut(current.body()));
+      current.answered(mayBeCut());
       channel.config().setAutoRead(true);
       restartIdleTimeout(idleMillis);
-    } else {
-      var _ = current.widen();
-      if (current.needsRoom()) {
-        channel.config().setAutoRead(false);
-        current.awaitRoom(() -> channel.config().setAutoRead(true));
-      }
+    } else if (current.needsSpace()) {
+      channel.config().setAutoRead(false);
+      current.awaitSpace(() -> channel.config().setAutoRead(true));
     }
   }
 
   private static boolean isFramed(HttpResponse response) {
-    return HttpUtil.isContentLengthSet(response) || HttpUtil.isTransferEncodingChunked(response);
+    return HttpUtil.isContentLengthSet(response)
+        || HttpUtil.isTransferEncodingChunked(response)
+        || response.status().code() == HttpResponseStatus.NO_CONTENT.code()
+        || response.status().code() == HttpResponseStatus.RESET_CONTENT.code();
   }
 
   /**
-   * Over TLS a body without a length is whole only with a {@code close_notify} (RFC 9112, 9.8).
-   * Some servers never send one, so it is not asked of a refusal, a bare status or a whole JSON
-   * document.
+   * A body without a length ends with its connection, and so does one whose service dies. So a
+   * success is whole only if TLS says so with a {@code close_notify} (RFC 9112, 9.8), or if it is a
+   * JSON object or array, of which no beginning is one itself.
    */
-  private boolean mayBeCut(ByteString body) {
-    if (unframed == null || isCloseNotified() || !Retries.isSuccess(status)) {
-      return false;
+  private Predicate<ByteString> mayBeCut() {
+    if (unframedType == null || isCloseNotified() || !Retries.isSuccess(status)) {
+      return _ -> false;
     }
-    if (body.isEmpty()) {
-      return status == HttpResponseStatus.OK.code();
-    }
-    var type = unframed.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-    return !JSON_OR_NONE.matcher(type).matches() || !HttpAnswers.isDocument(body);
+    boolean isJson = JSON_OR_NONE.matcher(unframedType).matches();
+    return body -> !isJson || !HttpAnswers.isDocument(body);
   }
 
   /** Reads from the response how long the server will keep the connection open. */

@@ -31,8 +31,7 @@ final class Http2Connection extends ServiceConnection {
   /** True if a call timed out with no response to any call meanwhile. The server may be gone. */
   private boolean silent;
 
-  Http2Connection(
-      Channel channel, LaneLoop loop, Owner owner, StreamLimit streamLimit, boolean narrow) {
+  Http2Connection(Channel channel, LaneLoop loop, Owner owner, StreamLimit streamLimit) {
     super(channel, loop, owner);
     this.streamLimit = streamLimit;
     // No call is sent before the server's stream limit is known: a call beyond it would be lost.
@@ -40,7 +39,7 @@ final class Http2Connection extends ServiceConnection {
         new ClientSession(
             writeBuffer,
             RequestHeaders::isUnindexed,
-            narrow ? AnswerGate.UNCHARGED_BYTES : AnswerGate.STREAM_BYTES,
+            2 * AnswerGate.UNASKED_BYTES,
             this::heardFromServer);
   }
 
@@ -154,17 +153,14 @@ final class Http2Connection extends ServiceConnection {
         cancel();
         return;
       }
-      if (pendingCall.widen()) {
-        session.widen(this, AnswerGate.STREAM_BYTES - AnswerGate.UNCHARGED_BYTES);
-      }
-      if (pendingCall.needsRoom()) {
-        pendingCall.awaitRoom(() -> session.readOn(this));
+      if (pendingCall.needsSpace()) {
+        pendingCall.awaitSpace(() -> session.readOn(this));
       }
     }
 
     @Override
     protected void end() {
-      pendingCall.answered(false);
+      pendingCall.answered(_ -> false);
       // The server may have answered without waiting for the whole request.
       session.reset(this, Http2Error.CANCEL);
       heardFromServer();

@@ -3,6 +3,7 @@ package dev.fermata.node.calls;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.node.loop.LaneLoop;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class HttpCallTransport implements CallTransport {
   private static final long SWEEP_MILLIS = 250;
 
-  private record Service(String name, String baseUrl, boolean narrow) {}
+  private record Service(String name, String baseUrl) {}
 
   /** A pool's key: the origin, and the service's name, which is empty for a shared pool. */
-  private record Owner(Target origin, String service, boolean narrow) {}
+  private record Owner(Target origin, String service) {}
 
   private record Route(
       RequestHeaders requestHeaders, ConnectionPool pool, @Nullable OAuthClient client) {}
 
   private final Connector connector;
-  private final Connector narrowConnector;
   private final LaneLoop loop;
   private final ServiceHeaders headers;
   private final int maxSockets;
@@ -37,9 +37,14 @@ public final class HttpCallTransport implements CallTransport {
   /** These outlive the pools, since a limit is learnt only by losing calls. */
   private final Map<Target, StreamLimit> streamLimits = new HashMap<>();
 
-  /** For a transport that reads all answers at once. */
+  /** For a transport that holds all answers on the heap. */
   public HttpCallTransport(LaneLoop loop, ServiceHeaders headers, int maxSockets) {
-    this(loop, headers, maxSockets, new MemoryBudget(Long.MAX_VALUE));
+    this(
+        loop,
+        headers,
+        maxSockets,
+        new MemoryBudget(Long.MAX_VALUE),
+        new Spool(Path.of(""), () -> Long.MAX_VALUE));
   }
 
   /**
@@ -48,10 +53,9 @@ public final class HttpCallTransport implements CallTransport {
    * @param maxSockets for all services together; calls beyond that wait for a connection
    */
   public HttpCallTransport(
-      LaneLoop loop, ServiceHeaders headers, int maxSockets, MemoryBudget memory) {
-    this.gate = new AnswerGate(loop, memory);
+      LaneLoop loop, ServiceHeaders headers, int maxSockets, MemoryBudget memory, Spool spool) {
+    this.gate = new AnswerGate(loop, memory, spool);
     this.connector = new Connector(loop);
-    this.narrowConnector = Connector.narrow(loop);
     this.loop = loop;
     this.headers = headers;
     this.maxSockets = maxSockets;
@@ -71,16 +75,16 @@ public final class HttpCallTransport implements CallTransport {
     long decidedAt = loop.millis();
     Route route;
     try {
-      route = routeOf(post, false);
+      route = routeOf(post);
     } catch (IllegalArgumentException badUrl) {
       loop.soon(() -> then.accept(new Broken(String.valueOf(badUrl.getMessage()), true)));
       return;
     }
     var client = route.client();
     if (client == null) {
-      dispatch(
-          route,
-          new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
+      route
+          .pool()
+          .send(new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
       return;
     }
     var source =
@@ -91,7 +95,7 @@ public final class HttpCallTransport implements CallTransport {
     source.authorize(
         token -> {
           // The pool may have been closed as idle while the token was being fetched.
-          var open = routeOf(post, false);
+          var open = routeOf(post);
           var pendingCall =
               new PendingCall(
                   post,
@@ -102,34 +106,18 @@ public final class HttpCallTransport implements CallTransport {
                   gate,
                   result -> source.observe(token, result, then));
           pendingCall.accessToken = token;
-          dispatch(open, pendingCall);
+          open.pool().send(pendingCall);
         },
         why -> loop.soon(() -> then.accept(new Broken("no access token: " + why, true))));
   }
 
-  /** A once call reserves room for its answer, or else goes over a narrow connection. */
-  private void dispatch(Route route, PendingCall call) {
-    if (call.post.once()) {
-      boolean multiplexed = route.requestHeaders().target.multiplexed();
-      int bytes = multiplexed ? AnswerGate.STREAM_BYTES : AnswerGate.SOCKET_BYTES;
-      if (!gate.reserve(bytes)) {
-        call.setNarrow();
-        routeOf(call.post, true).pool().send(call);
-        return;
-      }
-      call.setReserved(bytes);
-    }
-    route.pool().send(call);
-  }
-
-  private Route routeOf(Post post, boolean narrow) {
-    return routes.computeIfAbsent(
-        new Service(post.service(), post.baseUrl(), narrow), this::routeTo);
+  private Route routeOf(Post post) {
+    return routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::routeTo);
   }
 
   private void askForToken(Post post, Consumer<Result> then) {
     var target = Target.parse(post.baseUrl());
-    var pool = pools.computeIfAbsent(new Owner(target.origin(), "", false), this::open);
+    var pool = pools.computeIfAbsent(new Owner(target.origin(), ""), this::open);
     pool.send(
         new PendingCall(
             post, false, loop.millis(), new RequestHeaders(target, List.of()), loop, gate, then));
@@ -137,8 +125,7 @@ public final class HttpCallTransport implements CallTransport {
 
   private Route routeTo(Service service) {
     var target = Target.parse(service.baseUrl());
-    var owner =
-        new Owner(target.origin(), target.multiplexed() ? "" : service.name(), service.narrow());
+    var owner = new Owner(target.origin(), target.multiplexed() ? "" : service.name());
     var pool = pools.computeIfAbsent(owner, this::open);
     return new Route(
         new RequestHeaders(target, headers.of(target)), pool, headers.clientOf(target));
@@ -148,7 +135,7 @@ public final class HttpCallTransport implements CallTransport {
     var pool =
         new ConnectionPool(
             owner.origin(),
-            owner.narrow() ? narrowConnector : connector,
+            connector,
             loop,
             this::spareSockets,
             streamLimits.computeIfAbsent(owner.origin(), _ -> new StreamLimit()));

@@ -1,11 +1,15 @@
 package dev.fermata.node.calls;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.service.Compression;
 import dev.fermata.core.service.DeclaredCharsets;
@@ -14,13 +18,14 @@ import dev.fermata.node.loop.LaneLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.util.AsciiString;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a call, from when it is queued for a connection until its single result. */
@@ -28,19 +33,13 @@ final class PendingCall {
   /** The same limit applies to an answer that is posted to a reply token. */
   static final int MAX_ANSWER_BYTES = 1 << 20;
 
-  /** An answer counts as silent until it has filled another block of this size. */
-  private static final int PROGRESS_BYTES = 1 << 10;
-
-  private static final String NO_MEMORY = "the node had no memory for its answer";
+  private static final String DISK_FAILED = "the node's disk could not hold its answer: ";
 
   private static final int MAX_OFFERS = 8;
   private static final int BAD_REQUEST = 400;
 
   /** A call that waits longer than this is stale, since its answer may be recorded meanwhile. */
   private static final long FRESH_MILLIS = 1_000;
-
-  /** The limit on recorded response headers. Beyond it, the largest headers are left out. */
-  private static final int MAX_HEADER_BYTES = 8 << 10;
 
   /** Headers kept out of the journal: cookies are credentials, and the others are hop-by-hop. */
   private static final Set<String> UNRECORDED =
@@ -54,25 +53,21 @@ final class PendingCall {
   @Nullable String accessToken;
 
   private final LaneLoop loop;
-  private final AnswerGate gate;
   private final Consumer<Result> then;
   private final long giveUpAtMillis;
   private final long staleAtMillis;
-  private ByteString answer = ByteString.EMPTY;
-  private List<HttpHeader> headers = List.of();
+
+  /** The recorded headers, and then the body. */
+  private final AnswerGate.Buffer answer;
+
+  private int headerBytes;
   private int status;
   private boolean compressed;
   private boolean sent;
   private int refusals;
   private boolean over;
-  private boolean knownToGate;
-  private boolean atGate;
-  private int silentPolls;
-  private int reservedBytes;
-  private boolean narrow;
-
-  /** Up to this size the answer needs no further charge. */
-  private int coveredBytes = AnswerGate.UNCHARGED_BYTES;
+  private boolean reported;
+  private Loop.@Nullable Timer timeout;
 
   /** Timeouts count from {@code decidedAtMillis}, when the core asked for the call to be sent. */
   PendingCall(
@@ -87,29 +82,12 @@ final class PendingCall {
     this.repeat = repeat;
     this.requestHeaders = requestHeaders;
     this.loop = loop;
-    this.gate = gate;
+    this.answer = gate.newBuffer(post.service());
     this.then = then;
     this.giveUpAtMillis =
         post.timeoutMillis() == 0 ? Long.MAX_VALUE : decidedAtMillis + post.timeoutMillis();
     this.staleAtMillis =
         repeat || post.perishable() ? decidedAtMillis + FRESH_MILLIS : Long.MAX_VALUE;
-  }
-
-  /** Takes over a reservation at the gate, until the call is over. */
-  void setReserved(int bytes) {
-    reservedBytes = bytes;
-    coveredBytes = bytes;
-  }
-
-  /** The call goes over a narrow connection, where one more small read may come before it waits. */
-  void setNarrow() {
-    narrow = true;
-    coveredBytes = 2 * AnswerGate.UNCHARGED_BYTES;
-  }
-
-  /** As much of the answer as has come. */
-  ByteString body() {
-    return answer;
   }
 
   boolean isHead() {
@@ -120,66 +98,33 @@ final class PendingCall {
     return loop.millis() > staleAtMillis;
   }
 
-  /**
-   * Appends a chunk to the body. Returns false, and ends the call, if the body gets too large or
-   * finds no room.
-   */
+  /** Appends a chunk to the body. Returns false, and ends the call, if no more is wanted. */
   boolean take(ByteBuf chunk) {
-    int bytes = answer.size() + chunk.readableBytes();
-    if (bytes > MAX_ANSWER_BYTES) {
-      finish(new Responded(status, answer, headers, true, false));
-      return false;
+    if (answer.size() - headerBytes + chunk.readableBytes() > MAX_ANSWER_BYTES) {
+      answered(_ -> true);
+    } else if (chunk.isReadable()) {
+      hold(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
     }
-    if (bytes > coveredBytes && !over) {
-      knownToGate = true;
-      if (!gate.mayHold(this, bytes)) {
-        fail(NO_MEMORY);
-        return false;
+    return !over;
+  }
+
+  private void hold(ByteString bytes) {
+    try {
+      if (!over) {
+        answer.append(bytes);
       }
+    } catch (IOException e) {
+      fail(DISK_FAILED + e.getMessage());
     }
-    if (answer.size() % PROGRESS_BYTES + chunk.readableBytes() >= PROGRESS_BYTES) {
-      silentPolls = 0;
-    }
-    answer = answer.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
-    return true;
   }
 
-  /** Whether the answer has just grown so large that the rest must {@link #awaitRoom}. */
-  boolean needsRoom() {
-    int free = narrow ? AnswerGate.UNCHARGED_BYTES - 1 : AnswerGate.FREE_BYTES;
-    return !atGate && !over && answer.size() > free;
+  /** Whether the answer has just grown so large that the rest must {@link #awaitSpace}. */
+  boolean needsSpace() {
+    return !over && answer.needsSpace();
   }
 
-  /** Lets an answer on a narrow connection go on like any other, if it needs and finds room. */
-  boolean widen() {
-    if (!narrow || !needsRoom()) {
-      return false;
-    }
-    knownToGate = true;
-    if (answer.size() <= AnswerGate.STREAM_BYTES && gate.mayWiden(this)) {
-      narrow = false;
-      coveredBytes = AnswerGate.STREAM_BYTES;
-    }
-    return !narrow;
-  }
-
-  /**
-   * Counts one of the gate's polls, and returns how many there were since the answer made progress.
-   */
-  int countSilentPoll() {
-    return ++silentPolls;
-  }
-
-  void awaitRoom(Runnable readOn) {
-    atGate = true;
-    knownToGate = true;
-    gate.enter(
-        this,
-        () -> {
-          if (!over) {
-            readOn.run();
-          }
-        });
+  void awaitSpace(Runnable readOn) {
+    answer.awaitSpace(readOn);
   }
 
   /** Records the status, and the headers if the call failed or the program reads them. */
@@ -188,10 +133,16 @@ final class PendingCall {
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
     this.status = status;
     compressed = isCompressed(all);
-    if (Retries.isSuccess(status) && !post.http().getReadsHeaders()) {
-      headers = typeWithCharset(all);
-      return;
+    boolean wanted = !Retries.isSuccess(status) || post.http().getReadsHeaders();
+    var headers = wanted ? recordable(all) : typeWithCharset(all);
+    if (!headers.isEmpty()) {
+      hold(Answer.newBuilder().addAllHeaders(headers).build().toByteString());
+      headerBytes = answer.size();
     }
+  }
+
+  private static List<HttpHeader> recordable(
+      Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
     var kept = new ArrayList<HttpHeader>();
     for (var header : all) {
       var name = header.getKey().toString().toLowerCase(Locale.ROOT);
@@ -200,14 +151,7 @@ final class PendingCall {
             HttpHeader.newBuilder().setName(name).setValue(header.getValue().toString()).build());
       }
     }
-    int bytes = kept.stream().mapToInt(HttpHeader::getSerializedSize).sum();
-    if (bytes > MAX_HEADER_BYTES) {
-      kept.sort(Comparator.comparingInt(HttpHeader::getSerializedSize));
-      while (bytes > MAX_HEADER_BYTES) {
-        bytes -= kept.removeLast().getSerializedSize();
-      }
-    }
-    headers = kept;
+    return kept;
   }
 
   private static boolean isCompressed(
@@ -235,15 +179,31 @@ final class PendingCall {
     return List.of();
   }
 
-  void answered(boolean mayBeCut) {
-    boolean isInDoubt = mayBeCut || (compressed && !answer.isEmpty());
-    var whole = new Responded(status, answer, headers, isInDoubt, false);
-    if (over || !knownToGate || atGate || gate.mayPass()) {
-      finish(whole);
-    } else if (post.once()) {
-      awaitRoom(() -> finish(whole));
-    } else {
-      fail(NO_MEMORY);
+  /** The body has ended. Its connection can no longer fail the call, though its result may wait. */
+  void answered(Predicate<ByteString> mayBeCut) {
+    if (over) {
+      return;
+    }
+    over = true;
+    answer.awaitPassage(() -> report(response(mayBeCut)));
+    if (!reported && giveUpAtMillis != Long.MAX_VALUE) {
+      // Its home no longer waits then, and lets another call take its place.
+      timeout = loop.after(giveUpAtMillis - loop.millis(), () -> report(timedOut()));
+    }
+  }
+
+  private Result response(Predicate<ByteString> mayBeCut) {
+    try {
+      var bytes = answer.read();
+      var body = bytes.substring(headerBytes);
+      List<HttpHeader> headers =
+          headerBytes == 0
+              ? List.of()
+              : Answer.parseFrom(bytes.substring(0, headerBytes)).getHeadersList();
+      boolean isInDoubt = mayBeCut.test(body) || (compressed && !body.isEmpty());
+      return new Responded(status, body, headers, isInDoubt, false);
+    } catch (IOException e) {
+      return new Broken(DISK_FAILED + e.getMessage());
     }
   }
 
@@ -260,9 +220,13 @@ final class PendingCall {
   /** Fails the call if it has timed out. Returns whether the call is over. */
   boolean expire(long nowMillis) {
     if (nowMillis >= giveUpAtMillis) {
-      fail("no response within " + post.timeoutMillis() + " ms");
+      finish(timedOut());
     }
     return over;
+  }
+
+  private Broken timedOut() {
+    return new Broken("no response within " + post.timeoutMillis() + " ms", !sent);
   }
 
   void failAsStale() {
@@ -281,16 +245,17 @@ final class PendingCall {
   private void finish(Result result) {
     if (!over) {
       over = true;
-      loop.soon(
-          () -> {
-            then.accept(result);
-            if (reservedBytes > 0) {
-              gate.release(reservedBytes);
-            }
-            if (knownToGate) {
-              gate.leave(this);
-            }
-          });
+      report(result);
     }
+  }
+
+  private void report(Result result) {
+    invariant(!reported, "a call to %s got a second result", post.service());
+    reported = true;
+    if (timeout != null) {
+      timeout.cancel();
+    }
+    answer.release();
+    loop.soon(() -> then.accept(result));
   }
 }

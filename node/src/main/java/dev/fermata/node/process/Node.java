@@ -13,6 +13,7 @@ import dev.fermata.http.Port;
 import dev.fermata.http.Server;
 import dev.fermata.node.calls.HttpCallTransport;
 import dev.fermata.node.calls.ServiceHeaders;
+import dev.fermata.node.calls.Spool;
 import dev.fermata.node.gateway.AccessMode;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
@@ -166,7 +167,12 @@ final class Node {
           var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
           logs.countWith(replicaMetrics);
           CallTransport http =
-              new HttpCallTransport(loop, serviceHeaders, shareOfSockets(), nodeState.memory());
+              new HttpCallTransport(
+                  loop,
+                  serviceHeaders,
+                  shareOfSockets(),
+                  nodeState.memory(),
+                  new Spool(options.data, threads.loops().size()));
           var callTransport = tracing == null ? http : tracing.around(http);
           var lane =
               new Lane(

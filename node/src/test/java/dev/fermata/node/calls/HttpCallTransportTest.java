@@ -27,11 +27,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,12 +50,16 @@ class HttpCallTransportTest {
   private static final ByteString BODY = ByteString.copyFromUtf8("{\"n\":1}");
   private static final Responded ECHO = new Responded(200, BODY);
 
+  @TempDir private static Path folder;
+
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Threads threads = new Threads(1, failures::add);
   private final LaneLoop loop = threads.loops().getFirst();
   private final MemoryBudget memory = new MemoryBudget(HEAP_BYTES);
+  private final AtomicLong diskBytes = new AtomicLong(Long.MAX_VALUE);
+  private final Spool spool = new Spool(folder, diskBytes::get);
   private final HttpCallTransport outside =
-      new HttpCallTransport(loop, ServiceHeaders.NONE, MAX_SOCKETS, memory);
+      new HttpCallTransport(loop, ServiceHeaders.NONE, MAX_SOCKETS, memory, spool);
 
   private final Vertx service = Vertx.vertx();
   private final List<HttpServerRequest> seen = new CopyOnWriteArrayList<>();
@@ -81,14 +86,10 @@ class HttpCallTransportTest {
       case "last" -> response.putHeader("connection", "close").end(body);
       case "redirect" -> response.setStatusCode(307).putHeader("location", "/base/echo").end();
       case "huge" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES + 1]));
-      case "medium" -> response.end(Buffer.buffer(new byte[AnswerGate.FREE_BYTES]));
+      case "medium" -> response.end(Buffer.buffer(new byte[AnswerGate.SMALL_BYTES]));
       case "exact" -> response.end(Buffer.buffer(new byte[AnswerGate.UNCHARGED_BYTES]));
       case "large" -> response.end(Buffer.buffer(new byte[PendingCall.MAX_ANSWER_BYTES]));
       case "stall" -> response.setChunked(true).write(Buffer.buffer(new byte[100_000]));
-      case "trickle" -> {
-        response.setChunked(true).write(Buffer.buffer(new byte[100_000]));
-        service.setPeriodic(1_000, _ -> response.write(" "));
-      }
       case "drop" -> request.connection().shutdown(0, SECONDS);
       case "cut" ->
           response
@@ -182,132 +183,179 @@ class HttpCallTransportTest {
     var whole = new Responded(200, ByteString.copyFrom(new byte[PendingCall.MAX_ANSWER_BYTES]));
     assertThat(large.stream().map(CompletableFuture::join)).containsOnly(whole);
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
-    assertThat(memory.used(MemoryBudget.Use.ANSWERS_BEING_READ)).isZero();
+    assertThat(memory.used(MemoryBudget.Use.ARRIVING_ANSWERS)).isZero();
   }
 
-  @Test
-  void answersThatWaitToBeReadAreGivenUpBeforeTheirBeginningsFillTheHeap() {
-    int heapBytes = 1 << 20;
-    var small = new MemoryBudget(heapBytes);
-    var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, MAX_SOCKETS, small);
-    var unlogged = small.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
-    unlogged.add(small.share(MemoryBudget.Use.UNLOGGED_ANSWERS));
-    var results = new LinkedBlockingQueue<Result>();
-    int calls = 60;
-    var post = new Post("service", url("h2c"), "large", "w", "key", "token", "", BODY, 0);
-    loop.execute(() -> IntStream.range(0, calls).forEach(_ -> transport.send(post, results::add)));
-
-    int mostThatFit = heapBytes / 4 / AnswerGate.FREE_BYTES;
-    for (int i = mostThatFit; i < calls; i++) {
-      assertThat(next(results)).as("an answer beyond the budget").isInstanceOf(Broken.class);
-    }
-    unlogged.close();
-    var rest = Stream.generate(() -> next(results)).limit(mostThatFit).toList();
-    assertThat(rest).doesNotContainNull().hasAtLeastOneElementOfType(Responded.class);
-
-    loop.execute(() -> transport.send(post, results::add));
-    assertThat(next(results)).isInstanceOf(Responded.class);
-  }
-
+  /** The budget has room for few answers, and for none on its way to the log. */
   @ParameterizedTest
-  @ValueSource(strings = {"http", "h2c"})
-  void soAreAnswersTooSmallToWaitWhileUnloggedOnesFillTheHeap(String scheme) {
-    var unlogged = memory.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
-    unlogged.add(HEAP_BYTES / 8);
-    assertThat(call(scheme, "medium")).isInstanceOf(Responded.class);
-
-    unlogged.add(HEAP_BYTES / 8);
-    assertThat(call(scheme, "medium")).isInstanceOf(Broken.class);
-    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
-  }
-
-  /** The budget has room for few beginnings, and for no answer on its way to the log. */
-  @ParameterizedTest
-  @CsvSource({"http, medium", "http, large", "h2c, medium", "h2c, large", "h2c, exact"})
+  @CsvSource({
+    "http, medium, true",
+    "http, large, true",
+    "h2c, medium, true",
+    "h2c, large, true",
+    "h2c, exact, true",
+    "http, medium, false",
+    "h2c, medium, false",
+    "h2c, large, false"
+  })
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void answersToOnceCallsWaitInstead(String scheme, String operation) throws InterruptedException {
+  void answersThatFindNoMemoryWaitOnDisk(String scheme, String operation, boolean once)
+      throws InterruptedException {
     var small = new MemoryBudget(1 << 20);
-    var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 1_000, small);
+    var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 1_000, small, spool);
     var unlogged = small.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
-    var http = HttpOptions.getDefaultInstance();
-    var post =
-        new Post("service", url(scheme), operation, "w", "k", "t", "", BODY, 0, http, false, true);
+    unlogged.add(1 << 20);
+    var post = post(url(scheme), operation, BODY, once);
     var results = new LinkedBlockingQueue<Result>();
     int calls = 60;
-    loop.execute(
-        () -> {
-          IntStream.range(0, calls).forEach(_ -> transport.send(post, results::add));
-          unlogged.add(1 << 20);
-        });
-    while (seen.size() < calls) {
+    loop.execute(() -> IntStream.range(0, calls).forEach(_ -> transport.send(post, results::add)));
+    var arriving = MemoryBudget.Use.ARRIVING_ANSWERS;
+    while (!seen.stream()
+        .filter(it -> it.response().ended())
+        .skip(calls - 1)
+        .findAny()
+        .isPresent()) {
       Thread.sleep(10);
     }
-    Thread.sleep(300); // Lets the answers come, which would be dropped.
+    Thread.sleep(300); // Lets the answers come.
+    assertThat(small.used(arriving)).isLessThanOrEqualTo(small.share(arriving));
+    assertThat(results).hasSize(operation.equals("exact") ? calls : 0);
 
     loop.execute(unlogged::close);
     for (int i = 0; i < calls; i++) {
       assertThat(results.take()).isInstanceOf(Responded.class);
     }
-    var left = new CompletableFuture<Long>();
-    loop.execute(
-        () -> left.complete(Stream.of(MemoryBudget.Use.values()).mapToLong(small::used).sum()));
-    assertThat(left.join()).isZero();
+    assertThat(seen).hasSize(calls);
+    assertThat(onLane(() -> Stream.of(MemoryBudget.Use.values()).mapToLong(small::used).sum()))
+        .isZero();
+    assertThat(onLane(spool::fileBytes)).isZero();
+    assertThat(folder).isEmptyDirectory();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"http", "h2c"})
-  void aNarrowConnectionGivesWholeAnswersOfAnySize(String scheme) {
-    memory.open(MemoryBudget.Use.RESERVED_ANSWERS).add(HEAP_BYTES);
+  void smallAnswersPassWhileLargeOnesWait(String scheme) {
+    var unlogged = memory.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
+    unlogged.add(memory.share(MemoryBudget.Use.UNLOGGED_ANSWERS) / 2);
+    var large = call("service", url(scheme), "large", 0);
+    assertThat(call(scheme, "medium")).isInstanceOf(Responded.class);
+
+    unlogged.add(HEAP_BYTES);
+    assertThat(call("service", url(scheme), "medium", 500).join()).isInstanceOf(Broken.class);
+    assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+    assertThat(large).isNotDone();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"http, 0", "h2c, 0", "http, 100000000", "h2c, 100000000"})
+  void answersOfAnySizeComeWholeFromTheDisk(String scheme, long allowance) {
+    diskBytes.set(allowance);
+    memory.open(MemoryBudget.Use.ARRIVING_ANSWERS).add(HEAP_BYTES);
+    var random = new Random(1);
+    var bodies =
+        IntStream.of(
+                0, 2_047, 2_048, 2_049, 16_384, 16_385, 32_768, 32_769, 65_537, 900_000, 1 << 20)
+            .mapToObj(byte[]::new)
+            .peek(random::nextBytes)
+            .map(ByteString::copyFrom)
+            .toList();
+
+    var calls = bodies.stream().map(body -> send(post(url(scheme), "latin", body, true))).toList();
+
+    var answers = calls.stream().map(call -> (Responded) call.join()).toList();
+    assertThat(answers.stream().map(Responded::body).toList()).isEqualTo(bodies);
+    assertThat(answers)
+        .allMatch(it -> !it.truncated() && DeclaredCharsets.of(it.headers()).equals("ISO-8859-1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void beyondTheDisksAllowanceAnswersWaitInTheirSockets(String scheme) throws InterruptedException {
+    diskBytes.set(3L * PendingCall.MAX_ANSWER_BYTES);
+    memory.open(MemoryBudget.Use.ARRIVING_ANSWERS).add(HEAP_BYTES);
+    var unlogged = memory.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
+    unlogged.add(HEAP_BYTES);
+    var calls = Stream.generate(() -> call("service", url(scheme), "large", 0)).limit(16).toList();
+    while (seen.size() < calls.size() || onLane(spool::fileBytes) < diskBytes.get()) {
+      Thread.sleep(10);
+    }
+    Thread.sleep(300); // Lets more come than should.
+
+    assertThat(onLane(spool::fileBytes)).isLessThan(diskBytes.get() + calls.size() * (128 << 10));
+    loop.execute(unlogged::close);
+    assertThat(calls.stream().map(call -> ((Responded) call.join()).body().size()))
+        .containsOnly(PendingCall.MAX_ANSWER_BYTES);
+  }
+
+  /** More answers pause than the heap has room for, and for longer than any timer of the node. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void answersThatPauseAreNotGivenUpAndHoldUpNoOthers() throws InterruptedException {
+    memory.open(MemoryBudget.Use.ARRIVING_ANSWERS).add(HEAP_BYTES);
+    var urls = List.of(url("http"), url("h2c"));
+    var paused =
+        IntStream.range(0, 20)
+            .mapToObj(i -> send(post(urls.get(i % 2), "stall", BODY, true)))
+            .toList();
+    while (onLane(spool::fileBytes) < paused.size() * 100_000L) {
+      Thread.sleep(10);
+    }
+    var pausing = List.copyOf(seen);
+
+    assertThat(List.of(call("http", "large"), call("h2c", "large")))
+        .hasOnlyElementsOfType(Responded.class);
+    Thread.sleep(12_000);
+    pausing.forEach(request -> request.response().end("end"));
+
+    assertThat(paused.stream().map(call -> ((Responded) call.join()).body().size()))
+        .containsOnly(100_003);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void stalledAnswersThatHaveAllTheDiskHoldUpNoOtherService(String scheme)
+      throws InterruptedException {
+    diskBytes.set(0);
+    var stalled = call("stalling", url(scheme), "stall", 0);
+    while (memory.used(MemoryBudget.Use.ARRIVING_ANSWERS) < 100_000) {
+      Thread.sleep(10);
+    }
+
+    assertThat(call(scheme, "large")).isInstanceOf(Responded.class);
+    assertThat(stalled).isNotDone();
+  }
+
+  @Test
+  void aDiskThatFailsBreaksOnlyTheCallsThatNeedIt() {
+    var gone = new Spool(folder.resolve("gone"), 1);
+    var transport =
+        new HttpCallTransport(loop, ServiceHeaders.NONE, 8, new MemoryBudget(1 << 20), gone);
+    var results =
+        Stream.of("large", "medium")
+            .map(it -> send(transport, post(url("h2c"), it, BODY, true)).join())
+            .toList();
+
+    assertThat(results.getFirst()).isInstanceOf(Broken.class).asString().contains("disk");
+    assertThat(results.getLast()).isInstanceOf(Responded.class);
+  }
+
+  private static Post post(String url, String operation, ByteString body, boolean once) {
     var http = HttpOptions.getDefaultInstance();
-    for (int size : new int[] {0, 2_047, 2_048, 2_049, 16_385, 32_768, 32_769, 900_000}) {
-      var body = ByteString.copyFromUtf8("x".repeat(size));
-      var post =
-          new Post("service", url(scheme), "echo", "w", "k", "t", "", body, 0, http, false, true);
-      var result = new CompletableFuture<Result>();
-      loop.execute(() -> outside.send(post, result::complete));
-
-      assertThat(result.join()).isEqualTo(new Responded(200, body));
-    }
+    return new Post("service", url, operation, "w", "k", "t", "", body, 0, http, false, once);
   }
 
-  private static Result next(BlockingQueue<Result> results) {
-    try {
-      return results.poll(20, TimeUnit.SECONDS);
-    } catch (InterruptedException e) {
-      throw new AssertionError(e);
-    }
+  private CompletableFuture<Result> send(Post post) {
+    return send(outside, post);
   }
 
-  @Test
-  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void anAnswerThatStallsHoldsUpTheOthersOfItsServiceOnlyForAWhile() {
-    var beingRead = memory.open(MemoryBudget.Use.ANSWERS_BEING_READ);
-    beingRead.add(HEAP_BYTES);
-    var schemes = List.of("http", "h2c");
-    var stalled = schemes.stream().map(it -> call(it, url(it), "stall", 0)).toList();
-    while (memory.used(MemoryBudget.Use.ANSWERS_BEING_READ)
-        < HEAP_BYTES + 2L * PendingCall.MAX_ANSWER_BYTES) {
-      assertThat(call("http", "echo")).isEqualTo(ECHO);
-    }
-
-    var large = schemes.stream().map(it -> call(it, url(it), "large", 0)).toList();
-
-    assertThat(large.stream().map(CompletableFuture::join)).hasOnlyElementsOfType(Responded.class);
-    assertThat(stalled.stream().map(CompletableFuture::join)).hasOnlyElementsOfType(Broken.class);
+  private CompletableFuture<Result> send(HttpCallTransport transport, Post post) {
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> transport.send(post, result::complete));
+    return result;
   }
 
-  @Test
-  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void soDoesOneThatOnlyTrickles() {
-    memory.open(MemoryBudget.Use.ANSWERS_BEING_READ).add(HEAP_BYTES);
-    var trickling = call("service", url("http"), "trickle", 0);
-    while (memory.used(MemoryBudget.Use.ANSWERS_BEING_READ)
-        < HEAP_BYTES + PendingCall.MAX_ANSWER_BYTES) {
-      assertThat(call("http", "echo")).isEqualTo(ECHO);
-    }
-
-    assertThat(call("service", url("http"), "large", 60_000).join()).isInstanceOf(Responded.class);
-    assertThat(trickling.join()).isInstanceOf(Broken.class);
+  private long onLane(LongSupplier reading) {
+    return CompletableFuture.supplyAsync(reading::getAsLong, loop).join();
   }
 
   @ParameterizedTest

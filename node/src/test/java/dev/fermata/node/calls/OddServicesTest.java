@@ -553,7 +553,7 @@ class OddServicesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"http", "h2c"})
-  void ofLargeHeadersOnlyTheSmallOnesAreKept(String scheme) {
+  void largeHeadersAreKept(String scheme) {
     var url =
         serve(
             new Http2Settings(),
@@ -566,9 +566,8 @@ class OddServicesTest {
                     .end());
     var refusal = (Responded) call(url.replace("h2c", scheme), "any", BODY).join();
     assertThat(refusal.headers())
-        .extracting(HttpHeader::getName)
-        .contains("retry-after")
-        .doesNotContain("content-security-policy");
+        .extracting(HttpHeader::getValue)
+        .contains("3", "p".repeat(20_000));
   }
 
   @Test
@@ -674,6 +673,28 @@ class OddServicesTest {
       })
   void everyWayToEndABodyIsUnderstood(String response) {
     assertThat(call(parrot("http", response), "any", BODY).join()).isEqualTo(ECHO);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HTTP/1.0 200 OK\r\nContent-Type: text/csv\r\n\r\na;1\nb;",
+        "HTTP/1.1 200 OK\r\nContent-Type: application/x-ndjson\r\n\r\n{}\n",
+        "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n12",
+        "HTTP/1.1 200 OK\r\n\r\n",
+        "HTTP/1.1 201 Created\r\n\r\n"
+      })
+  void aBodyWithNoLengthMayBeCut(String response) {
+    assertThat(((Responded) call(parrot("http", response), "any", BODY).join()).truncated())
+        .isTrue();
+  }
+
+  @Test
+  void headersBeyondTheLimitAreNamedAsTheCause() {
+    var response = "HTTP/1.1 200 OK\r\nWords: " + "w".repeat(70_000) + "\r\n\r\n{}";
+    assertThat(call(parrot("http", response), "any", BODY).join())
+        .asString()
+        .contains("64 KiB of headers");
   }
 
   @ParameterizedTest

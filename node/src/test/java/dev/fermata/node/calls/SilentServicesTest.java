@@ -31,6 +31,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -162,7 +163,7 @@ class SilentServicesTest {
     var post =
         new Post("desk", "", "ask", "w", "k", "t", "", ByteString.EMPTY, 0, http, false, once);
     var headers = new RequestHeaders(target, List.of());
-    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE));
+    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1));
     var result = new CompletableFuture<Result>();
     loop.execute(
         () -> {

@@ -71,7 +71,7 @@ class TlsEndingsTest {
     "TCP, 200, Content-Length: 3, a;1",
     "TCP, 200, Content-Type: application/json; charset=utf-8, {}",
     "TCP, 200, Server: plain, [1]",
-    "TCP, 202, Server: plain, ''",
+    "TCP, 204, Server: plain, ''",
     "TCP, 404, Server: plain, gone",
   })
   void isWhole(Ending ending, int status, String header, String body) throws Exception {

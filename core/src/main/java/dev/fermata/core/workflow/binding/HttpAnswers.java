@@ -34,7 +34,7 @@ public final class HttpAnswers {
     if (!isWhole && (hasFields || shape.has(Place.BODY))) {
       throw new TypeMismatch(
           answer.getUnended()
-              ? "is compressed, or may be cut short: it has no length, and TLS ended without close_notify"
+              ? "is compressed, or may be cut short: it has neither a length nor chunks"
               : "is larger than 1 MiB");
     }
     if (readsText) {

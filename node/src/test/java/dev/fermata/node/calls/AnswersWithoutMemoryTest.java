@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.node.calls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,8 +13,6 @@ import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.HttpOptions;
-import dev.fermata.node.calls.HttpCallTransport;
-import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.loop.Threads;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -23,6 +21,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
@@ -30,21 +29,23 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
-/** The README's known issue about a flood of answers. */
-class KnownAnswerBugsTest {
+/** Services that cannot wait to be rid of their answers, while the node has no memory for them. */
+class AnswersWithoutMemoryTest {
   private static final int HEAP_BYTES = 128 << 20;
   private static final int TINY_HEAP_BYTES = 64 << 10;
   private static final int ANSWER_BYTES = 8 << 10;
   private static final int LARGE_ANSWER_BYTES = 1 << 20;
   private static final String ONCE = "the result of the once call";
 
+  @TempDir private static Path folder;
+
   private interface Service {
     void answer(Socket socket, CompletableFuture<Result> ended) throws Exception;
   }
 
   @Test
-  @KnownBug(number = 98, failsWith = "an answer that the service has sent")
   void theAnswerToAKeyedCallIsNotDroppedForWantOfMemory() throws Exception {
     var service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     service.createContext(
@@ -58,14 +59,20 @@ class KnownAnswerBugsTest {
     try (var threads = new Threads(1, Throwable::printStackTrace)) {
       var loop = threads.loops().getFirst();
       var memory = new MemoryBudget(HEAP_BYTES);
-      var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 8, memory);
+      var transport =
+          new HttpCallTransport(loop, ServiceHeaders.NONE, 8, memory, new Spool(folder, 1));
       var url = "http://127.0.0.1:" + service.getAddress().getPort();
       var post = new Post("bank", url, "pay", "w", "key", "token", "", ByteString.EMPTY, 0);
 
       // This stands for thousands of answers on their way to the log.
-      memory.open(Use.UNLOGGED_ANSWERS).add(HEAP_BYTES / 4);
+      var unlogged = memory.open(Use.UNLOGGED_ANSWERS);
+      unlogged.add(HEAP_BYTES / 4);
       var result = new CompletableFuture<Result>();
       loop.execute(() -> transport.send(post, result::complete));
+      while (!result.isDone() && memory.used(Use.ARRIVING_ANSWERS) < ANSWER_BYTES) {
+        Thread.sleep(10);
+      }
+      loop.execute(unlogged::close);
 
       assertThat(result.get(30, SECONDS))
           .as("an answer that the service has sent")
@@ -80,7 +87,6 @@ class KnownAnswerBugsTest {
    */
   @Test
   @EnabledOnOs(OS.LINUX)
-  @KnownBug(number = 98, failsWith = ONCE + ".*no memory")
   void aOnceCallIsNotLostIfItsServiceClosesAfterItsAnswer() throws Exception {
     var result =
         callOnceWithoutMemory(
@@ -89,7 +95,7 @@ class KnownAnswerBugsTest {
               socket.getOutputStream().write(head(TINY_HEAP_BYTES / 2));
               socket.getOutputStream().write(new byte[TINY_HEAP_BYTES / 2]);
               socket.shutdownOutput();
-              ended.copy().completeOnTimeout(Broken.STALE, 60, SECONDS).join();
+              ended.copy().completeOnTimeout(Broken.STALE, 2, SECONDS).join();
             });
 
     assertThat(result).as(ONCE).isInstanceOf(Responded.class);
@@ -97,7 +103,6 @@ class KnownAnswerBugsTest {
 
   /** The service stands for a Tomcat that has timed out while it waited to send the rest. */
   @Test
-  @KnownBug(number = 98, failsWith = ONCE)
   void norIfItsServiceWaitsOnlyAWhileToSendItsAnswer() throws Exception {
     var result =
         callOnceWithoutMemory(
@@ -123,15 +128,13 @@ class KnownAnswerBugsTest {
         var threads = new Threads(1, Throwable::printStackTrace)) {
       var loop = threads.loops().getFirst();
       var memory = new MemoryBudget(heapBytes);
-      var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 8, memory);
+      var transport =
+          new HttpCallTransport(loop, ServiceHeaders.NONE, 8, memory, new Spool(folder, 1));
       var url = "http://127.0.0.1:" + listener.getLocalPort();
       var http = HttpOptions.getDefaultInstance();
       var post =
           new Post("bank", url, "pay", "w", "k", "t", "", ByteString.EMPTY, 0, http, false, true);
-      var others =
-          Stream.of(Use.RESERVED_ANSWERS, Use.BEGUN_ANSWERS, Use.UNLOGGED_ANSWERS)
-              .map(memory::open)
-              .toList();
+      var others = Stream.of(Use.ARRIVING_ANSWERS, Use.UNLOGGED_ANSWERS).map(memory::open).toList();
       others.forEach(it -> it.add(heapBytes));
       var result = new CompletableFuture<Result>();
       loop.execute(() -> transport.send(post, result::complete));

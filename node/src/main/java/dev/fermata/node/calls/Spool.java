@@ -1,0 +1,135 @@
+package dev.fermata.node.calls;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's scratch file, for the answers that the heap has no room for. It has no name and is
+ * never synced, so it ends with the process, as the calls in flight do. It exists only while it
+ * holds something.
+ */
+public final class Spool {
+  private static final int BLOCK_BYTES = 16 << 10;
+
+  /** The rest of the free space is left to the log and the state. */
+  private static final int FREE_SPACE_DIVISOR = 4;
+
+  /** The bytes of one answer. */
+  final class Entry {
+    private final List<Integer> blocks = new ArrayList<>();
+    private int size;
+
+    void append(ByteString more) throws IOException {
+      var bytes = more.toByteArray();
+      for (int done = 0; done < bytes.length; ) {
+        int offset = size % BLOCK_BYTES;
+        if (offset == 0) {
+          blocks.add(takeBlock());
+        }
+        int length = Math.min(bytes.length - done, BLOCK_BYTES - offset);
+        at(blocks.getLast(), offset).write(bytes, done, length);
+        done += length;
+        size += length;
+      }
+    }
+
+    ByteString read() throws IOException {
+      var bytes = new byte[size];
+      for (int done = 0; done < size; done += BLOCK_BYTES) {
+        at(blocks.get(done / BLOCK_BYTES), 0)
+            .readFully(bytes, done, Math.min(size - done, BLOCK_BYTES));
+      }
+      return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    void delete() {
+      for (int block : blocks) {
+        invariant(taken.get(block), "block %s of the spool was given back twice", block);
+        taken.clear(block);
+      }
+      blocks.clear();
+      shrink();
+    }
+  }
+
+  private final Path folder;
+  private final LongSupplier allowance;
+  private final BitSet taken = new BitSet();
+
+  /** Not a channel, which an interrupt of the lane's thread would close. */
+  private @Nullable RandomAccessFile file;
+
+  private long fileBytes;
+
+  /** One of so many spools that share a quarter of this folder's free space. */
+  public Spool(Path folder, int spools) {
+    this.folder = folder;
+    this.allowance =
+        () -> (folder.toFile().getUsableSpace() / spools + fileBytes) / FREE_SPACE_DIVISOR;
+  }
+
+  Spool(Path folder, LongSupplier allowance) {
+    this.folder = folder;
+    this.allowance = allowance;
+  }
+
+  Entry newEntry() {
+    return new Entry();
+  }
+
+  /** How much of the disk it should take at most. {@link AnswerGate} sees to that. */
+  long allowanceBytes() {
+    return allowance.getAsLong();
+  }
+
+  long fileBytes() {
+    return fileBytes;
+  }
+
+  private int takeBlock() {
+    int block = taken.nextClearBit(0);
+    taken.set(block);
+    fileBytes = Math.max(fileBytes, (block + 1L) * BLOCK_BYTES);
+    return block;
+  }
+
+  private RandomAccessFile at(int block, int offset) throws IOException {
+    if (file == null) {
+      var path = Files.createTempFile(folder, "answers", null);
+      try {
+        file = new RandomAccessFile(path.toFile(), "rw");
+      } finally {
+        Files.delete(path);
+      }
+    }
+    file.seek((long) block * BLOCK_BYTES + offset);
+    return file;
+  }
+
+  private void shrink() {
+    long needed = (long) taken.length() * BLOCK_BYTES;
+    var open = file;
+    try {
+      if (open != null && needed == 0) {
+        file = null;
+        open.close();
+      } else if (open != null && needed < fileBytes) {
+        open.setLength(needed);
+      }
+      fileBytes = needed;
+    } catch (IOException _) {
+      // The space is given back with the next answer's, or at the end of the process.
+    }
+  }
+}
