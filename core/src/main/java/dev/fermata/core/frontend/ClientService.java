@@ -239,6 +239,15 @@ public final class ClientService {
 
   /** Answers when the workflow has ended, or the wait is over. */
   public void status(String id, long waitMillis, Consumer<Outcome<Status>> then) {
+    status(id, waitMillis, false, then);
+  }
+
+  public void statusOnceEndedOrPaused(String id, long waitMillis, Consumer<Outcome<Status>> then) {
+    status(id, waitMillis, true, then);
+  }
+
+  private void status(
+      String id, long waitMillis, boolean untilPaused, Consumer<Outcome<Status>> then) {
     begin(
         id,
         waitMillis + timings.timeoutMillis,
@@ -254,7 +263,9 @@ public final class ClientService {
               loop.after(
                   waitMillis + timings.waitSlackMillis,
                   () -> clientRequest.ask(await(id, 0), tell));
-          clientRequest.ask(await(id, waitMillis), tell.andThen(_ -> over.cancel()));
+          var poll = await(id, waitMillis);
+          poll.getAwaitBuilder().setUntilPaused(untilPaused);
+          clientRequest.ask(poll, tell.andThen(_ -> over.cancel()));
         });
   }
 

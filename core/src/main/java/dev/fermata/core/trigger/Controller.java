@@ -13,6 +13,7 @@ import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,10 +22,10 @@ import org.slf4j.LoggerFactory;
  * Runs one revision of one trigger as a reconciliation loop: it reads the state, works out what is
  * due, commits that, and only then starts workflows.
  *
- * <p>Invariant: every workflow of a trigger is in its committed state from before it starts until
- * after it has ended. Each commit is a compare-and-set on the state and requires the same revision
- * of the definition. So two controllers, as after a failover, cannot exceed a limit or undo a
- * pause.
+ * <p>Invariant: every workflow of a trigger is in its committed state, or set aside, from before it
+ * starts until after it has ended. Each commit is a compare-and-set on the state and requires the
+ * same revision of the definition. So two controllers, as after a failover, cannot exceed a limit
+ * or undo a pause.
  */
 final class Controller {
 
@@ -36,6 +37,7 @@ final class Controller {
   private final WorkflowTimings timings;
   private final Session session;
   private final RunWatcher watcher;
+  private final SetAsideRuns setAside;
   private final FailedMoves failedMoves;
   private @Nullable TriggerSpec spec;
 
@@ -54,6 +56,7 @@ final class Controller {
     this.timings = loop.timings().workflow();
     this.session = new Session(client, loop, this::onTrouble);
     this.watcher = new RunWatcher(definition.name(), client, loop, this::wake);
+    this.setAside = new SetAsideRuns(definition.name(), session);
     this.failedMoves = new FailedMoves(loop);
     this.sleep = loop.after(0, this::beginRound);
   }
@@ -90,9 +93,22 @@ final class Controller {
       return;
     }
     var state = TriggerState.parse(rows.getFirst().getTuple());
-    watcher.forgetAllBut(state.runs.stream().map(Run::id).collect(toSet()));
+    setAside.catchUpWith(state, () -> plan(state));
+  }
+
+  private void plan(TriggerState state) {
+    var runs = Stream.concat(state.runs.stream(), setAside.all().stream());
+    watcher.forgetAllBut(runs.map(Run::id).collect(toSet()));
     var round =
-        new Round(definition, state, failedMoves, conflicts, session, watcher, this::onFinished);
+        new Round(
+            definition,
+            state,
+            setAside,
+            failedMoves,
+            conflicts,
+            session,
+            watcher,
+            this::onFinished);
     round.collectEndings();
     round.reportFailedMove();
     spec = spec == null ? TriggerSpec.parse(definition.spec()) : spec;

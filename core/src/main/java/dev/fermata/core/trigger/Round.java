@@ -9,6 +9,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -34,6 +35,7 @@ final class Round {
 
   final Definition definition;
   final TriggerState state;
+  final SetAsideRuns setAside;
   final FailedMoves failedMoves;
   final long nowMillis;
 
@@ -55,6 +57,7 @@ final class Round {
   Round(
       Definition definition,
       TriggerState state,
+      SetAsideRuns setAside,
       FailedMoves failedMoves,
       int conflicts,
       Session session,
@@ -62,6 +65,7 @@ final class Round {
       LongConsumer finished) {
     this.definition = definition;
     this.state = state;
+    this.setAside = setAside;
     this.failedMoves = failedMoves;
     this.conflicts = conflicts;
 
@@ -83,14 +87,48 @@ final class Round {
   void collectEndings() {
     for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
       var latest = watcher.latest(run.id());
-      switch (latest) {
-        case RunWatcher.Failed(var why, _) -> {
-          state.end(run, latest, nowMillis);
-          logAfterCommit(run.id() + " failed: " + why.lines().findFirst().orElse(""));
-        }
-        case RunWatcher.Committed _, RunWatcher.Abandoned _ -> state.end(run, latest, nowMillis);
-        case RunWatcher.Pending _, RunWatcher.Running _, RunWatcher.Missing _ -> {}
+      if (latest.hasEnded()) {
+        end(run, latest);
       }
+    }
+  }
+
+  /** Frees the places of the runs that are paused. */
+  void setPausedRunsAside() {
+    for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
+      if (watcher.latest(run.id()) instanceof RunWatcher.Running(var paused)
+          && paused
+          && setAside.hasRoomFor(run)) {
+        state.runs.remove(run);
+        setAside.add(run, state, body);
+      }
+    }
+  }
+
+  /**
+   * Like {@link #collectEndings}, for the runs that are set aside. One that has not committed stays
+   * there until its tuple has a place for its retry.
+   */
+  void collectEndingsSetAside(BooleanSupplier hasPlace) {
+    int collected = 0;
+    for (var run : List.copyOf(setAside.all())) {
+      var latest = watcher.latest(run.id());
+      // It was seen to run. So if it is missing, it has ended and its outcome has been purged.
+      boolean hasEnded = latest.hasEnded() || latest instanceof RunWatcher.Missing;
+      if (hasEnded
+          && collected < TriggerSpec.MAX_RUNS
+          && (latest instanceof RunWatcher.Committed || hasPlace.getAsBoolean())) {
+        setAside.remove(run, state, body);
+        end(run, latest);
+        collected++;
+      }
+    }
+  }
+
+  private void end(Run run, RunWatcher.RunStatus how) {
+    state.end(run, how, nowMillis);
+    if (how instanceof RunWatcher.Failed(var why, _)) {
+      logAfterCommit(run.id() + " failed: " + why.lines().findFirst().orElse(""));
     }
   }
 

@@ -17,12 +17,16 @@ import org.jspecify.annotations.Nullable;
 /** Starts one trigger's workflows, and keeps a long poll open on each until it has ended. */
 final class RunWatcher {
   /** The latest that is known of a workflow. */
-  sealed interface RunStatus {}
+  sealed interface RunStatus {
+    default boolean hasEnded() {
+      return this instanceof Committed || this instanceof Failed || this instanceof Abandoned;
+    }
+  }
 
   /** A request about it is on its way, or will be sent again. */
   record Pending() implements RunStatus {}
 
-  record Running() implements RunStatus {}
+  record Running(boolean paused) implements RunStatus {}
 
   /**
    * Its home has no such workflow. It may yet be started by a controller that has been replaced.
@@ -38,6 +42,8 @@ final class RunWatcher {
    * @param lostItsTuple whether something else has taken the tuple that it was to consume
    */
   record Failed(String why, boolean lostItsTuple) implements RunStatus {}
+
+  private static final RunStatus PAUSED = new Running(true);
 
   private final String trigger;
   private final ClientService client;
@@ -84,8 +90,10 @@ final class RunWatcher {
   }
 
   private void poll(String id, long waitMillis) {
-    if (runs.containsKey(id)) {
+    if (PAUSED.equals(runs.get(id))) {
       client.status(id, waitMillis, observer(id));
+    } else if (runs.containsKey(id)) {
+      client.statusOnceEndedOrPaused(id, waitMillis, observer(id));
     }
   }
 
@@ -93,8 +101,8 @@ final class RunWatcher {
     return outcome -> {
       switch (outcome) {
         case Outcome.Done<Status>(var status) when status.hasEnding() -> see(id, ending(status));
-        case Outcome.Done<Status> _ -> {
-          see(id, new Running());
+        case Outcome.Done<Status>(var status) -> {
+          see(id, new Running(status.hasPaused()));
           poll(id, loop.timings().workflow().triggerRunPollMillis);
         }
         case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
@@ -123,7 +131,11 @@ final class RunWatcher {
 
   private void see(String id, RunStatus runStatus) {
     var before = runs.replace(id, runStatus);
-    if (before != null && !(runStatus instanceof Running || runStatus instanceof Pending)) {
+    boolean isNews =
+        runStatus.equals(PAUSED)
+            ? !PAUSED.equals(before)
+            : !(runStatus instanceof Running || runStatus instanceof Pending);
+    if (before != null && isNews) {
       changed.run();
     }
   }

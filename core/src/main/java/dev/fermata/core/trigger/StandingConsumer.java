@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * tuple, so the tuple stays in its channel until the workflow commits, and is consumed exactly
  * once.
  *
- * @param limit how many tuples may be running or waiting for a retry
+ * @param limit how many tuples may be running or waiting for a retry, beside the {@link
+ *     SetAsideRuns}
  * @param deadLetters the channel to which a tuple is moved after its last failed attempt
  * @param keyField the field of the input that is given the tuple's key, if any
  */
@@ -55,6 +56,8 @@ record StandingConsumer(
 
   @Override
   public void plan(Round round) {
+    round.setPausedRunsAside();
+    round.collectEndingsSetAside(() -> hasPlace(round));
     // The definition may have changed since a tuple failed.
     round.state.runs.removeIf(run -> !run.isOpen() && !source.covers(run.key()));
     var due =
@@ -70,6 +73,14 @@ record StandingConsumer(
     } else {
       round.finish(round.pollMillis());
     }
+  }
+
+  private boolean hasPlace(Round round) {
+    return round.state.runs.size() < limit && keyBytes(round) < MAX_KEY_BYTES;
+  }
+
+  private static long keyBytes(Round round) {
+    return round.state.runs.stream().mapToLong(Run::keyBytes).sum();
   }
 
   /** Looks for the tuple under its key. If it has gone, so has the run. */
@@ -100,7 +111,8 @@ record StandingConsumer(
     var runs = round.state.runs;
     var assigned = new HashMap<String, Long>();
     runs.forEach(run -> assigned.merge(run.digest(), 1L, Long::sum));
-    long[] keyBytes = {runs.stream().mapToLong(run -> TriggerState.keyBytes(run.key())).sum()};
+    round.setAside.all().forEach(run -> assigned.merge(run.digest(), 1L, Long::sum));
+    long[] keyBytes = {keyBytes(round)};
     BooleanSupplier hasRoom =
         () -> runs.size() < limit && keyBytes[0] < MAX_KEY_BYTES && round.hasRoom();
     round.scan(

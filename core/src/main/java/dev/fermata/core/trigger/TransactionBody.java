@@ -16,6 +16,10 @@ final class TransactionBody {
     return add("take", channel, new JsonObject().with("match", match.json()));
   }
 
+  TransactionBody takeAny(ChannelId channel, long count) {
+    return add("take", channel, new JsonObject().with("count", count));
+  }
+
   TransactionBody takeExactly(ChannelId channel, Json tuple, long count) {
     return add("take", channel, new JsonObject().with("exactly", tuple).with("count", count));
   }

@@ -43,6 +43,34 @@ final class TriggerState {
       return new Run("", key, digest, series, failuresSoFar, scheduledMillis, atMillis);
     }
 
+    static Run parse(Json json) {
+      var run = JsonObject.of(json);
+      return new Run(
+          run.text("id"),
+          run.text("key"),
+          run.text("digest"),
+          run.has("series") ? run.text("series") : "",
+          (int) run.number("failures", 0, 0, Integer.MAX_VALUE - 1),
+          run.number("scheduled"),
+          run.number("notBefore"));
+    }
+
+    Json json() {
+      return new JsonObject()
+          .with("id", id)
+          .with("key", key)
+          .with("digest", digest)
+          .with("series", series)
+          .with("failures", failures)
+          .with("scheduled", scheduledMillis)
+          .with("notBefore", notBeforeMillis)
+          .json();
+    }
+
+    int keyBytes() {
+      return TriggerState.keyBytes(key);
+    }
+
     /** A time beyond the longest backoff was written by a wrong clock, and is not waited for. */
     boolean isDueAt(long nowMillis) {
       long wait = notBeforeMillis - nowMillis;
@@ -61,6 +89,11 @@ final class TriggerState {
   String revision = "";
 
   final List<Run> runs = new ArrayList<>();
+
+  /** How many {@link SetAsideRuns} there are, and a random text that is new with each change. */
+  long setAside;
+
+  String setAsideVersion = "";
 
   /** The latest time of a schedule that was started or skipped. */
   long handledMillis;
@@ -94,25 +127,20 @@ final class TriggerState {
     state.failed = json.number("failed");
     state.skipped = json.number("skipped");
     state.removed = json.number("removed");
+    if (json.has("setAsideVersion")) {
+      state.setAside = json.number("setAside");
+      state.setAsideVersion = json.text("setAsideVersion");
+    }
     state.lastError = json.optionalText("lastError");
     for (var item : json.items("runs")) {
-      var run = JsonObject.of(item);
-      state.runs.add(
-          new Run(
-              run.text("id"),
-              run.text("key"),
-              run.text("digest"),
-              run.has("series") ? run.text("series") : "",
-              (int) run.number("failures", 0, 0, Integer.MAX_VALUE - 1),
-              run.number("scheduled"),
-              run.number("notBefore")));
+      state.runs.add(Run.parse(item));
     }
     return state;
   }
 
   /** Takes a run off the list. After a failure a consumer's tuple stays on it, for a retry. */
   void end(Run run, RunWatcher.RunStatus how, long nowMillis) {
-    runs.remove(run);
+    boolean hadPlace = runs.remove(run);
     switch (how) {
       case RunWatcher.Committed _ -> committed++;
       case RunWatcher.Failed(var why, var lostItsTuple) -> {
@@ -121,11 +149,13 @@ final class TriggerState {
         if (run.digest().isEmpty()) {
           return;
         }
+        // One that was set aside has waited for a person. A backoff would only block a place.
+        long backoff = hadPlace ? backoffMillis(lostItsTuple ? 0 : run.failures()) : 0;
         // An equal tuple that is there by the retry of a lost one is another, and begins anew.
         runs.add(
             lostItsTuple
-                ? new Run("", run.key(), run.digest(), "", 0, 0, nowMillis + backoffMillis(0))
-                : run.awaitingRetry(run.failures() + 1, nowMillis + backoffMillis(run.failures())));
+                ? new Run("", run.key(), run.digest(), "", 0, 0, nowMillis + backoff)
+                : run.awaitingRetry(run.failures() + 1, nowMillis + backoff));
       }
       default -> {
         // It keeps its series, since the cluster that a backup came from may have started it.
@@ -162,28 +192,17 @@ final class TriggerState {
         .with("failed", failed)
         .with("skipped", skipped)
         .with("removed", removed)
+        .with("setAside", setAside)
         .with("lastError", lastError);
   }
 
   Json tuple() {
-    var items =
-        runs.stream()
-            .map(
-                run ->
-                    new JsonObject()
-                        .with("id", run.id())
-                        .with("key", run.key())
-                        .with("digest", run.digest())
-                        .with("series", run.series())
-                        .with("failures", run.failures())
-                        .with("scheduled", run.scheduledMillis())
-                        .with("notBefore", run.notBeforeMillis())
-                        .json())
-            .toList();
+    var items = runs.stream().map(Run::json).toList();
     var json =
         handledTimes.isEmpty() ? counts() : counts().with("handledTimes", handledTimes.json());
     return json.with("version", version)
         .with("revision", revision)
+        .with("setAsideVersion", setAsideVersion)
         .with("handled", handledMillis)
         .with("runs", new Json.Items(items))
         .json();

@@ -251,7 +251,12 @@ public final class Triggers {
         List.of(Query.newBuilder().setPattern(Patterns.any(channel)).build()),
         1,
         row -> {
-          TriggerState.parse(row.getTuple()).runs.stream().filter(Run::isOpen).forEach(open::add);
+          var state = TriggerState.parse(row.getTuple());
+          state.runs.stream().filter(Run::isOpen).forEach(open::add);
+          if (state.setAside > 0) {
+            // A trigger that is paused does not change these.
+            body.takeAny(SetAsideRuns.channelOf(paused.name()), state.setAside);
+          }
           return false;
         },
         () -> whetherStarted(open, delete, later));

@@ -908,6 +908,7 @@ components:
         next: { type: string, description: A schedule's next time. }
         running: { type: integer }
         workflows: { type: array, items: { type: string }, description: The ids of the first five that run. }
+        setAside: { type: integer, description: "A consumer's workflows that were paused and have not ended. They take no place under its limit." }
         retrying: { type: integer, description: A consumer's tuples that wait for another attempt. }
         committed: { type: integer, format: int64 }
         failed: { type: integer, format: int64 }

@@ -40,6 +40,17 @@ final class Jobs {
     }
   }
 
+  record Rate(int percent) {}
+
+  /** Is paused if it is a big job, for as long as there is no rate. */
+  @Workflow(pauseOnFailure = true)
+  public static void bill(Flow flow, Job job) {
+    if (job.name().startsWith("big")) {
+      var _ = flow.tryRead(Channels.named("rates", Rate.class).at("")).orElseThrow();
+    }
+    flow.put(DONE, new Done(job.name(), 0, 0));
+  }
+
   /** Fails with a text that is cut within an emoji, or that has half of one. */
   @Workflow
   public static void decline(Flow flow, Job job) {

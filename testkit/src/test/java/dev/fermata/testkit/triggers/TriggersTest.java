@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.inspect.Page;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
@@ -437,6 +439,66 @@ class TriggersTest {
 
   private static long number(Json json, String field) {
     return ((Json.Decimal) json.at(List.of(field))).value().longValue();
+  }
+
+  @Test
+  void pausedRunsKeepTheirTuplesButNotTheirPlaces() {
+    define("{'kind': 'consumer', 'type': 'bill', 'channel': 'jobs', 'limit': 2}");
+    put("jobs", "a", "{'name': 'big', 'seconds': 0}", 7);
+    put("jobs", "b", "{'name': 'small', 'seconds': 0}", 3);
+    pass(Duration.ofSeconds(3));
+    assertThat(names()).containsExactly("small", "small", "small");
+
+    cluster.failOver();
+    define("{'kind': 'consumer', 'type': 'bill', 'channel': 'jobs', 'limit': 3}");
+    pass(Duration.ofSeconds(70));
+    assertThat(paused()).hasSize(7);
+    assertThat(shown("setAside")).isEqualTo("7");
+
+    put("rates", "", "{'percent': 3}", 1);
+    for (var id : paused()) {
+      cluster.<Status>done(then -> cluster.lane().clientService().resume(id, then));
+    }
+    pass(Duration.ofSeconds(3));
+    assertThat(names()).hasSize(10);
+    assertThat(List.of(shown("committed"), shown("failed"), shown("setAside")))
+        .containsExactly("10", "0", "0");
+    assertThat(rows("fermata.triggers.aside")).isEmpty();
+  }
+
+  @Test
+  void aCancelOfAPausedRunIsAFailedAttempt() {
+    define("{'kind': 'consumer', 'type': 'bill', 'channel': 'jobs', 'limit': 2, 'attempts': 2}");
+    put("jobs", "a", "{'name': 'big', 'seconds': 0}", 5);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      pass(Duration.ofSeconds(3));
+      assertThat(paused()).hasSize(5);
+      for (var id : paused()) {
+        cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
+      }
+    }
+    pass(Duration.ofSeconds(3));
+
+    assertThat(paused()).isEmpty();
+    assertThat(tuples("jobs")).isEmpty();
+    assertThat(tuples("jobs.dead")).hasSize(5);
+  }
+
+  @Test
+  void aConsumerSetsAsideNoMoreRunsThanItsDeleteCanTake() {
+    define("{'kind': 'consumer', 'type': 'bill', 'channel': 'jobs', 'limit': 256}");
+    put("jobs", "k".repeat(100), "{'name': 'big', 'seconds': 0}", 11_000);
+    pass(Duration.ofSeconds(10));
+    assertThat(List.of(shown("setAside"), shown("running"))).containsExactly("10000", "256");
+
+    cluster.<Json>done(then -> cluster.lane().triggers().delete("t", then));
+    assertThat(rows("fermata.triggers.aside")).isEmpty();
+  }
+
+  private List<String> paused() {
+    var browse = Browse.newBuilder().setPaused(true).setLimit(100).build();
+    Page page = cluster.done(then -> cluster.lane().inspector().list(browse, then));
+    return page.workflows().stream().map(Status::getWorkflow).toList();
   }
 
   private List<String> names() {

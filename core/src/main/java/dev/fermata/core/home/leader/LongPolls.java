@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class LongPolls implements LeaderTask {
   private final class Listener {
     final Consumer<HomeResponse> reply;
+    final boolean untilPaused;
     final Loop.Timer timer;
     final long arrivedAt = homeLog.now();
 
     Listener(Await await, Consumer<HomeResponse> reply) {
       this.reply = reply;
-      this.timer = loop.after(await.getWaitMillis(), () -> timeOut(await.getWorkflow(), this));
+      this.untilPaused = await.getUntilPaused();
+      this.timer = loop.after(await.getWaitMillis(), () -> answerNow(await.getWorkflow(), this));
     }
   }
 
@@ -56,6 +58,14 @@ final class LongPolls implements LeaderTask {
 
   @Override
   public void onChange(WorkflowState workflow) {
+    if (workflow.isPaused()) {
+      for (var listener : List.copyOf(listeners.getOrDefault(workflow.id(), List.of()))) {
+        if (listener.untilPaused) {
+          listener.timer.cancel();
+          answerNow(workflow.id(), listener);
+        }
+      }
+    }
     var waiting = workflow.hasEnded() ? listeners.remove(workflow.id()) : null;
     if (waiting != null) {
       var status = Home.statusOf(workflow);
@@ -86,7 +96,10 @@ final class LongPolls implements LeaderTask {
   }
 
   private static boolean mustWait(Await await, @Nullable WorkflowState workflow) {
-    return await.getWaitMillis() > 0 && workflow != null && !workflow.hasEnded();
+    return await.getWaitMillis() > 0
+        && workflow != null
+        && !workflow.hasEnded()
+        && !(await.getUntilPaused() && workflow.isPaused());
   }
 
   private void listen(Await await, Consumer<HomeResponse> reply) {
@@ -95,7 +108,7 @@ final class LongPolls implements LeaderTask {
         .add(new Listener(await, reply));
   }
 
-  private void timeOut(String id, Listener listener) {
+  private void answerNow(String id, Listener listener) {
     listeners.computeIfPresent(
         id, (_, waiting) -> waiting.remove(listener) && waiting.isEmpty() ? null : waiting);
     homeLog.confirm(() -> listener.reply.accept(statusOf(workflows.find(id))));
