@@ -47,6 +47,16 @@ public final class SoloLogs implements Logs {
   }
 
   @Override
+  public void createLate(int group, long bootstrapVersion, long boot, Runnable durable) {
+    loop.soon(durable);
+  }
+
+  @Override
+  public long boot(long start) {
+    return start;
+  }
+
+  @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
       List<String> initialMembers,

@@ -1,4 +1,5 @@
 package dev.fermata.replication;
+import dev.fermata.replication.schema.Mark;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
 public final class Replicas implements Logs {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
+  /** The mark that names the machine's boot. No group has so high a number. */
+  private static final int BOOT_MARK = 4095;
+
   private final Host host;
   private final Map<Integer, LogHandle<?, ?>> groups = new LinkedHashMap<>();
 
@@ -73,6 +77,36 @@ public final class Replicas implements Logs {
           host.disk.mark(group, head.getMark());
           durable.run();
         });
+  }
+
+  @Override
+  public void createLate(int group, long bootstrapVersion, long boot, Runnable durable) {
+    invariant(!groups.containsKey(group), "group %s is open already", group);
+    LogHead found = Checksummed.open(host.disk.log().get(Keys.head(group)), LogHead.parser());
+    if (retired.containsKey(group)
+        || (found != null && !Recovery.isOfAnotherBootstrap(found, bootstrapVersion))) {
+      host.loop.soon(durable);
+      return;
+    }
+    // A replica of another bootstrap has never run, so the blank one may take over its mark.
+    Mark mark = found == null ? Mark.newBuilder().setStart(boot).build() : found.getMark();
+    // Each acknowledgement follows a mark. So without one, this boot has given none.
+    Mark booted = host.disk.mark(BOOT_MARK);
+    if (host.disk.mark(group) == null && booted != null && booted.getStart() == boot) {
+      host.disk.mark(group, mark);
+    }
+    LogHead head = Recovery.blankHead(host, bootstrapVersion).toBuilder().setMark(mark).build();
+    host.disk.syncLog(List.of(new Change.Put(Keys.head(group), Checksummed.seal(head))), durable);
+  }
+
+  @Override
+  public long boot(long start) {
+    Mark booted = host.disk.mark(BOOT_MARK);
+    if (booted != null) {
+      return booted.getStart();
+    }
+    host.disk.mark(BOOT_MARK, Mark.newBuilder().setStart(start).build());
+    return start;
   }
 
   @Override

@@ -23,6 +23,16 @@ record EventRecorder(Loop loop, Logs real, BiConsumer<String, Long> notes) imple
   }
 
   @Override
+  public void createLate(int group, long bootstrapVersion, long boot, Runnable durable) {
+    real.createLate(group, bootstrapVersion, boot, durable);
+  }
+
+  @Override
+  public long boot(long start) {
+    return real.boot(start);
+  }
+
+  @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
       List<String> initialMembers,

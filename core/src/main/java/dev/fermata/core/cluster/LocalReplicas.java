@@ -72,6 +72,9 @@ public final class LocalReplicas {
   /** Those of them that were on this disk when an operator declared it trusted. */
   private final Set<Integer> trustedWhenOpened = new TreeSet<>();
 
+  /** The groups that began without this node, and whose replicas this process has seen to. */
+  private final Set<Integer> createdLate = new TreeSet<>();
+
   private boolean hasSeenAView;
   private @Nullable Control control;
 
@@ -122,6 +125,9 @@ public final class LocalReplicas {
           createIfChosen(group, info);
         } else if (creationsUnderWay.containsKey(group)) {
           notYetRunning.add(group);
+        } else if (isAbsentee(info) && createdLate.add(group)) {
+          notYetRunning.add(group);
+          createLate(group, info);
         } else {
           open(group, info, bootstrap && Views.hasInitialMembers(info));
         }
@@ -145,13 +151,35 @@ public final class LocalReplicas {
         Created.newBuilder().setGroup(group).setBootstrapVersion(version).setNode(self.getNode());
     var report = ControlRequest.newBuilder().setCreated(created);
     creationsUnderWay.merge(group, 1, Integer::sum);
-    logs.create(group, version, () -> onCreated(group, report));
+    logs.create(
+        group,
+        version,
+        () -> {
+          ControlRequests.control(router, report, _ -> {});
+          onCreated(group);
+        });
+  }
+
+  /**
+   * Whether the group began without this node, which still has the boot or the disk that it was
+   * chosen with. Any other empty disk may have lost the replica.
+   */
+  private boolean isAbsentee(GroupInfo info) {
+    var chosen = info.getAbsenteesMap().get(nodeState.self().getNode());
+    return chosen != null
+        && (chosen.getDisk() == nodeState.disk()
+            || chosen.getBoot() == logs.boot(nodeState.self().getStart()));
+  }
+
+  private void createLate(int group, GroupInfo info) {
+    long boot = info.getAbsenteesOrThrow(nodeState.self().getNode()).getBoot();
+    creationsUnderWay.merge(group, 1, Integer::sum);
+    logs.createLate(group, info.getBootstrapVersion(), boot, () -> onCreated(group));
   }
 
   /** If this node was thought lost, the group may have begun without waiting for the report. */
-  private void onCreated(int group, ControlRequest.Builder report) {
+  private void onCreated(int group) {
     creationsUnderWay.computeIfPresent(group, (_, count) -> count > 1 ? count - 1 : null);
-    ControlRequests.control(router, report, _ -> {});
     if (!Views.isBeingCreated(nodeState.view().getGroups(group))) {
       follow(nodeState.view());
     }

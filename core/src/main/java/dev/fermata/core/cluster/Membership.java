@@ -1,4 +1,6 @@
 package dev.fermata.core.cluster;
+import dev.fermata.core.schema.Machine;
+import dev.fermata.core.port.Logs;
 
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.Formats;
@@ -30,6 +32,7 @@ public final class Membership {
   private static final int TICKS_BETWEEN_DUPLICATE_WARNINGS = 40;
 
   private final NodeState nodeState;
+  private final Machine machine;
   private final Router router;
   private final Loop loop;
   private final ControlTimings timings;
@@ -51,7 +54,9 @@ public final class Membership {
   private boolean refused;
   private long silentTicks;
 
-  public Membership(NodeState nodeState, Router router, Loop loop) {
+  public Membership(NodeState nodeState, Router router, Loop loop, Logs logs) {
+    long boot = logs.boot(nodeState.self().getStart());
+    this.machine = Machine.newBuilder().setBoot(boot).setDisk(nodeState.disk()).build();
     this.nodeState = nodeState;
     this.router = router;
     this.loop = loop;
@@ -163,7 +168,7 @@ public final class Membership {
                     Views.node(newest, node).filter(it -> !it.getZone().equals(zone)).isPresent());
     nodeState.routing().monitor().measured(measurements);
     var self = nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming());
-    self.addAllGroupsWithoutRoom(nodeState.groupsWithoutRoom(loop.millis()));
+    self.setMachine(machine).addAllGroupsWithoutRoom(nodeState.groupsWithoutRoom(loop.millis()));
     var heartbeat =
         Heartbeat.newBuilder()
             .setNode(self)

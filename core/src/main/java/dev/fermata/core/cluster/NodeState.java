@@ -169,6 +169,12 @@ public final class NodeState {
     return saved.getWasMember() || Views.node(view(), self.getNode()).isPresent();
   }
 
+  /** The start id of the first process that saved a view in this data folder, or will. */
+  long disk() {
+    long first = saved.getDisk();
+    return first == 0 ? self.getStart() : first;
+  }
+
   public Settings settings() {
     return settings;
   }
@@ -201,6 +207,7 @@ public final class NodeState {
             .setView(newer)
             .addAllLeft(left)
             .setWasMember(wasMember())
+            .setDisk(disk())
             .build();
     records.write(RECORD, record.toByteArray());
     return record;

@@ -77,8 +77,8 @@ final class Resharding {
   }
 
   /**
-   * Lets a majority begin a group if its other members are lost. Those stay voters, and one that
-   * returns without a replica is admitted like any empty disk.
+   * Lets a majority begin a group if its other members are lost. Those stay voters, and each
+   * creates its replica when it returns: see {@code GroupInfo.absentees}.
    */
   private static void stopWaitingForLostMembers(
       ViewBuilder draft, int group, Map<String, Long> present) {

@@ -117,6 +117,7 @@ final class ViewBuilder {
           .setZone(reported.getZone())
           .setLanes(reported.getLanes())
           .setWarming(reported.getWarming())
+          .setMachine(reported.getMachine())
           .clearGroupsWithoutRoom()
           .addAllGroupsWithoutRoom(reported.getGroupsWithoutRoomList())
           .setStorage(reported.getStorage())
@@ -265,7 +266,9 @@ final class ViewBuilder {
   }
 
   private GroupInfo newGroup(Map<String, Long> initialMembers) {
-    return GroupInfo.newBuilder()
+    var group = GroupInfo.newBuilder();
+    initialMembers.keySet().forEach(id -> group.putAbsentees(id, node(id).getMachine()));
+    return group
         .addAllInitialMembers(initialMembers.keySet())
         .addAllReplicas(initialMembers.keySet())
         .addAllWanted(initialMembers.keySet())
@@ -280,6 +283,7 @@ final class ViewBuilder {
     var group = reportedGroup(created.getGroup());
     if (Views.isBeingCreated(group)
         && group.getBootstrapVersion() == created.getBootstrapVersion()) {
+      next.setGroups(created.getGroup(), group.toBuilder().removeAbsentees(created.getNode()));
       stopWaitingFor(created.getGroup(), created.getNode());
     }
   }
@@ -345,9 +349,13 @@ final class ViewBuilder {
       return;
     }
     if (group.getMoving()) {
+      var arrived = group.toBuilder();
+      group.getAbsenteesMap().keySet().stream()
+          .filter(node -> !group.getWantedList().contains(node))
+          .forEach(arrived::removeAbsentees);
       next.setGroups(
           moved.getGroup(),
-          group.toBuilder()
+          arrived
               .clearReplicas()
               .addAllReplicas(group.getWantedList())
               .setMoving(false)

@@ -152,7 +152,7 @@ public final class Lane implements Network.Receiver {
             supervisor,
             scheduler,
             nodeState.settings().shard().monitor());
-    this.membership = index == 0 ? new Membership(nodeState, router, loop) : null;
+    this.membership = index == 0 ? new Membership(nodeState, router, loop, logs) : null;
 
     router.deliverOthersTo(packet -> dispatch(nodeState.self().getNode(), packet));
     router.pinger().attach(logs);

@@ -26,6 +26,17 @@ public interface Logs {
   void create(int group, long bootstrapVersion, Runnable durable);
 
   /**
+   * Writes the blank replica that this node would have created in an earlier {@link #boot}, or in
+   * this one, had it not missed the beginning of the group. It keeps a replica that exists. The
+   * blank one is judged like any other: it is proven only in the same boot, and is lost if this
+   * machine has since acknowledged anything for the group.
+   */
+  void createLate(int group, long bootstrapVersion, long boot, Runnable durable);
+
+  /** The start id of this node's first process since its machine booted, which may be this one. */
+  long boot(long start);
+
+  /**
    * Starts this node's replica of a group from whatever its disk holds: current, old or nothing.
    *
    * @param initialMembers the group's initial voters, the same list for the whole of its life

@@ -53,9 +53,10 @@ final class NewShardLeader implements Server {
   }
 
   /**
-   * Proposes a step of the copy. The first step waits until every voter is proven. A voter that
-   * missed the group's bootstrap counts as a lost disk, so the shard could not survive another
-   * loss. It does not wait for a lost node that nothing replaces, which may never return.
+   * Proposes a step of the copy. The first step waits until every voter is proven. A voter whose
+   * disk is in doubt counts as lost, so the shard could not survive another loss. It does not wait
+   * for a lost node that nothing replaces, which may never return. If that does return, its replica
+   * counts as far as its others do.
    */
   private void serve(CopyStep step, int pollsLeft, Consumer<CopyProgress> reply) {
     if (closed) {

@@ -53,6 +53,16 @@ record MeteredLogs(Logs real, MemoryLoop loop, World world, Bounds bounds) imple
   }
 
   @Override
+  public void createLate(int group, long bootstrapVersion, long boot, Runnable durable) {
+    real.createLate(group, bootstrapVersion, boot, durable);
+  }
+
+  @Override
+  public long boot(long start) {
+    return real.boot(start);
+  }
+
+  @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
       List<String> founders,
