@@ -49,6 +49,8 @@ that was busy with other work; the pages say which.
 | [The scenarios while this design was built](earlier-scenario-runs-mixed.md) | Crowds, stalls, retries and large shards, mostly on 12 cores, each at its own commit |
 | [Slow and dead nodes on six machines](earlier-slow-node-runs.md) | Delay, loss, slow disks, deaths and zones, over a real network |
 | [Resharding](resharding.md) | Splitting a shard while it serves |
+| [Missed splits](missed-splits.md) | Why a node that slept through a resharding is no lost disk |
+| [One replica](one-replica.md) | What a witness of each commit would cost, and why there is none |
 | [Where programs run](where-programs-run.md) | On the home's leader, or elsewhere |
 | [Runaway programs](runaway-programs.md) | Stopping a user's code: a pool, hand-off, or the JVM's tool interface |
 | [Libraries and logging](libraries.md) | Vetting what is reachable, traps for the rest, and lines that a replay does not repeat |

@@ -271,3 +271,12 @@ See [answers-on-disk.md](answers-on-disk.md).
 | `KnownAnswerBugsTest` | `AnswersWithoutMemoryTest`, with no marks | The same services and assertions. The first case now frees the memory once the answer has come, or it could never pass. In the second the service waits 2 s for a loss and not 60; the loss came at once. |
 | `OddServicesTest.ofLargeHeadersOnlyTheSmallOnesAreKept` | `largeHeadersAreKept` | It demanded that a header vanish. |
 | `TlsEndingsTest.isWhole`, an empty 202 with no length | An empty 204, and a 201 in `aBodyWithNoLengthMayBeCut` | Stricter: such a 201 or 202 may have been cut off after its headers. |
+
+## Limits become assumptions
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `KnownLimitsTest`, and two cases of `RestoreFaultsTest`, marked `@KnownBug` | `AssumptionsTest`, and the same two, marked `@Assumption` | Only the marks changed. Each must still fail, with the same message. |
+| `KnownClusterBugsTest.aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed` | The same name in `AssumptionsTest` | The same faults and times. It reads once after a minute, where the old one read during that minute. |
+| `DrainCommandTest`, the two cases of a node from before format 7 | None | Such a node can no longer be in a cluster, and the command's message for it is gone. |
+| `ContainersIT.theChartsPodsFormASecuredClusterAndSurviveAFullStop` | The same | It also demands `--zone`, and fills it in as Kubernetes would: empty for one pod. |

@@ -27,7 +27,7 @@ A replica that is told to leave while its disk names no other voter sets its sta
 
 What is left cannot be told from a sound reboot by anything that the node can read or ask, as long as a commit involves no other node ([the two histories, and what a witness could do](../limits/README.md#an-old-disk-of-an-only-replica-5)): an old disk of a group that is still on that node alone, with no change of the view to show for it, and an old disk that knows no node that has heard of the move,
 such as one from a cluster of one with no seeds. In the second case its commits are set aside when it learns of the move.
-`KnownLimitsTest.anOldDiskOfTheOnlyReplicaLosesNothing` shows the first, and is expected to fail.
+`AssumptionsTest.anOldDiskOfTheOnlyReplicaLosesNothing` shows the first, and is expected to fail.
 
 Until format 8 is on, the view has no index to compare with, and two more cases remain. In both, a shard has moved away and back:
 

@@ -1,5 +1,7 @@
 # `drain` failed with a puzzling error during an upgrade
 
+**Gone with the old formats:** a cluster no longer has nodes of two releases.
+
 ## How it showed
 
 A tester of the operator's tools ran the new command against a node of ed741bd2, and got "This path takes only PUT, DELETE". The drain went on.

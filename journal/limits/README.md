@@ -2,7 +2,7 @@
 
 Section T of [the list of promises](../promises.md) has 17 limits that the documents stated. Stating a limit excuses nothing. So each is fixed, or is an operator's explicit choice, or
 is shown to have no fix, by two histories that the nodes cannot tell apart and that demand different actions. One that remains and breaks a promise is among
-the README's [known issues](../../README.md#known-issues), with a test that is expected to fail.
+the [assumptions](../../docs/promises.md#what-all-of-them-assume), with a test marked `@Assumption`. The numbers below are those that they had as known issues.
 
 A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found no fault.
 
@@ -28,7 +28,7 @@ A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found
 
 ## An old disk of an only replica (5)
 
-**No fix is possible in a cluster of one node. In a larger one a fix is possible, and has not been tried.** So 5 stays among the bugs. Nobody else has read this argument.
+**No fix is possible in a cluster of one node. In a larger one [a witness would cost as much as replicas](../one-replica.md).** So 5 is an assumption too. Nobody else has read this argument.
 
 A shard has its only replica on A, and neither moves nor splits.
 

@@ -23,4 +23,4 @@ In the first column the loss is a minority's, so promise 1 demands that the grou
 
 An operator can rule it out: never start a machine again under the id of a node that has left, and never run two machines with one id.
 
-`KnownLimitsTest.anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs` plays the first row, and is expected to fail.
+`AssumptionsTest.anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs` plays the first row, and is expected to fail.

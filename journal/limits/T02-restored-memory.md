@@ -11,4 +11,4 @@ is to wait for it in the first, where A never returns. So any pause of one node,
 Only something outside the machine can know of the snapshot. Some hypervisors offer a generation id, but not all do, and nothing else here depends on one.
 Reboot a machine that was restored with its memory before it is connected again. It then counts as an old disk, which is safe.
 
-`KnownLimitsTest.aMachineThatIsRestoredWithItsMemoryCatchesUpBeforeItVotes` is expected to fail.
+`AssumptionsTest.aMachineThatIsRestoredWithItsMemoryCatchesUpBeforeItVotes` is expected to fail.

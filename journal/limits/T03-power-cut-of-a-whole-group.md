@@ -20,4 +20,4 @@ If B's disk was empty as well, two of three disks are lost, which no promise cov
 
 `MinoritiesTest` shows both cures. `RulesTest` loses a write as soon as a disk is believed without proof (`DISTRUST_DISKS`).
 
-`KnownLimitsTest.twoOfThreeServeAfterAPowerCutOfAll` is expected to fail.
+`AssumptionsTest.twoOfThreeServeAfterAPowerCutOfAll` is expected to fail.

@@ -18,4 +18,4 @@ The same two histories stop a group of five in which only two voters are proven 
 
 **The cure** is that of [T3](T03-power-cut-of-a-whole-group.md): bring C back, or start a blank node under its id. `MinoritiesTest` shows that all data is then readable.
 
-`KnownLimitsTest.twoOfThreeServeThoughOneRebootsJustAfterTheThirdHasDied` is expected to fail.
+`AssumptionsTest.twoOfThreeServeThoughOneRebootsJustAfterTheThirdHasDied` is expected to fail.

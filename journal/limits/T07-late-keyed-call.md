@@ -13,4 +13,4 @@ It has the same key and bytes, and its answer is not used.
 An answer whose sender dies before it is recorded is the same case: to the home it looks like a call that was never sent.
 A program that prefers a lost call to a repeated one makes a once call.
 
-`KnownLimitsTest.noKeyedCallArrivesAfterItsAnswerWasRecorded` is expected to fail.
+`AssumptionsTest.noKeyedCallArrivesAfterItsAnswerWasRecorded` is expected to fail.

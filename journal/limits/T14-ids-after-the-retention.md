@@ -12,4 +12,4 @@ A client chooses its own ids, and the operator chooses how long their outcomes a
 The request and the home's state are the same. Only a record of every id that was ever used tells them apart, and that is what a retention gives up.
 A deadline in the request would rest on the client's clock. An operator who wants the promise for good sets a retention of many years and no limit in bytes, and pays for it in disk.
 
-`KnownLimitsTest.aClientsRepeatCommitsNothingHoweverLateItComes` is expected to fail.
+`AssumptionsTest.aClientsRepeatCommitsNothingHoweverLateItComes` is expected to fail.

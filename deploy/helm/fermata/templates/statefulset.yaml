@@ -59,6 +59,10 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            # Kubernetes copies this label from the machine, since 1.35. It is empty without one.
+            - name: POD_ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
             {{- with .Values.extraEnv }}
             {{- toYaml . | nindent 12 }}
             {{- end }}
@@ -66,6 +70,7 @@ spec:
             - node
             - --id=$(POD_NAME)
             - --host=$(POD_NAME).{{ .Release.Namespace }}.svc
+            - --zone=$(POD_ZONE)
             - --bind=0.0.0.0
             - --seeds={{ include "fermata.peers" (dict "release" .Release "count" (min 3 .Values.nodes)) }}
             - --data=/var/lib/fermata/data

@@ -97,7 +97,9 @@ class ContainersIT {
           words
               .collect(Collectors.joining(" "))
               .replace("$(POD_NAME)", "fermata-" + n)
+              .replace("$(POD_ZONE)", n == 0 ? "" : "zone-" + n)
               .replaceAll("fermata-(\\d)\\.shop\\.svc", subnet + "$1");
+      assertThat(command).contains("--zone=");
       nodes.add(List.of(localise(command, n).split(" ")));
     }
     var token = scratch.resolve("token");

@@ -64,7 +64,9 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--port", description = "With --dir: the first of two a node; 0 finds free ones.")
   private int port = 7100;
 
-  @Option(names = "--replicas", description = "1, 3 or 5. Default: as it was.")
+  @Option(
+      names = "--replicas",
+      description = "1, 3 or 5. Default: as it was, but at least 3 on several nodes.")
   private @Nullable Integer replicas;
 
   @Option(
@@ -94,7 +96,9 @@ public final class RestoreCommand implements Callable<Integer> {
           "This backup has %d shards, and their number can only be raised."
               .formatted(restore.manifest().getShards()));
     }
-    int copies = replicas == null ? restore.manifest().getReplicas() : replicas;
+    // Only an operator may choose a single copy for a cluster that could keep more.
+    int least = dir == null && peers.size() == 1 ? 1 : 3;
+    int copies = replicas == null ? Math.max(least, restore.manifest().getReplicas()) : replicas;
     if (dir == null) {
       try (var client = cluster.connect()) {
         run(restore, client, peers, copies);

@@ -21,7 +21,6 @@ import picocli.CommandLine.Parameters;
     footer = {"%nExample:", "  fermata drain n4"})
 public final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final int UNKNOWN_METHOD = 405;
   private static final int GONE = 410;
 
   record Result(String node, boolean draining, int replicas) {}
@@ -66,11 +65,6 @@ public final class DrainCommand implements Callable<Integer> {
     } catch (RefusedException e) {
       if (e.status() == GONE) {
         return 0; // A node leaves the cluster only once it has no replicas.
-      }
-      if (e.status() == UNKNOWN_METHOD) {
-        throw new IllegalStateException(
-            "The drain goes on, but a node is too old to say how far it is. Run this again until it says 0 replicas, or give --cluster only upgraded nodes.",
-            e);
       }
       throw e;
     }

@@ -28,7 +28,7 @@ public final class UpCommand implements Runnable {
   @Option(names = "--shards", description = "How many to begin with. 'reshard' adds more.")
   private int shards = 8;
 
-  @Option(names = "--replicas", description = "1, 3 or 5. Default: 3, if there are 3 nodes.")
+  @Option(names = "--replicas", description = "1, 3 or 5. Default: 3, or 1 on a single node.")
   private @Nullable Integer replicas;
 
   @Option(names = "--port", description = "The first of two ports a node; 0 finds free ones.")
@@ -76,7 +76,7 @@ public final class UpCommand implements Runnable {
   @Override
   public void run() {
     int count = nodes != null ? nodes : hosts.size() > 1 ? hosts.size() : 3;
-    int copies = replicas != null ? replicas : count < 3 ? 1 : 3;
+    int copies = replicas != null ? replicas : count == 1 ? 1 : 3;
     var plan =
         new Plan(
             folder.dir,

@@ -2,12 +2,10 @@ package dev.fermata.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.fermata.verification.known.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,20 +43,6 @@ class DrainCommandTest {
   void itFailsIfTheDrainIsCancelled() {
     assertThatThrownBy(() -> drain(replicas(2), new Answer(409, "{\"detail\": \"not draining\"}")))
         .hasMessageContaining("not draining");
-  }
-
-  @Test
-  void itSaysThatTheDrainGoesOnIfTheNodeIsTooOldToTell() {
-    assertThatThrownBy(() -> drain(replicas(2), new Answer(405, "{}")))
-        .hasMessageContaining("The drain goes on");
-  }
-
-  /** A node from before format 7 counts the replicas only when it is asked to drain. */
-  @Test
-  @KnownBug(number = 3, failsWith = "too old to say")
-  void itAlsoWaitsAtANodeThatHasNotBeenUpgraded() {
-    assertThatCode(() -> drain(replicas(2), new Answer(405, "{}"), replicas(0)))
-        .doesNotThrowAnyException();
   }
 
   private static Answer replicas(int count) {

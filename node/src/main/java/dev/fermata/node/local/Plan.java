@@ -83,7 +83,9 @@ public record Plan(
     require(nodes >= 1 && shards >= 1, "A cluster needs at least one node and one shard.");
     require(List.of(1, 3, 5).contains(replicas), "A shard has 1, 3 or 5 replicas.");
     require(
-        replicas <= nodes, replicas + " replicas need as many nodes, but there are " + nodes + ".");
+        replicas <= nodes,
+        "%d replicas need as many nodes, but there are %d. Add nodes, or ask for fewer replicas."
+            .formatted(replicas, nodes));
     require(port >= 0 && port + 2L * nodes <= 65_536, "Each node needs two ports below 65536.");
     require(!hosts.isEmpty(), "A cluster needs at least one host.");
   }

@@ -8,13 +8,21 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.junit.jupiter.api.function.Executable;
 
-/** Runs a test that is marked as a {@link KnownBug}, and judges how it ended. */
+/**
+ * Runs a test that is marked as a {@link KnownBug} or an {@link Assumption}, and judges how it
+ * ended.
+ */
 final class ExpectedFailure implements InvocationInterceptor {
   @Override
   public void interceptTestMethod(
       Invocation<Void> test, ReflectiveInvocationContext<Method> method, ExtensionContext context)
       throws Throwable {
-    judge(method.getExecutable().getAnnotation(KnownBug.class), test::proceed);
+    var assumption = method.getExecutable().getAnnotation(Assumption.class);
+    if (assumption == null) {
+      judge(method.getExecutable().getAnnotation(KnownBug.class), test::proceed);
+    } else {
+      judge(assumption, test::proceed);
+    }
   }
 
   @Override
@@ -25,14 +33,7 @@ final class ExpectedFailure implements InvocationInterceptor {
   }
 
   static void judge(KnownBug bug, Executable test) throws Throwable {
-    try {
-      test.execute();
-    } catch (AssertionError failure) {
-      var message = String.valueOf(failure.getMessage()).strip().replaceAll("\\s+", " ");
-      if (!Pattern.compile(bug.failsWith()).matcher(message).find()) {
-        throw failure;
-      }
-      System.out.printf("Known bug %d showed, as expected: %.400s%n", bug.number(), message);
+    if (failsAsExpected("Known bug " + bug.number(), bug.failsWith(), test)) {
       return;
     }
     Assumptions.assumeTrue(
@@ -40,5 +41,29 @@ final class ExpectedFailure implements InvocationInterceptor {
     throw new AssertionError(
         "Known bug %d no longer shows. If it is fixed, remove @KnownBug and the README's entry."
             .formatted(bug.number()));
+  }
+
+  static void judge(Assumption assumption, Executable test) throws Throwable {
+    var need = "The need for '%s'".formatted(assumption.that());
+    if (!failsAsExpected(need, assumption.failsWith(), test)) {
+      throw new AssertionError(
+          need + " no longer shows. If it is gone, remove @Assumption and its entry in the docs.");
+    }
+  }
+
+  /** Returns false if the test passes, and rethrows any other failure than the expected one. */
+  private static boolean failsAsExpected(String what, String failsWith, Executable test)
+      throws Throwable {
+    try {
+      test.execute();
+      return false;
+    } catch (AssertionError failure) {
+      var message = String.valueOf(failure.getMessage()).strip().replaceAll("\\s+", " ");
+      if (!Pattern.compile(failsWith).matcher(message).find()) {
+        throw failure;
+      }
+      System.out.printf("%s showed, as expected: %.400s%n", what, message);
+      return true;
+    }
   }
 }

@@ -1,2 +1,2 @@
-/** Marks the tests of open bugs as expected to fail. Start at {@link KnownBug}. */
+/** Marks tests as expected to fail: see {@link KnownBug} and {@link Assumption}. */
 package dev.fermata.verification.known;

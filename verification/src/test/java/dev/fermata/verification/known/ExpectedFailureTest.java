@@ -32,6 +32,20 @@ class ExpectedFailureTest {
     assertThatThrownBy(() -> judge("sometimes", () -> {})).isInstanceOf(TestAbortedException.class);
   }
 
+  @Test
+  @Assumption(that = "Nothing", failsWith = "its own reason")
+  void theFailureThatAnAssumptionRulesOutPasses() {
+    fail("for its own reason");
+  }
+
+  @Test
+  void anAssumptionThatIsNotNeededAsksToBeRemoved() throws NoSuchMethodException {
+    var marked = getClass().getDeclaredMethod("theFailureThatAnAssumptionRulesOutPasses");
+    assertThatThrownBy(
+            () -> ExpectedFailure.judge(marked.getAnnotation(Assumption.class), () -> {}))
+        .hasMessageContaining("remove @Assumption");
+  }
+
   @KnownBug(number = 0, failsWith = "its own reason", always = false)
   void sometimes() {}
 

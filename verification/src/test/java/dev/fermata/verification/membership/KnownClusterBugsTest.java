@@ -38,20 +38,6 @@ class KnownClusterBugsTest {
       List.of(Query.newBuilder().setPattern(Patterns.any(Limits.channel("notes", "k"))).build());
 
   @Test
-  @KnownBug(number = 61, failsWith = UNREADABLE)
-  void aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed() {
-    var fleet = Fleet.founded(1, 3, 1, 3);
-    put(fleet, "saved");
-    fleet.kill("n3");
-    fleet.scheduler.runFor(35_000);
-    put(fleet, "between");
-
-    fleet.kill("n2");
-    fleet.start("n3");
-    assertReadable(fleet, "n1");
-  }
-
-  @Test
   @KnownBug(number = 62, failsWith = UNREADABLE)
   void aShardThatHasMovedCanBeReadBeforeTheControlGroupHasFollowed() {
     var fleet = Fleet.founded(1, 3, 1, 3);

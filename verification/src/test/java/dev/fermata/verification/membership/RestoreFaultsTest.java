@@ -22,7 +22,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.verification.known.KnownBug;
+import dev.fermata.verification.known.Assumption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -175,7 +175,9 @@ class RestoreFaultsTest {
 
   /** The same seed gives both copies the same random numbers. */
   @Test
-  @KnownBug(number = 27, failsWith = "a position of the other copy")
+  @Assumption(
+      that = "Two restores draw different offsets",
+      failsWith = "a position of the other copy")
   void twoCopiesThatDrawTheSameOffsetRefuseEachOthersPositions() {
     var backup = backUp();
     restore(backup);
@@ -190,7 +192,7 @@ class RestoreFaultsTest {
   }
 
   @Test
-  @KnownBug(number = 81, failsWith = "it has ended in the copy")
+  @Assumption(that = "A report may run again", failsWith = "it has ended in the copy")
   void aReadOnlyWorkflowThatIsOrderedBelowABackupHasEndedInIt() {
     var jar = Program.pack(List.of(Tally.class));
     this.<Admin.Deployed>expect(then -> admin().deploy(jar, Map.of(), then));

@@ -18,7 +18,7 @@ import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
-import dev.fermata.verification.known.KnownBug;
+import dev.fermata.verification.known.Assumption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,10 +29,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Histories that break a promise, and that the nodes cannot tell from one in which they must act as
- * they do. journal/limits names that other history for each.
+ * Histories that break an assumption of the promises, and that the nodes cannot tell from one in
+ * which they must act as they do. journal/limits names that other history for each.
  */
-class KnownLimitsTest {
+class AssumptionsTest {
   private record Copy(MemoryDisk.Image disk, MemoryRecords records) {}
 
   private static final String STALE = "a read shows the acknowledged put, or is not answered";
@@ -45,7 +45,7 @@ class KnownLimitsTest {
 
   /** Of today's replicas n1, n4 and n5, only n1 has an old disk. */
   @Test
-  @KnownBug(number = 77, failsWith = STALE)
+  @Assumption(that = "Only a minority of disks is lost", failsWith = STALE)
   void anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs() {
     var oldN1 = copyOf("n1");
     var oldN2 = copyOf("n2");
@@ -68,7 +68,7 @@ class KnownLimitsTest {
 
   /** Only the lost disk knew of the put, so the copy looks like a sound disk after a reboot. */
   @Test
-  @KnownBug(number = 5, failsWith = STALE)
+  @Assumption(that = "An only replica keeps its disk", failsWith = STALE)
   void anOldDiskOfTheOnlyReplicaLosesNothing() {
     fleet = Fleet.founded(1, 3, 1, 1);
     var node = fleet.view().getGroups(1).getReplicas(0);
@@ -81,7 +81,7 @@ class KnownLimitsTest {
   }
 
   @Test
-  @KnownBug(number = 78, failsWith = STALE)
+  @Assumption(that = "No machine is restored with its memory", failsWith = STALE)
   void aMachineThatIsRestoredWithItsMemoryCatchesUpBeforeItVotes() {
     fleet.kill("n2");
     var old = copyOf("n2");
@@ -108,7 +108,9 @@ class KnownLimitsTest {
 
   /** The network holds the first send for a minute, and its sender dies meanwhile. */
   @Test
-  @KnownBug(number = 79, failsWith = "requests after the workflow's end")
+  @Assumption(
+      that = "A service tolerates a late repeat",
+      failsWith = "requests after the workflow's end")
   void noKeyedCallArrivesAfterItsAnswerWasRecorded() {
     var senders = new ArrayList<Object>();
     var arrivals = new ArrayList<Long>();
@@ -140,7 +142,7 @@ class KnownLimitsTest {
   }
 
   @Test
-  @KnownBug(number = 80, failsWith = "copies of the tuple")
+  @Assumption(that = "A client stops repeating", failsWith = "copies of the tuple")
   void aClientsRepeatCommitsNothingHoweverLateItComes() {
     var brief = new HomePolicy(Duration.ofSeconds(1), Duration.ofSeconds(2), false);
     fleet = new Fleet(1, 3, new Shard.Settings(brief));
@@ -155,7 +157,7 @@ class KnownLimitsTest {
   }
 
   @Test
-  @KnownBug(number = 82, failsWith = READABLE)
+  @Assumption(that = "Every voter returns after a power cut", failsWith = READABLE)
   void twoOfThreeServeAfterAPowerCutOfAll() {
     put("n1");
     fleet.kill("n3");
@@ -166,7 +168,7 @@ class KnownLimitsTest {
   }
 
   @Test
-  @KnownBug(number = 83, failsWith = READABLE)
+  @Assumption(that = "A death and a power cut do not coincide", failsWith = READABLE)
   void twoOfThreeServeThoughOneRebootsJustAfterTheThirdHasDied() {
     put("n1");
     fleet.kill("n3");
@@ -177,8 +179,27 @@ class KnownLimitsTest {
     assertThat(copiesAt("n1")).as(READABLE).hasValue(1);
   }
 
+  @Test
+  @Assumption(that = "A dropped voter rejoins", failsWith = READABLE)
+  void aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed() {
+    put("n1");
+    fleet.kill("n3");
+    fleet.scheduler.runFor(35_000);
+    put("n1", "between");
+
+    fleet.kill("n2");
+    fleet.start("n3");
+    fleet.scheduler.runFor(60_000);
+
+    assertThat(copiesAt("n1")).as(READABLE).hasValue(2);
+  }
+
   private void put(String node) {
-    Outcome<Status> outcome = fleet.await(then -> clients(node).transact("put", PUT, then));
+    put(node, "put");
+  }
+
+  private void put(String node, String id) {
+    Outcome<Status> outcome = fleet.await(then -> clients(node).transact(id, PUT, then));
     assertThat(outcome.toString()).contains("committed: true");
   }
 
