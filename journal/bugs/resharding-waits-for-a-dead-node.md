@@ -28,6 +28,8 @@ Beginning the group with fewer voters was rejected on paper: a group of four is 
 A node that missed the creation has no proof of its disk for that shard. So if it returns just when the shard has lost its majority without it, it cannot make up that majority, as it could for an older shard of five.
 The shard then waits for one of the others. The first wait ends only once format 8 is on. Nothing new is stored or sent.
 
+That cost broke a promise, and [is gone](../missed-splits.md).
+
 ## Review
 
 A tester of this fix cut the power of a second node of three, 32 s after the first had died. The new shards already had their keys, but had not yet dropped the dead voter, so they stopped.

@@ -1,5 +1,4 @@
 package dev.fermata.replication;
-import dev.fermata.replication.schema.Mark;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
@@ -20,6 +19,7 @@ import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.LogHead;
+import dev.fermata.replication.schema.Mark;
 import dev.fermata.replication.schema.StateHead;
 import dev.fermata.replication.store.Keys;
 import dev.fermata.replication.store.Recovery;

@@ -1,10 +1,9 @@
 package dev.fermata.core.cluster;
-import dev.fermata.core.schema.Machine;
-import dev.fermata.core.port.Logs;
 
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Router;
@@ -12,6 +11,7 @@ import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.Heartbeat;
+import dev.fermata.core.schema.Machine;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Packet;
