@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -103,16 +104,20 @@ final class Forks {
     }
   }
 
-  /** Tests that passed have removed their folders. */
-  private static void keepLogs(Path scratch, Path logs) throws InterruptedException, IOException {
-    for (var file : MavenModule.filesUnder(scratch)) {
-      if (file.getFileName().toString().matches(".*[^0-9]\\d{0,3}\\.log")) {
-        var copy = logs.resolve(scratch.relativize(file));
-        Files.createDirectories(copy.getParent());
-        Files.copy(file, copy);
+  /** Tests that passed have removed their folders. A node's own log files begin with a number. */
+  private static void keepLogs(Path scratch, Path logs) throws InterruptedException {
+    try {
+      for (var file : MavenModule.filesUnder(scratch)) {
+        if (file.getFileName().toString().matches("\\D.*\\.log")) {
+          var copy = logs.resolve(scratch.relativize(file));
+          Files.createDirectories(copy.getParent());
+          Files.copy(file, copy);
+        }
       }
+      remove(scratch);
+    } catch (IOException | UncheckedIOException e) {
+      System.out.println("Logs stay in " + scratch + ", since they could not be copied: " + e);
     }
-    remove(scratch);
   }
 
   static void remove(Path folder) throws InterruptedException {
