@@ -280,3 +280,6 @@ See [answers-on-disk.md](answers-on-disk.md).
 | `KnownClusterBugsTest.aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed` | The same name in `AssumptionsTest` | The same faults and times. It reads once after a minute, where the old one read during that minute. |
 | `DrainCommandTest`, the two cases of a node from before format 7 | None | Such a node can no longer be in a cluster, and the command's message for it is gone. |
 | `ContainersIT.theChartsPodsFormASecuredClusterAndSurviveAFullStop` | The same | It also demands `--zone`, and fills it in as Kubernetes would: empty for one pod. |
+## Expiries of numbers that are no times
+
+Two tests of `TriggersTest` expire tuples by the numbers 0, 1 and 2, which [now need a unit](expiry.md). Their definitions name one. Nothing else in them changed.

@@ -18,7 +18,7 @@ public final class ExpireCommand extends DefiningCommand {
   @Parameters(
       index = "2",
       paramLabel = "FIELD",
-      description = "The field with an ISO 8601 instant, or milliseconds since 1970.")
+      description = "The field with an ISO 8601 time, or a number since 1970.")
   private @Nullable String field;
 
   @Option(names = "--key", description = "Only this key of the channel. Default: every key.")
@@ -32,6 +32,14 @@ public final class ExpireCommand extends DefiningCommand {
       description = "How long a tuple outlives that time, as in PT15M or P30D.")
   private @Nullable String after;
 
+  @Option(
+      names = "--unit",
+      description = "Of a number: seconds or milliseconds. Default: milliseconds, from 1973 on.")
+  private @Nullable String unit;
+
+  @Option(names = "--zone", description = "The time zone of a date or time that has no offset.")
+  private @Nullable String zone;
+
   @Option(names = "--move-to", description = "A channel that gets the expired tuples.")
   private @Nullable String moveTo;
 
@@ -41,6 +49,8 @@ public final class ExpireCommand extends DefiningCommand {
         .put("channel", channel)
         .put("field", field)
         .put("key", key)
+        .put("unit", unit)
+        .put("zone", zone)
         .put("after", after)
         .put("moveTo", moveTo)
         .set("match", match);

@@ -6,6 +6,7 @@ import dev.fermata.core.cluster.AdminJobs;
 import dev.fermata.core.cluster.LocalReplicas;
 import dev.fermata.core.cluster.Membership;
 import dev.fermata.core.cluster.NodeState;
+import dev.fermata.core.control.AgreedClock;
 import dev.fermata.core.control.CounterReplica;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.ViewRefresher;
@@ -52,6 +53,7 @@ public final class Lane implements Network.Receiver {
   private final ProgramLoader programLoader;
   private final Positions positions;
   private final CounterReplica counter;
+  private final AgreedClock clock;
   private final LocalReplicas localReplicas;
   private final Worker worker;
   private final ClientService clientService;
@@ -99,6 +101,7 @@ public final class Lane implements Network.Receiver {
     this.programLoader = new ProgramLoader(router, loop, nodeState.programs());
     this.positions = new Positions(router, loop);
     this.counter = new CounterReplica(router);
+    this.clock = new AgreedClock(router, loop);
     this.scheduler =
         new LaneScheduler(
             index,
@@ -141,7 +144,7 @@ public final class Lane implements Network.Receiver {
             new ViewRefresher(router)::refresh,
             this::hasAllDeploys);
     this.triggers = new Triggers(router, clientService, loop);
-    var _ = new ControllerHost(router, clientService, loop);
+    var _ = new ControllerHost(router, clientService, clock, loop);
     this.admin = new Admin(jobs, positions, programLoader);
     this.inspector = new Inspector(router, loop, programLoader);
     this.migrator =
@@ -293,6 +296,8 @@ public final class Lane implements Network.Receiver {
       case WAKE -> onWake(packet.getWake());
       case INCREMENT -> onIncrement(node, packet);
       case OFFER -> positions.onOffer(node, packet);
+      case ASK_CLOCK -> clock.onQuestion(node, packet);
+      case CLOCK_MILLIS -> clock.onReading(node, packet.getClockMillis());
       case VIEW_SAVED -> followView();
       case PROBE -> localReplicas.onProbe(node, packet);
       case IMAGE_REQUEST -> localReplicas.onImageRequest(node, packet);

@@ -109,7 +109,8 @@ final class PageRead {
           } else if (cursor == null) {
             firstMapShards = shards.count();
             begin(now, firstShardQueryOf(0));
-          } else if (shards.isFromAnotherHistory(cursor.getPosition(), now)) {
+          } else if (cursor.hasPosition()
+              && shards.isFromAnotherHistory(cursor.getPosition(), now)) {
             var why =
                 "That snapshot is another cluster's, perhaps from before a restore. Leave out"
                     + " \"after\" to start a new one.";
@@ -118,7 +119,7 @@ final class PageRead {
             isContinued = true;
             firstMapShards = cursor.getShards();
             begin(
-                cursor.getPosition(),
+                cursor.hasPosition() ? cursor.getPosition() : now,
                 new ShardQuery(cursor.getQuery(), cursor.getShard(), cursor.getPartsList()));
           } else if (isFromNewerMap(cursor)) {
             giveUp();

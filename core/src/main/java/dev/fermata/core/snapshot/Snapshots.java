@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -161,6 +162,12 @@ public final class Snapshots {
     } else {
       reads.add(new ReadQueue.Request(queries, limit, cursor), then);
     }
+  }
+
+  /** Turns a page's {@code next} into a cursor that goes on from the same row in a new snapshot. */
+  public static String atNewSnapshot(String next, List<Query> queries) {
+    var cursor = Objects.requireNonNull(Cursors.parse(next, queries));
+    return Cursors.text(cursor.toBuilder().clearPosition().build(), queries);
   }
 
   private void readPage(ReadQueue.Request request, long deadline, Consumer<Outcome<Reading>> then) {

@@ -2,10 +2,10 @@ package dev.fermata.core.trigger;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.fermata.core.control.AgreedClock;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.WorkflowTimings;
-import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.trigger.TriggerState.Run;
@@ -32,7 +32,7 @@ final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
   private final Definition definition;
-  private final Router router;
+  private final AgreedClock clock;
   private final Loop loop;
   private final WorkflowTimings timings;
   private final Session session;
@@ -49,8 +49,8 @@ final class Controller {
   private int conflicts;
   private String lastTrouble = "";
 
-  Controller(Definition definition, Router router, ClientService client, Loop loop) {
-    this.router = router;
+  Controller(Definition definition, AgreedClock clock, ClientService client, Loop loop) {
+    this.clock = clock;
     this.definition = definition;
     this.loop = loop;
     this.timings = loop.timings().workflow();
@@ -97,6 +97,11 @@ final class Controller {
   }
 
   private void plan(TriggerState state) {
+    var now = clock.millis();
+    if (now.isEmpty()) {
+      onTrouble("no majority of the control group has told its clocks");
+      return;
+    }
     var runs = Stream.concat(state.runs.stream(), setAside.all().stream());
     watcher.forgetAllBut(runs.map(Run::id).collect(toSet()));
     var round =
@@ -106,6 +111,7 @@ final class Controller {
             setAside,
             failedMoves,
             conflicts,
+            now.getAsLong(),
             session,
             watcher,
             this::onFinished);

@@ -1,5 +1,6 @@
 package dev.fermata.core.trigger;
 
+import dev.fermata.core.control.AgreedClock;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
@@ -14,6 +15,7 @@ import java.util.Map;
 public final class ControllerHost {
   private final Router router;
   private final ClientService client;
+  private final AgreedClock clock;
   private final Loop loop;
   private final Session session;
 
@@ -22,15 +24,19 @@ public final class ControllerHost {
 
   private boolean reading;
 
-  public ControllerHost(Router router, ClientService client, Loop loop) {
+  public ControllerHost(Router router, ClientService client, AgreedClock clock, Loop loop) {
     this.router = router;
     this.client = client;
+    this.clock = clock;
     this.loop = loop;
     this.session = new Session(client, loop, _ -> reading = false);
     loop.every(loop.timings().workflow().triggerPollMillis, this::tick);
   }
 
   private void tick() {
+    if (!controllers.isEmpty()) {
+      clock.refresh();
+    }
     if (!isResponsible()) {
       follow(Map.of());
     } else if (!reading) {
@@ -66,9 +72,12 @@ public final class ControllerHost {
             controller.stop();
           }
         });
+    if (controllers.isEmpty() && !wanted.isEmpty()) {
+      clock.refresh();
+    }
     controllers.keySet().retainAll(wanted.keySet());
     wanted.forEach(
         (key, it) ->
-            controllers.computeIfAbsent(key, _ -> new Controller(it, router, client, loop)));
+            controllers.computeIfAbsent(key, _ -> new Controller(it, clock, client, loop)));
   }
 }

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.trigger.TriggerState.Run;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -37,6 +39,8 @@ final class Round {
   final TriggerState state;
   final SetAsideRuns setAside;
   final FailedMoves failedMoves;
+
+  /** The wall time that a majority of clocks has reached. */
   final long nowMillis;
 
   /** How many rounds in a row have ended in a conflict before this one. */
@@ -46,6 +50,7 @@ final class Round {
   private final RunWatcher watcher;
   private final LongConsumer finished;
   private final Json before;
+  private final long beganMillis;
   private final TransactionBody body = new TransactionBody();
   private final List<Runnable> afterCommit = new ArrayList<>();
   private final List<Row> moved = new ArrayList<>();
@@ -60,6 +65,7 @@ final class Round {
       SetAsideRuns setAside,
       FailedMoves failedMoves,
       int conflicts,
+      long nowMillis,
       Session session,
       RunWatcher watcher,
       LongConsumer finished) {
@@ -72,7 +78,8 @@ final class Round {
     this.session = session;
     this.watcher = watcher;
     this.finished = finished;
-    this.nowMillis = session.loop().wallMillis();
+    this.nowMillis = nowMillis;
+    this.beganMillis = session.loop().millis();
     this.before = state.tuple();
   }
 
@@ -134,10 +141,22 @@ final class Round {
 
   void reportFailedMove() {
     if (failedMoves.unreported != null) {
-      state.noteError(failedMoves.unreported);
-      logAfterCommit(failedMoves.unreported);
+      report(failedMoves.unreported);
       afterCommit.add(() -> failedMoves.unreported = null);
     }
+  }
+
+  /** Shows an error in the trigger's state, and logs it if it is new. */
+  void report(String error) {
+    var shown = state.lastError;
+    state.noteError(error);
+    if (!Objects.equals(state.lastError, shown)) {
+      logAfterCommit(error);
+    }
+  }
+
+  void afterCommit(Runnable action) {
+    afterCommit.add(action);
   }
 
   /** The runs that an earlier round recorded, and that have not been started. */
@@ -177,25 +196,27 @@ final class Round {
     bytes += row.getTuple().size();
   }
 
-  int moves() {
-    return moved.size();
-  }
-
   boolean hasRoom() {
     return bytes < MAX_BYTES;
   }
 
   /** Visits rows for as long as the visitor returns true, and then finishes the round. */
   void scan(List<Query> queries, int pageRows, Predicate<Row> visitor) {
-    long began = session.loop().millis();
-    session.scan(
-        queries,
-        pageRows,
-        visitor,
-        () -> {
-          long pause = PAUSE_FOR_EACH_MILLI_OF_READING * (session.loop().millis() - began);
-          finish(Math.max(pollMillis(), pause));
-        });
+    session.scan(queries, pageRows, visitor, () -> finish(pauseAfter(elapsedMillis())));
+  }
+
+  void readPage(
+      List<Query> queries, int rows, @Nullable String after, Consumer<Snapshots.Reading> then) {
+    session.readPage(queries, rows, after, then);
+  }
+
+  long elapsedMillis() {
+    return session.loop().millis() - beganMillis;
+  }
+
+  /** How long a trigger that has found nothing to do sleeps, after reading for so long. */
+  long pauseAfter(long readingMillis) {
+    return Math.max(pollMillis(), PAUSE_FOR_EACH_MILLI_OF_READING * readingMillis);
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,7 +23,7 @@ record Session(ClientService client, Loop loop, Consumer<String> failed) {
     return HexFormat.of().toHexDigits(loop.random().nextLong());
   }
 
-  /** Visits the rows of one snapshot, a page at a time, for as long as the visitor returns true. */
+  /** Visits rows, a page at a time, for as long as the visitor returns true. */
   void scan(List<Query> queries, int pageRows, Predicate<Row> visitor, Runnable then) {
     scan(queries, pageRows, null, visitor, then);
   }
@@ -33,19 +34,25 @@ record Session(ClientService client, Loop loop, Consumer<String> failed) {
       @Nullable String after,
       Predicate<Row> visitor,
       Runnable then) {
-    client.read(
+    readPage(
         queries,
         pageRows,
         after,
-        whenDone(
-            page -> {
-              boolean more = page.results().stream().flatMap(List::stream).allMatch(visitor);
-              if (more && page.next() != null) {
-                scan(queries, Math.min(2 * pageRows, 1_000), page.next(), visitor, then);
-              } else {
-                then.run();
-              }
-            }));
+        page -> {
+          boolean more = page.results().stream().flatMap(List::stream).allMatch(visitor);
+          if (more && page.next() != null) {
+            scan(queries, Math.min(2 * pageRows, 1_000), page.next(), visitor, then);
+          } else {
+            then.run();
+          }
+        });
+  }
+
+  /** Each page has a snapshot of its own, since a large channel takes longer than one is kept. */
+  void readPage(
+      List<Query> queries, int rows, @Nullable String after, Consumer<Snapshots.Reading> then) {
+    var cursor = after == null ? null : Snapshots.atNewSnapshot(after, queries);
+    client.read(queries, rows, cursor, whenDone(then));
   }
 
   /** Says whether the transaction committed. If not, what it expected was no longer so. */

@@ -884,7 +884,7 @@ components:
         type: { type: string, description: 'Schedule, consumer: the workflow type that is started.' }
         input: { type: object, additionalProperties: true, description: 'Schedule: the input of each run.' }
         cron: { type: string, description: 'Schedule: five fields, or six with the seconds first.' }
-        zone: { type: string, description: 'Schedule: a time zone. UTC if left out.' }
+        zone: { type: string, description: 'Schedule: a time zone. UTC if left out. Expiry: that of a date or time with no offset.' }
         overlap: { type: string, enum: [skip, wait, allow], description: 'Schedule: for a time that falls due during a run.' }
         missed: { type: string, enum: [latest, none, all], description: 'Schedule: which times are started over a minute late.' }
         timeField: { type: string, description: 'Schedule: the field of the input that is given the scheduled time.' }
@@ -895,7 +895,8 @@ components:
         attempts: { type: integer, minimum: 1, maximum: 1000, description: 'Consumer: for each tuple. 5 if left out.' }
         deadLetters: { type: string, description: 'Consumer: where a tuple goes after its last attempt. CHANNEL.dead if left out.' }
         keyField: { type: string, description: 'Consumer: the field of the input that is given the tuple''s key.' }
-        field: { type: string, description: 'Expiry: the field with an ISO 8601 instant, or milliseconds since 1970.' }
+        field: { type: string, description: 'Expiry: the field with an ISO 8601 time, or a number since 1970.' }
+        unit: { type: string, enum: [seconds, milliseconds], description: 'Expiry: of a number. If left out, milliseconds from 1973 on.' }
         after: { type: string, description: 'Expiry: an ISO 8601 duration by which a tuple outlives that time.' }
         moveTo: { type: string, description: 'Expiry: a channel that gets the expired tuples.' }
     Trigger:

@@ -71,7 +71,7 @@ class TriggersTest {
   void anExpiryRemovesACountedTupleThatIsBeingTakenAndThoseBehindIt() {
     put("coupons", "a", "{'until': 1}", 10_000_000);
     put("coupons", "b", "{'until': 2}", 1);
-    define("{'kind': 'expiry', 'channel': 'coupons', 'field': 'until'}");
+    define("{'kind': 'expiry', 'channel': 'coupons', 'field': 'until', 'unit': 'milliseconds'}");
     for (int millis = 0; millis < 2_000; millis++) {
       cluster.scheduler().afterMicros(millis * 1_000L, () -> takeCoupons(8));
     }
@@ -349,6 +349,38 @@ class TriggersTest {
   }
 
   @Test
+  void aTimeInSecondsIsNotReadAs1970() {
+    put("offers", "a", "{'until': %d}".formatted(now() / 1_000 + 20), 1);
+    define("{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}");
+    pass(Duration.ofSeconds(5));
+    assertThat(rows("offers")).hasSize(1);
+    assertThat(shown("lastError")).contains("key 'a'", "with a unit");
+
+    define("{'kind': 'expiry', 'channel': 'offers', 'field': 'until', 'unit': 'seconds'}");
+    pass(Duration.ofSeconds(10));
+    assertThat(rows("offers")).hasSize(1);
+    pass(Duration.ofSeconds(10));
+    assertThat(rows("offers")).isEmpty();
+  }
+
+  @Test
+  void aLocalTimeExpiresInTheZoneThatIsNamedAndIsReportedWithoutOne() {
+    var there = Instant.ofEpochMilli(now()).atZone(ZoneId.of("America/Lima")).toLocalDateTime();
+    put("offers", "past", "{'until': '%s'}".formatted(there.minusMinutes(1)), 1);
+    put("offers", "soon", "{'until': '%s'}".formatted(there.plusHours(1)), 1);
+    put("offers", "today", "{'until': '%s'}".formatted(there.toLocalDate()), 1);
+    put("offers", "yesterday", "{'until': '%s'}".formatted(there.toLocalDate().minusDays(1)), 1);
+    define("{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}");
+    pass(Duration.ofSeconds(5));
+    assertThat(rows("offers")).hasSize(4);
+    assertThat(shown("lastError")).contains("with a zone");
+
+    define("{'kind': 'expiry', 'channel': 'offers', 'field': 'until', 'zone': 'America/Lima'}");
+    pass(Duration.ofSeconds(5));
+    assertThat(rows("offers")).map(Row::getKey).containsExactlyInAnyOrder("soon", "today");
+  }
+
+  @Test
   void anExpiryFollowsADottedPath() {
     define("{'kind': 'expiry', 'channel': 'offers', 'field': 'terms.until'}");
     put("offers", "", "{'terms': {'until': '2020-01-01T00:00:00Z'}}", 1);
@@ -360,7 +392,7 @@ class TriggersTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "{'kind': 'expiry', 'channel': 'jobs', 'field': 'seconds', 'moveTo': 'jobs.dead'}",
+        "{'kind': 'expiry', 'channel': 'jobs', 'field': 'seconds', 'unit': 'seconds', 'moveTo': 'jobs.dead'}",
         "{" + CONSUMER + ", 'attempts': 1, 'limit': 2}"
       })
   void aMoveThatOverflowsIsShownAndHoldsUpNoOtherTuple(String spec) {
