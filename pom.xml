@@ -21,11 +21,14 @@
     <module>api</module>
     <module>continuations</module>
     <module>core</module>
+    <module>triggers</module>
+    <module>lane</module>
     <module>memory</module>
     <module>replication</module>
     <module>warmup</module>
     <module>http</module>
     <module>node</module>
+    <module>benchmarks</module>
     <module>client</module>
     <module>testkit</module>
     <module>examples/tidewell</module>

@@ -35,6 +35,12 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
+      <groupId>dev.fermata</groupId>
+      <artifactId>fermata-benchmarks</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -190,6 +196,16 @@
         <dependency>
           <groupId>dev.fermata</groupId>
           <artifactId>fermata-core</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-triggers</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-lane</artifactId>
           <version>${project.version}</version>
         </dependency>
         <dependency>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.fermata</groupId>
-      <artifactId>fermata-core</artifactId>
+      <artifactId>fermata-lane</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>fermata-verification</artifactId>
-  <description>Simulation, chaos, checker and benchmarks.</description>
+  <description>The simulation, the fault tests and their checker.</description>
 
   <dependencies>
     <dependency>

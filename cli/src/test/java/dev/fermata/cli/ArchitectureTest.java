@@ -25,7 +25,11 @@ class ArchitectureTest {
           .importPackages("dev.fermata");
 
   private static final String[] DETERMINISTIC = {
-    "dev.fermata.core..", "dev.fermata.replication..", "dev.fermata.warmup.."
+    "dev.fermata.core..",
+    "dev.fermata.triggers..",
+    "dev.fermata.lane..",
+    "dev.fermata.replication..",
+    "dev.fermata.warmup.."
   };
 
   @ParameterizedTest(name = "{0} uses only {1}")
@@ -33,17 +37,20 @@ class ArchitectureTest {
     "api,           ''",
     "continuations, ''",
     "core,          api continuations",
-    "memory,        core",
+    "triggers,      core",
+    "lane,          core triggers",
+    "memory,        core lane",
     "replication,   core.port",
-    "warmup,        api core memory replication",
+    "warmup,        api core lane memory replication",
     "http,          ''",
-    "node,          continuations core replication warmup http",
+    "node,          continuations core triggers lane replication warmup http",
     "client,        api",
-    "testkit,       api continuations core memory",
+    "testkit,       api continuations core lane memory",
     "examples,      api",
     "mirror,        client",
     "stubs,         http client",
-    "verification,  api continuations core memory replication http node client examples stubs",
+    "verification,  api continuations core triggers lane memory replication http node client examples stubs",
+    "benchmarks,    api core http node client examples stubs verification",
   })
   void eachModuleUsesOnlyThoseAboveIt(String module, String allowed) {
     var own = "dev.fermata." + module + "..";

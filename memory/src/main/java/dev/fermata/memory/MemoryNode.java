@@ -2,7 +2,6 @@ package dev.fermata.memory;
 
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.cluster.Settings;
-import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
@@ -11,6 +10,7 @@ import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
+import dev.fermata.lane.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

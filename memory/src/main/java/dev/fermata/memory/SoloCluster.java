@@ -1,12 +1,12 @@
 package dev.fermata.memory;
 
 import dev.fermata.core.cluster.Settings;
-import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.lane.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

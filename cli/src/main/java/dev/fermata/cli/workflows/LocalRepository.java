@@ -25,6 +25,8 @@ record LocalRepository(Path root) {
           "fermata-client",
           "fermata-testkit",
           "fermata-memory",
+          "fermata-lane",
+          "fermata-triggers",
           "fermata-core",
           "fermata-continuations");
 

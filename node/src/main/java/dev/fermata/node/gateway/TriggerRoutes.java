@@ -8,8 +8,8 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.trigger.Triggers;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.triggers.Triggers;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -4,13 +4,13 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.fermata.core.cluster.NodeState;
-import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Timings;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.http.Port;
 import dev.fermata.http.Server;
+import dev.fermata.lane.Lane;
 import dev.fermata.node.calls.HttpCallTransport;
 import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.calls.Spool;

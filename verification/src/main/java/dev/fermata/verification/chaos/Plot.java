@@ -1,8 +1,8 @@
 package dev.fermata.verification.chaos;
 
-import dev.fermata.verification.bench.Latency;
 import dev.fermata.verification.history.Event.Fault;
 import dev.fermata.verification.history.Event.Window;
+import dev.fermata.verification.plot.Latency;
 import dev.fermata.verification.plot.Svg;
 import dev.fermata.verification.plot.Svg.Anchor;
 import dev.fermata.verification.plot.Svg.Spot;

@@ -1,13 +1,13 @@
 package dev.fermata.verification.chaos;
 
 import dev.fermata.stubs.Due;
-import dev.fermata.verification.bench.Figures;
-import dev.fermata.verification.bench.Latency;
 import dev.fermata.verification.history.Event.Fault;
 import dev.fermata.verification.history.Event.LostMajority;
 import dev.fermata.verification.history.Event.Outcome;
 import dev.fermata.verification.history.Event.Window;
 import dev.fermata.verification.history.History;
+import dev.fermata.verification.plot.Figures;
+import dev.fermata.verification.plot.Latency;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

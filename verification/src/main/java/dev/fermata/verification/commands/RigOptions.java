@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which cluster a load is run on, and on which cores. */
-final class RigOptions {
+public final class RigOptions {
   @Option(names = "--nodes", description = "How many nodes to start.")
   int nodes = 3;
 
   @Option(names = "--shards", description = "How many shards they have.")
-  int shards = 8;
+  public int shards = 8;
 
   @Option(names = "--replicas", description = "Replicas of each shard.")
   int replicas = 3;
@@ -28,13 +28,13 @@ final class RigOptions {
       names = "--server-cores",
       paramLabel = "LIST",
       description = "Pins the nodes, as in 0-11.")
-  @Nullable String serverCores;
+  public @Nullable String serverCores;
 
   @Option(names = "--driver-cores", paramLabel = "LIST", description = "Pins driver and stubs.")
-  @Nullable String driverCores;
+  public @Nullable String driverCores;
 
   @Option(names = "--loops", description = "Event loops of the driver, and of the stubs.")
-  int loops = 2;
+  public int loops = 2;
 
   @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "Given to each node's JVM.")
   List<String> jvmFlags = new ArrayList<>();
@@ -61,7 +61,7 @@ final class RigOptions {
       split = ",",
       paramLabel = "URL",
       description = "Uses these nodes and starts none. Deploys Tidewell there.")
-  List<URI> cluster = new ArrayList<>();
+  public List<URI> cluster = new ArrayList<>();
 
   @Option(names = "--stubs-host", description = "This machine's address, as those nodes reach it.")
   String stubsHost = "127.0.0.1";
@@ -70,7 +70,7 @@ final class RigOptions {
   String callScheme = "h2c";
 
   /** Pins this process, if that was asked for, and says where to run the rest. */
-  Setup prepare() {
+  public Setup prepare() {
     if (driverCores != null) {
       if (serverCores == null && cluster.isEmpty()) {
         throw new IllegalArgumentException(

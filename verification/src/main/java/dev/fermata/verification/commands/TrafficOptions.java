@@ -6,7 +6,7 @@ import dev.fermata.verification.driver.Traffic;
 import picocli.CommandLine.Option;
 
 /** The shape of Tidewell's load, for the commands that make it and answer it. */
-final class TrafficOptions {
+public final class TrafficOptions {
   @Option(names = "--keys", description = "How many items, and how many buyers.")
   int keys = STANDARD.keys();
 
@@ -45,7 +45,7 @@ final class TrafficOptions {
   @Option(names = "--rejections", description = "The share of purchases that is rejected.")
   double rejections = STANDARD.rejections();
 
-  Traffic traffic() {
+  public Traffic traffic() {
     return new Traffic(
         keys,
         itemSkew,

@@ -13,14 +13,7 @@ public final class VerificationCommands implements IModelTransformer {
   @Override
   public CommandSpec transform(CommandSpec root) {
     for (var command :
-        List.of(
-            DemoCommand.class,
-            BenchCommand.class,
-            SimulateCommand.class,
-            ChaosCommand.class,
-            LoadCommand.class,
-            StubsCommand.class,
-            CheckCommand.class)) {
+        List.of(DemoCommand.class, SimulateCommand.class, ChaosCommand.class, StubsCommand.class)) {
       root.addSubcommand(null, new CommandLine(command));
     }
     return root;

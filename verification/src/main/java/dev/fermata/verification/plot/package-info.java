@@ -1,2 +1,2 @@
-/** Draws the pictures in reports. Start at {@link dev.fermata.verification.plot.Svg}. */
+/** The figures and pictures in reports. Start at {@link dev.fermata.verification.plot.Figures}. */
 package dev.fermata.verification.plot;

@@ -2,7 +2,6 @@ package dev.fermata.verification.fuzz;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
@@ -10,6 +9,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.tidewell.Purchase;
+import dev.fermata.lane.Lane;
 import dev.fermata.memory.Scheduler;
 import java.util.ArrayList;
 import java.util.List;

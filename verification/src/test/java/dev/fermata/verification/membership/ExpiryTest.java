@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.lane.Lane;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
@@ -14,6 +13,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.lane.Lane;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package dev.fermata.verification.simulation.world;
 
-import dev.fermata.core.lane.Lane;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.lane.Lane;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -1,12 +1,12 @@
 package dev.fermata.verification.simulation.world;
 
 import dev.fermata.core.cluster.Settings;
-import dev.fermata.core.lane.Lane;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.lane.Lane;
 import dev.fermata.memory.MemoryLoop;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;

@@ -1,0 +1,2 @@
+/** The commands that measure: {@code bench}, and those of a load from many machines. */
+package dev.fermata.benchmarks.commands;

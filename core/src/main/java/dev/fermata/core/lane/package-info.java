@@ -1,5 +1,0 @@
-/**
- * Wiring only: {@link dev.fermata.core.lane.Lane} connects the other packages of the core on one
- * event loop. Nothing in the core depends on it.
- */
-package dev.fermata.core.lane;

@@ -1,7 +1,0 @@
-/**
- * Triggers: schedules, standing consumers and the expiry of tuples. They are built on transactions,
- * reads and workflow starts alone, like a Kubernetes controller on its API. Start at {@link
- * dev.fermata.core.trigger.Triggers} for operators' requests, and at {@code Controller} for the
- * loop.
- */
-package dev.fermata.core.trigger;

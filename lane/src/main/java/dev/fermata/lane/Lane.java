@@ -1,0 +1,368 @@
+package dev.fermata.lane;
+
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.cluster.AdminJobs;
+import dev.fermata.core.cluster.LocalReplicas;
+import dev.fermata.core.cluster.Membership;
+import dev.fermata.core.cluster.NodeState;
+import dev.fermata.core.control.AgreedClock;
+import dev.fermata.core.control.CounterReplica;
+import dev.fermata.core.control.Positions;
+import dev.fermata.core.control.ViewRefresher;
+import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.inspect.Inspector;
+import dev.fermata.core.migration.Migrator;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.port.Logs;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Network;
+import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.port.timing.ControlTimings;
+import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.rpc.RelayNetwork;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.rpc.validation.PacketValidator;
+import dev.fermata.core.sandbox.Isolation;
+import dev.fermata.core.sandbox.Supervisor;
+import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Wake;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.worker.Worker;
+import dev.fermata.triggers.ControllerHost;
+import dev.fermata.triggers.ListedRuns;
+import dev.fermata.triggers.Triggers;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Wires together all that runs on one event loop: replicas, a worker and a client service, which
+ * share one router. Build and use it on that loop.
+ */
+public final class Lane implements Network.Receiver {
+
+  private final Loop loop;
+  private final Supervisor supervisor;
+  private final NodeState nodeState;
+  private final PacketValidator validator;
+  private final Logs logs;
+  private final RelayNetwork relayNetwork;
+  private final Router router;
+  private final LaneScheduler scheduler;
+  private final ProgramLoader programLoader;
+  private final Positions positions;
+  private final CounterReplica counter;
+  private final AgreedClock clock;
+  private final LocalReplicas localReplicas;
+  private final Worker worker;
+  private final ClientService clientService;
+  private final Triggers triggers;
+  private final AdminJobs jobs;
+  private final Admin admin;
+  private final Inspector inspector;
+  private final Migrator migrator;
+
+  /** Null on all lanes but lane 0. */
+  private final @Nullable Membership membership;
+
+  private long followedVersion;
+
+  public Lane(
+      NodeState nodeState,
+      int index,
+      Loop loop,
+      Network network,
+      Logs logs,
+      CallTransport callTransport,
+      Isolation isolation) {
+    this.loop = loop;
+    this.supervisor = new Supervisor(isolation, nodeState.suspects(), loop);
+    this.nodeState = nodeState;
+    this.validator = new PacketValidator(loop);
+    this.logs = logs;
+    this.relayNetwork =
+        new RelayNetwork(
+            nodeState.self().getNode(),
+            index,
+            loop,
+            network,
+            nodeState::view,
+            nodeState.routing().monitor(),
+            new Arrivals());
+    this.router =
+        new Router(
+            nodeState.self(),
+            nodeState.settings().lanes(),
+            index,
+            loop,
+            relayNetwork,
+            nodeState.routing());
+    this.programLoader = new ProgramLoader(router, loop, nodeState.programs());
+    this.positions = new Positions(router, loop);
+    this.counter = new CounterReplica(router);
+    this.clock = new AgreedClock(router, loop);
+    this.scheduler =
+        new LaneScheduler(
+            index,
+            loop,
+            nodeState.settings().budgets(),
+            nodeState.memory(),
+            nodeState.settings().shard().monitor());
+    var snapshots = new Snapshots(router, loop, scheduler, positions);
+    this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
+    this.localReplicas =
+        new LocalReplicas(
+            nodeState,
+            index,
+            loop,
+            scheduler,
+            router,
+            logs,
+            positions,
+            jobs,
+            new ListedRuns(snapshots));
+    this.worker =
+        new Worker(
+            router,
+            loop,
+            scheduler,
+            callTransport,
+            programLoader::load,
+            supervisor,
+            snapshots,
+            nodeState.settings().speculateAfter());
+    this.clientService =
+        new ClientService(
+            router,
+            loop,
+            scheduler,
+            programLoader::load,
+            supervisor,
+            snapshots,
+            new ChangeFeed(router, loop, scheduler, positions),
+            new ViewRefresher(router)::refresh,
+            this::hasAllDeploys);
+    this.triggers = new Triggers(router, clientService, loop);
+    var _ = new ControllerHost(router, clientService, clock, loop);
+    this.admin = new Admin(jobs, positions, programLoader);
+    this.inspector = new Inspector(router, loop, programLoader);
+    this.migrator =
+        new Migrator(
+            router,
+            loop,
+            programLoader,
+            supervisor,
+            scheduler,
+            nodeState.settings().shard().monitor());
+    this.membership = index == 0 ? new Membership(nodeState, router, loop, logs) : null;
+
+    router.deliverOthersTo(packet -> dispatch(nodeState.self().getNode(), packet));
+    router.pinger().attach(logs);
+    logs.connect(wireOver(relayNetwork));
+    followView();
+    loop.every(ControlTimings.TICK_MILLIS, this::tick);
+  }
+
+  private static Logs.Wire wireOver(Network network) {
+    return (node, group, message, bulk) -> {
+      var packet = Packet.newBuilder().setGroup(group).setReplication(message).build();
+      if (bulk) {
+        network.sendBulk(node, packet);
+      } else {
+        network.send(node, packet);
+      }
+    };
+  }
+
+  /**
+   * Tells every node that these workflows were blocking a lane when this node last died, so that
+   * they crash no other node. The message may be lost, so it is repeated for a while.
+   */
+  public void announceSuspects(List<String> workflows) {
+    for (var workflow : workflows) {
+      supervisor.suspect(workflow);
+      var wake = Wake.newBuilder().setWorkflow(workflow).setSuspect(true);
+      var packet = Packet.newBuilder().setLane(0).setWake(wake).build();
+      Runnable tell =
+          () -> router.view().getNodesList().forEach(node -> router.send(node.getId(), packet));
+      tell.run();
+      loop.after(
+          loop.timings().request().announceMillis,
+          loop.every(loop.timings().request().adminRoundMillis, tell)::cancel);
+    }
+  }
+
+  public Router router() {
+    return router;
+  }
+
+  public Sequencer positions() {
+    return positions;
+  }
+
+  public LaneScheduler scheduler() {
+    return scheduler;
+  }
+
+  /** How many continuations this lane's worker holds. */
+  public int workflowsInMemory() {
+    return worker.size();
+  }
+
+  /**
+   * Call it when the node is about to stop and has handed over its leads. See {@link Worker#leave}.
+   */
+  public void finishCalls(Runnable then) {
+    worker.leave(then);
+  }
+
+  /** The last step of a clean stop. See {@link Logs#prepareToStop}. */
+  public void stopReplicas(Runnable then) {
+    logs.prepareToStop(then);
+  }
+
+  public ClientService clientService() {
+    return clientService;
+  }
+
+  public Triggers triggers() {
+    return triggers;
+  }
+
+  public Migrator migrator() {
+    return migrator;
+  }
+
+  public Inspector inspector() {
+    return inspector;
+  }
+
+  public Admin admin() {
+    return admin;
+  }
+
+  @Override
+  public void receive(String node, Packet packet) {
+    if (validator.hasValidRelay(node, packet, nodeState.self().getNode())) {
+      relayNetwork.receive(node, packet);
+    }
+  }
+
+  @Override
+  public void linkLost(String node) {
+    relayNetwork.linkLost(node);
+  }
+
+  /** Receives the packets for this lane, whether they came directly or through a relay. */
+  private final class Arrivals implements RelayNetwork.User {
+    @Override
+    public void receive(String node, Packet packet) {
+      if (!passes(node, packet)) {
+        return;
+      }
+      // Gossip bypasses the failure detector, since it may come from another cluster's node of the
+      // same id.
+      if (packet.hasGossip()) {
+        dispatch(node, packet);
+        return;
+      }
+      followView();
+      if (!router.receive(node, packet)) {
+        dispatch(node, packet);
+      }
+    }
+
+    @Override
+    public void linkLost(String node) {
+      router.linkLost(node);
+      logs.linkLost(node);
+    }
+
+    @Override
+    public void rerouted(String node) {
+      router.rerouted(node);
+    }
+  }
+
+  private boolean passes(String node, Packet packet) {
+    boolean own = !packet.hasGossip() && node.equals(nodeState.self().getNode());
+    return own || validator.isValid(node, packet, nodeState.view());
+  }
+
+  private void dispatch(String node, Packet packet) {
+    switch (packet.getBodyCase()) {
+      case REPLICATION -> logs.receive(node, packet.getGroup(), packet.getReplication());
+      case WAKE -> onWake(packet.getWake());
+      case INCREMENT -> onIncrement(node, packet);
+      case OFFER -> positions.onOffer(node, packet);
+      case ASK_CLOCK -> clock.onQuestion(node, packet);
+      case CLOCK_MILLIS -> clock.onReading(node, packet.getClockMillis());
+      case VIEW_SAVED -> followView();
+      case PROBE -> localReplicas.onProbe(node, packet);
+      case IMAGE_REQUEST -> localReplicas.onImageRequest(node, packet);
+      case REPORT, IMAGE_RESPONSE -> jobs.onAnswer(node, packet);
+      case GOSSIP -> onGossip(node, packet, false);
+      case MEMBER_GOSSIP ->
+          onGossip(node, packet.toBuilder().setGossip(packet.getMemberGossip()).build(), true);
+      default -> {} // Ignores a newer version's packet.
+    }
+  }
+
+  private void onIncrement(String node, Packet packet) {
+    if (packet.getIncrement().getProxied()) {
+      positions.fetchFor(node, packet);
+    } else {
+      counter.onIncrement(node, packet);
+    }
+  }
+
+  private void onWake(Wake wake) {
+    if (wake.getSuspect()) {
+      supervisor.suspect(wake.getWorkflow());
+    } else {
+      worker.wake(wake);
+    }
+  }
+
+  private void onGossip(String node, Packet packet, boolean relayable) {
+    if (packet.getGossip().getAnswer()) {
+      jobs.onAnswer(node, packet);
+    }
+    if (membership != null) {
+      membership.onGossip(node, packet, relayable);
+    }
+  }
+
+  private boolean hasAllDeploys() {
+    boolean leased = nodeState.hasViewLease(loop.millis());
+    seeNewestView();
+    return leased;
+  }
+
+  private void tick() {
+    followView();
+    localReplicas.tick();
+    counter.enrolIfNeeded();
+  }
+
+  private void seeNewestView() {
+    var newest = nodeState.newestView();
+    if (newest.getVersion() > router.view().getVersion()) {
+      router.see(newest);
+    }
+  }
+
+  private void followView() {
+    seeNewestView();
+    var view = nodeState.view();
+    if (view.getVersion() == followedVersion) {
+      return;
+    }
+    followedVersion = view.getVersion();
+    localReplicas.follow(view);
+    if (membership != null) {
+      programLoader.prefetch(view);
+    }
+  }
+}

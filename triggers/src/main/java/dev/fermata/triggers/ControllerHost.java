@@ -1,0 +1,83 @@
+package dev.fermata.triggers;
+
+import dev.fermata.core.control.AgreedClock;
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Runs a {@link Controller} for each trigger, while this lane leads the shard of the definitions.
+ */
+public final class ControllerHost {
+  private final Router router;
+  private final ClientService client;
+  private final AgreedClock clock;
+  private final Loop loop;
+  private final Session session;
+
+  /** By name and revision. */
+  private final Map<String, Controller> controllers = new LinkedHashMap<>();
+
+  private boolean reading;
+
+  public ControllerHost(Router router, ClientService client, AgreedClock clock, Loop loop) {
+    this.router = router;
+    this.client = client;
+    this.clock = clock;
+    this.loop = loop;
+    this.session = new Session(client, loop, _ -> reading = false);
+    loop.every(loop.timings().workflow().triggerPollMillis, this::tick);
+  }
+
+  private void tick() {
+    if (!controllers.isEmpty()) {
+      clock.refresh();
+    }
+    if (!isResponsible()) {
+      follow(Map.of());
+    } else if (!reading) {
+      reading = true;
+      var wanted = new LinkedHashMap<String, Definition>();
+      session.scan(
+          List.of(Definition.queryAll()),
+          Triggers.MAX_TRIGGERS,
+          row -> {
+            Definition.parse(row.getTuple())
+                .filter(it -> Triggers.isName(it.name()))
+                .ifPresent(it -> wanted.put(it.name() + " " + it.revision(), it));
+            return wanted.size() < 2 * Triggers.MAX_TRIGGERS;
+          },
+          () -> {
+            reading = false;
+            follow(wanted);
+          });
+    }
+  }
+
+  private boolean isResponsible() {
+    var view = router.view();
+    return view.getGroupsCount() > 0
+        && !view.getWriteMode().getReadOnly()
+        && router.leads(Groups.ofShard(router.shardOf(Definition.ALL.getKey())));
+  }
+
+  private void follow(Map<String, Definition> wanted) {
+    controllers.forEach(
+        (key, controller) -> {
+          if (!wanted.containsKey(key)) {
+            controller.stop();
+          }
+        });
+    if (controllers.isEmpty() && !wanted.isEmpty()) {
+      clock.refresh();
+    }
+    controllers.keySet().retainAll(wanted.keySet());
+    wanted.forEach(
+        (key, it) ->
+            controllers.computeIfAbsent(key, _ -> new Controller(it, clock, client, loop)));
+  }
+}

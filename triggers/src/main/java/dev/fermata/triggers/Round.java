@@ -1,0 +1,281 @@
+package dev.fermata.triggers;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.triggers.TriggerState.Run;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pass of a {@link Controller}: the changes that it makes to a trigger's state, which commit in
+ * one transaction, and the workflows that it starts after that commit.
+ */
+final class Round {
+  /** What {@link #finish} reports when the transaction has met another's change. */
+  static final long CONFLICT = -1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Round.class);
+
+  /** No further tuple is added to a round that has this many bytes of them. */
+  private static final int MAX_BYTES = 256 << 10;
+
+  /** An idle trigger spends at most this fraction of its time on reading, however slow that is. */
+  private static final int PAUSE_FOR_EACH_MILLI_OF_READING = 10;
+
+  final Definition definition;
+  final TriggerState state;
+  final SetAsideRuns setAside;
+  final FailedMoves failedMoves;
+
+  /** The wall time that a majority of clocks has reached. */
+  final long nowMillis;
+
+  /** How many rounds in a row have ended in a conflict before this one. */
+  final int conflicts;
+
+  private final Session session;
+  private final RunWatcher watcher;
+  private final LongConsumer finished;
+  private final Json before;
+  private final long beganMillis;
+  private final TransactionBody body = new TransactionBody();
+  private final List<Runnable> afterCommit = new ArrayList<>();
+  private final List<Row> moved = new ArrayList<>();
+  private long bytes;
+
+  /**
+   * @param finished is told how many milliseconds the next round can wait, or {@link #CONFLICT}
+   */
+  Round(
+      Definition definition,
+      TriggerState state,
+      SetAsideRuns setAside,
+      FailedMoves failedMoves,
+      int conflicts,
+      long nowMillis,
+      Session session,
+      RunWatcher watcher,
+      LongConsumer finished) {
+    this.definition = definition;
+    this.state = state;
+    this.setAside = setAside;
+    this.failedMoves = failedMoves;
+    this.conflicts = conflicts;
+
+    this.session = session;
+    this.watcher = watcher;
+    this.finished = finished;
+    this.nowMillis = nowMillis;
+    this.beganMillis = session.loop().millis();
+    this.before = state.tuple();
+  }
+
+  String name() {
+    return definition.name();
+  }
+
+  String randomId() {
+    return session.randomId();
+  }
+
+  void collectEndings() {
+    for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
+      var latest = watcher.latest(run.id());
+      if (latest.hasEnded()) {
+        end(run, latest);
+      }
+    }
+  }
+
+  /** Frees the places of the runs that are paused. */
+  void setPausedRunsAside() {
+    for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
+      if (watcher.latest(run.id()) instanceof RunWatcher.Running(var paused)
+          && paused
+          && setAside.hasRoomFor(run)) {
+        state.runs.remove(run);
+        setAside.add(run, state, body);
+      }
+    }
+  }
+
+  /**
+   * Like {@link #collectEndings}, for the runs that are set aside. One that has not committed stays
+   * there until its tuple has a place for its retry.
+   */
+  void collectEndingsSetAside(BooleanSupplier hasPlace) {
+    int collected = 0;
+    for (var run : List.copyOf(setAside.all())) {
+      var latest = watcher.latest(run.id());
+      // It was seen to run. So if it is missing, it has ended and its outcome has been purged.
+      boolean hasEnded = latest.hasEnded() || latest instanceof RunWatcher.Missing;
+      if (hasEnded
+          && collected < TriggerSpec.MAX_RUNS
+          && (latest instanceof RunWatcher.Committed || hasPlace.getAsBoolean())) {
+        setAside.remove(run, state, body);
+        end(run, latest);
+        collected++;
+      }
+    }
+  }
+
+  private void end(Run run, RunWatcher.RunStatus how) {
+    state.end(run, how, nowMillis);
+    if (how instanceof RunWatcher.Failed(var why, _)) {
+      logAfterCommit(run.id() + " failed: " + why.lines().findFirst().orElse(""));
+    }
+  }
+
+  void reportFailedMove() {
+    if (failedMoves.unreported != null) {
+      report(failedMoves.unreported);
+      afterCommit.add(() -> failedMoves.unreported = null);
+    }
+  }
+
+  /** Shows an error in the trigger's state, and logs it if it is new. */
+  void report(String error) {
+    var shown = state.lastError;
+    state.noteError(error);
+    if (!Objects.equals(state.lastError, shown)) {
+      logAfterCommit(error);
+    }
+  }
+
+  void afterCommit(Runnable action) {
+    afterCommit.add(action);
+  }
+
+  /** The runs that an earlier round recorded, and that have not been started. */
+  List<Run> missingRuns() {
+    return state.runs.stream()
+        .filter(run -> run.isOpen() && watcher.latest(run.id()) instanceof RunWatcher.Missing)
+        .toList();
+  }
+
+  boolean isKnownToRun(Run run) {
+    return watcher.latest(run.id()) instanceof RunWatcher.Running;
+  }
+
+  void abandon(Run run) {
+    watcher.abandon(run.id());
+  }
+
+  void startAfterCommit(Run run, String type, ByteString input, @Nullable Pattern take) {
+    bytes += input.size();
+    afterCommit.add(() -> watcher.start(run, type, input, take));
+  }
+
+  void logAfterCommit(String line) {
+    afterCommit.add(() -> LOG.info("trigger {}: {}", name(), line));
+  }
+
+  /**
+   * Takes copies of a tuple, and puts them under the same key of another channel, if one is named.
+   */
+  void move(String from, Row row, long copies, @Nullable String to) {
+    var tuple = Json.parse(row.getTuple());
+    body.takeExactly(Limits.channel(from, row.getKey()), tuple, copies);
+    if (to != null) {
+      body.put(Limits.channel(to, row.getKey()), tuple, copies);
+    }
+    moved.add(row);
+    bytes += row.getTuple().size();
+  }
+
+  boolean hasRoom() {
+    return bytes < MAX_BYTES;
+  }
+
+  /** Visits rows for as long as the visitor returns true, and then finishes the round. */
+  void scan(List<Query> queries, int pageRows, Predicate<Row> visitor) {
+    session.scan(queries, pageRows, visitor, () -> finish(pauseAfter(elapsedMillis())));
+  }
+
+  void readPage(
+      List<Query> queries, int rows, @Nullable String after, Consumer<Snapshots.Reading> then) {
+    session.readPage(queries, rows, after, then);
+  }
+
+  long elapsedMillis() {
+    return session.loop().millis() - beganMillis;
+  }
+
+  /** How long a trigger that has found nothing to do sleeps, after reading for so long. */
+  long pauseAfter(long readingMillis) {
+    return Math.max(pollMillis(), PAUSE_FOR_EACH_MILLI_OF_READING * readingMillis);
+  }
+
+  /**
+   * Commits the changes, if there are any.
+   *
+   * @param idleMillis how long the next round can wait if there are none
+   */
+  void finish(long idleMillis) {
+    if (moved.isEmpty() && state.tuple().equals(before)) {
+      afterCommit.forEach(Runnable::run);
+      finished.accept(idleMillis);
+      return;
+    }
+    session.transact(
+        writing(state, body),
+        committed -> {
+          if (committed) {
+            afterCommit.forEach(Runnable::run);
+          }
+          finished.accept(committed ? 0 : CONFLICT);
+        },
+        this::onRejected);
+  }
+
+  /** Adds the compare-and-set of the state to a transaction. */
+  private TransactionBody writing(TriggerState next, TransactionBody transaction) {
+    var channel = TriggerState.channelOf(name());
+    transaction.requirePresent(Definition.ALL, definition.match());
+    transaction.take(channel, new JsonObject().with("version", next.version));
+    next.version = randomId();
+    return transaction.put(channel, next.tuple(), 1);
+  }
+
+  /** Stores why this round's changes were rejected, and nothing else. */
+  private void showRejection(String why) {
+    var shown = TriggerState.parse(before.withScale());
+    shown.noteError("its state could not be written: " + why);
+    Consumer<Object> giveUp = _ -> session.failed().accept(why);
+    if (shown.tuple().equals(before)) {
+      giveUp.accept(why);
+    } else {
+      session.transact(writing(shown, new TransactionBody()), giveUp::accept, giveUp::accept);
+    }
+  }
+
+  /** A batch of moves is retried in smaller batches, until the tuple at fault is alone. */
+  private void onRejected(String why) {
+    if (moved.isEmpty()) {
+      showRejection(why);
+      return;
+    }
+    if (moved.size() == 1) {
+      failedMoves.add(moved.getFirst(), why);
+    }
+    finished.accept(CONFLICT);
+  }
+
+  /** How long an idle trigger sleeps. */
+  long pollMillis() {
+    return session.loop().timings().workflow().triggerPollMillis;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.fermata.triggers;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.TriggerRun;
+import dev.fermata.core.workflow.Program;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Starts one trigger's workflows, and keeps a long poll open on each until it has ended. */
+final class RunWatcher {
+  /** The latest that is known of a workflow. */
+  sealed interface RunStatus {
+    default boolean hasEnded() {
+      return this instanceof Committed || this instanceof Failed || this instanceof Abandoned;
+    }
+  }
+
+  /** A request about it is on its way, or will be sent again. */
+  record Pending() implements RunStatus {}
+
+  record Running(boolean paused) implements RunStatus {}
+
+  /**
+   * Its home has no such workflow. It may yet be started by a controller that has been replaced.
+   */
+  record Missing() implements RunStatus {}
+
+  /** It never started, and now never can. */
+  record Abandoned() implements RunStatus {}
+
+  record Committed() implements RunStatus {}
+
+  /**
+   * @param lostItsTuple whether something else has taken the tuple that it was to consume
+   */
+  record Failed(String why, boolean lostItsTuple) implements RunStatus {}
+
+  private static final RunStatus PAUSED = new Running(true);
+
+  private final String trigger;
+  private final ClientService client;
+  private final Loop loop;
+  private final Runnable changed;
+  private final Map<String, RunStatus> runs = new HashMap<>();
+
+  RunWatcher(String trigger, ClientService client, Loop loop, Runnable changed) {
+    this.trigger = trigger;
+    this.client = client;
+    this.loop = loop;
+    this.changed = changed;
+  }
+
+  /** Begins to watch the workflow if it is new. */
+  RunStatus latest(String id) {
+    if (runs.putIfAbsent(id, new Pending()) == null) {
+      poll(id, 0);
+    }
+    return runs.getOrDefault(id, new Pending());
+  }
+
+  void forgetAllBut(Set<String> ids) {
+    runs.keySet().retainAll(ids);
+  }
+
+  void start(TriggerState.Run run, String type, ByteString input, @Nullable Pattern take) {
+    var id = run.id();
+    var facts = TriggerRun.newBuilder().setDueWallMillis(run.scheduledMillis());
+    if (!run.series().isEmpty()) {
+      facts.setSeries(trigger + "#" + run.series());
+    }
+    runs.put(id, new Pending());
+    client.startRun(trigger, id, type, input, take, facts.build(), observer(id));
+  }
+
+  /**
+   * Uses up the id with an empty transaction, which fences a start that is still on its way. If the
+   * start came first, the workflow is watched like any other.
+   */
+  void abandon(String id) {
+    runs.put(id, new Pending());
+    client.transact(id, new TransactionBody().build(), observer(id));
+  }
+
+  private void poll(String id, long waitMillis) {
+    if (PAUSED.equals(runs.get(id))) {
+      client.status(id, waitMillis, observer(id));
+    } else if (runs.containsKey(id)) {
+      client.statusOnceEndedOrPaused(id, waitMillis, observer(id));
+    }
+  }
+
+  private Consumer<Outcome<Status>> observer(String id) {
+    return outcome -> {
+      switch (outcome) {
+        case Outcome.Done<Status>(var status) when status.hasEnding() -> see(id, ending(status));
+        case Outcome.Done<Status>(var status) -> {
+          see(id, new Running(status.hasPaused()));
+          poll(id, loop.timings().workflow().triggerRunPollMillis);
+        }
+        case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
+            see(id, new Missing());
+        case Outcome.Refused<Status>(var why, var detail) when why == Outcome.Why.INVALID ->
+            see(id, new Failed(detail, false));
+        default -> {
+          see(id, new Pending());
+          loop.after(loop.timings().workflow().triggerPollMillis, () -> poll(id, 0));
+        }
+      }
+    };
+  }
+
+  private static RunStatus ending(Status status) {
+    var ending = status.getEnding();
+    if (status.getType().equals(Program.TRANSACTION)) {
+      return new Abandoned();
+    }
+    return ending.getCommitted()
+        ? new Committed()
+        : new Failed(
+            (ending.getReason() + " " + ending.getDetail()).strip(),
+            ending.getDetail().equals(Program.TUPLE_TAKEN));
+  }
+
+  private void see(String id, RunStatus runStatus) {
+    var before = runs.replace(id, runStatus);
+    boolean isNews =
+        runStatus.equals(PAUSED)
+            ? !PAUSED.equals(before)
+            : !(runStatus instanceof Running || runStatus instanceof Pending);
+    if (before != null && isNews) {
+      changed.run();
+    }
+  }
+}

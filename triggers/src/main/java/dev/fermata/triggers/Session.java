@@ -1,0 +1,107 @@
+package dev.fermata.triggers;
+
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A series of reads and transactions, with one place to which any failure is reported.
+ *
+ * @param failed is told why a request was refused, or why its outcome is unknown
+ */
+record Session(ClientService client, Loop loop, Consumer<String> failed) {
+  String randomId() {
+    return HexFormat.of().toHexDigits(loop.random().nextLong());
+  }
+
+  /** Visits rows, a page at a time, for as long as the visitor returns true. */
+  void scan(List<Query> queries, int pageRows, Predicate<Row> visitor, Runnable then) {
+    scan(queries, pageRows, null, visitor, then);
+  }
+
+  private void scan(
+      List<Query> queries,
+      int pageRows,
+      @Nullable String after,
+      Predicate<Row> visitor,
+      Runnable then) {
+    readPage(
+        queries,
+        pageRows,
+        after,
+        page -> {
+          boolean more = page.results().stream().flatMap(List::stream).allMatch(visitor);
+          if (more && page.next() != null) {
+            scan(queries, Math.min(2 * pageRows, 1_000), page.next(), visitor, then);
+          } else {
+            then.run();
+          }
+        });
+  }
+
+  /** Each page has a snapshot of its own, since a large channel takes longer than one is kept. */
+  void readPage(
+      List<Query> queries, int rows, @Nullable String after, Consumer<Snapshots.Reading> then) {
+    var cursor = after == null ? null : Snapshots.atNewSnapshot(after, queries);
+    client.read(queries, rows, cursor, whenDone(then));
+  }
+
+  /** Says whether the transaction committed. If not, what it expected was no longer so. */
+  void transact(TransactionBody body, Consumer<Boolean> then) {
+    transact(body, then, failed);
+  }
+
+  /**
+   * The same, with its own callback for a transaction that fails for another reason than a missing
+   * tuple, and so would probably fail again.
+   */
+  void transact(TransactionBody body, Consumer<Boolean> then, Consumer<String> rejected) {
+    Consumer<Outcome<Status>> ended =
+        whenDone(
+            status -> {
+              var ending = status.getEnding();
+              if (ending.getCommitted() || ending.getReason().equals("no-match")) {
+                then.accept(ending.getCommitted());
+              } else {
+                rejected.accept(ending.getReason() + ". " + ending.getDetail());
+              }
+            });
+    client.transact(
+        Definition.CHANNEL + "#" + randomId(),
+        body.build(),
+        outcome -> {
+          if (outcome instanceof Outcome.Refused<Status>(var why, var detail)
+              && why == Outcome.Why.INVALID) {
+            rejected.accept(detail);
+          } else {
+            ended.accept(outcome);
+          }
+        });
+  }
+
+  /** Anyone may put tuples, so one that does not parse fails the session and not the node. */
+  private <T> Consumer<Outcome<T>> whenDone(Consumer<T> then) {
+    return outcome -> {
+      switch (outcome) {
+        case Outcome.Done<T>(var value) -> {
+          try {
+            then.accept(value);
+          } catch (IllegalArgumentException e) {
+            failed.accept(String.valueOf(e.getMessage()));
+          }
+        }
+        case Outcome.Refused<T>(_, var detail) -> failed.accept(detail);
+        case Outcome.Unknown<T>(var detail) -> failed.accept(detail);
+      }
+    };
+  }
+}

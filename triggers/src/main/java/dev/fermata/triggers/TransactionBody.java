@@ -1,0 +1,50 @@
+package dev.fermata.triggers;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.tuple.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Builds the JSON of a transaction, as a client would send it. */
+final class TransactionBody {
+  private final Map<String, List<Json>> operations = new TreeMap<>();
+
+  TransactionBody take(ChannelId channel, JsonObject match) {
+    return add("take", channel, new JsonObject().with("match", match.json()));
+  }
+
+  TransactionBody takeAny(ChannelId channel, long count) {
+    return add("take", channel, new JsonObject().with("count", count));
+  }
+
+  TransactionBody takeExactly(ChannelId channel, Json tuple, long count) {
+    return add("take", channel, new JsonObject().with("exactly", tuple).with("count", count));
+  }
+
+  TransactionBody requirePresent(ChannelId channel, JsonObject match) {
+    return add("read", channel, new JsonObject().with("match", match.json()));
+  }
+
+  TransactionBody requireAbsent(ChannelId channel, JsonObject match) {
+    return add("absent", channel, new JsonObject().with("match", match.json()));
+  }
+
+  TransactionBody put(ChannelId channel, Json tuple, long count) {
+    return add("put", channel, new JsonObject().with("tuple", tuple).with("count", count));
+  }
+
+  ByteString build() {
+    var body = new JsonObject();
+    operations.forEach((verb, list) -> body.with(verb, new Json.Items(list)));
+    return body.json().withScale();
+  }
+
+  private TransactionBody add(String verb, ChannelId channel, JsonObject operation) {
+    operation.with("channel", channel.getName()).with("key", channel.getKey());
+    operations.computeIfAbsent(verb, _ -> new ArrayList<>()).add(operation.json());
+    return this;
+  }
+}

@@ -1,0 +1,436 @@
+package dev.fermata.triggers;
+
+import static java.util.Comparator.comparing;
+
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.triggers.TriggerState.Run;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator can do with triggers. Each change is safe to repeat. */
+public final class Triggers {
+  static final int MAX_TRIGGERS = 500;
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
+  private static final int MAX_SPEC_BYTES = 4 << 10;
+  private static final int MAX_IDS_SHOWN = 5;
+
+  /** Each has a cron expression, so this many still fit in a tuple. */
+  private static final int MAX_ERAS = 100;
+
+  /**
+   * Decides a change from the definitions as they are now, and answers or calls {@link #commit}.
+   */
+  private interface Edit {
+    void apply(Session session, @Nullable Definition current, int count);
+  }
+
+  private final Router router;
+  private final ClientService client;
+  private final Loop loop;
+
+  public Triggers(Router router, ClientService client, Loop loop) {
+    this.router = router;
+    this.client = client;
+    this.loop = loop;
+  }
+
+  /**
+   * Refuses a client's transaction that would change the tuples in which triggers are stored. It
+   * could otherwise define or delete a trigger without being an administrator, or stop them all.
+   */
+  public static void checkLeftAlone(Json transaction) {
+    if (!(transaction instanceof Json.Fields)) {
+      return;
+    }
+    var verbs = JsonObject.of(transaction).fields();
+    for (var verb : List.of("put", "take")) {
+      if (verbs.get(verb) instanceof Json.Items(var operations)) {
+        for (var operation : operations) {
+          if (operation.at(List.of("channel")) instanceof Json.Text(var name)) {
+            Limits.checkWritable(name);
+          }
+        }
+      }
+    }
+  }
+
+  static boolean isName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  /** Creates a trigger, or replaces its specification and keeps its runs and counts. */
+  public void define(String name, Json spec, Consumer<Outcome<Json>> then) {
+    define(name, spec, Stamps.NONE, then);
+  }
+
+  public void define(String name, Json spec, Position stamp, Consumer<Outcome<Json>> then) {
+    var fence = new TriggerFence(name, stamp);
+    TriggerSpec parsed;
+    try {
+      parsed = check(name, spec);
+    } catch (IllegalArgumentException e) {
+      then.accept(new Outcome.Refused<>(Why.INVALID, String.valueOf(e.getMessage())));
+      return;
+    }
+    Runnable write =
+        () -> edit(fence, then, (s, old, count) -> define(s, fence, spec, old, count, then));
+    Consumer<Outcome<Boolean>> checked =
+        outcome -> {
+          switch (outcome) {
+            case Outcome.Done<Boolean> _ -> write.run();
+            case Outcome.Refused<Boolean>(var why, var it) ->
+                then.accept(new Outcome.Refused<>(why, it));
+            case Outcome.Unknown<Boolean>(var detail) -> then.accept(new Outcome.Unknown<>(detail));
+          }
+        };
+    switch (parsed) {
+      case Schedule it -> client.check(it.type(), it.inputAt(0).withScale(), checked);
+      case StandingConsumer it -> client.check(it.type(), null, checked);
+      case Expiry _ -> write.run();
+    }
+  }
+
+  private static TriggerSpec check(String name, Json spec) {
+    if (!isName(name)) {
+      throw new IllegalArgumentException("A name has 1 to 100 letters, digits, '.', '_' or '-'.");
+    }
+    if (spec.withScale().size() > MAX_SPEC_BYTES) {
+      throw new IllegalArgumentException(
+          "A trigger may have " + MAX_SPEC_BYTES + " bytes at most.");
+    }
+    var parsed = TriggerSpec.parse(spec);
+    if (parsed instanceof Schedule schedule && schedule.times().after(0) == Timetable.NEVER) {
+      throw new IllegalArgumentException("No date fits the cron expression.");
+    }
+    return parsed;
+  }
+
+  private void define(
+      Session session,
+      TriggerFence fence,
+      Json spec,
+      @Nullable Definition old,
+      int count,
+      Consumer<Outcome<Json>> then) {
+    var name = fence.name();
+    boolean paused = old != null && old.paused();
+    var next = new Definition(name, session.randomId(), spec, paused, loop.wallMillis(), List.of());
+    var body = fence.transaction();
+    if (old == null && count >= MAX_TRIGGERS) {
+      var full = "A cluster may have " + MAX_TRIGGERS + " triggers at most.";
+      then.accept(new Outcome.Refused<>(Why.CONFLICT, full));
+    } else if (old == null) {
+      body.requireAbsent(Definition.ALL, new JsonObject().with("name", name));
+      body.put(TriggerState.channelOf(name), new TriggerState().tuple(), 1);
+      commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
+    } else if (old.spec().withScale().equals(spec.withScale())) {
+      then.accept(new Outcome.Done<>(describe(old).json()));
+    } else if (!JsonObject.of(old.spec()).get("kind").equals(JsonObject.of(spec).get("kind"))) {
+      var other = "'" + name + "' is another kind of trigger. Delete it first.";
+      then.accept(new Outcome.Refused<>(Why.CONFLICT, other));
+    } else {
+      replace(session, fence, old, spec, paused, then);
+    }
+  }
+
+  /**
+   * A paused trigger records no new run. The times that a schedule was paused for are not missed.
+   */
+  public void setPaused(String name, boolean paused, Consumer<Outcome<Json>> then) {
+    setPaused(name, paused, Stamps.NONE, then);
+  }
+
+  public void setPaused(String name, boolean paused, Position stamp, Consumer<Outcome<Json>> then) {
+    var fence = new TriggerFence(name, stamp);
+    edit(
+        fence,
+        then,
+        (session, old, _) -> {
+          if (old == null) {
+            then.accept(
+                new Outcome.Refused<>(Why.NOT_FOUND, "There is no trigger '" + name + "'."));
+          } else if (old.paused() == paused) {
+            then.accept(new Outcome.Done<>(describe(old).json()));
+          } else {
+            replace(session, fence, old, old.spec(), paused, then);
+          }
+        });
+  }
+
+  /**
+   * The workflows that it has decided to start go on. A home lets in only a run that its trigger
+   * still lists, so the trigger is paused until all have started. Answers with whether there was
+   * such a trigger.
+   */
+  public void delete(String name, Consumer<Outcome<Json>> then) {
+    delete(name, Stamps.NONE, then);
+  }
+
+  public void delete(String name, Position stamp, Consumer<Outcome<Json>> then) {
+    var fence = new TriggerFence(name, stamp);
+    long deadline = loop.millis() + loop.timings().request().timeoutMillis;
+    edit(
+        fence,
+        then,
+        (session, old, _) -> {
+          if (old == null) {
+            fence.whetherDeleted(session, it -> then.accept(deleted(it)));
+          } else if (old.paused()) {
+            deleteOnceStarted(session, fence, old, deadline, then);
+          } else {
+            pauseAndDelete(session, fence, old, deadline, then);
+          }
+        });
+  }
+
+  /** The pause keeps the times that are owed, since the delete may fail and be given up. */
+  private void pauseAndDelete(
+      Session session,
+      TriggerFence fence,
+      Definition old,
+      long deadline,
+      Consumer<Outcome<Json>> then) {
+    long now = loop.wallMillis();
+    findOwedEras(
+        session,
+        old,
+        old.spec(),
+        now,
+        eras -> {
+          var paused = new Definition(old.name(), session.randomId(), old.spec(), true, now, eras);
+          var body = fence.transaction().take(Definition.ALL, old.match());
+          commit(
+              session,
+              body.put(Definition.ALL, paused.tuple(), 1),
+              () -> deleteOnceStarted(session, fence, paused, deadline, then),
+              then);
+        });
+  }
+
+  private void deleteOnceStarted(
+      Session session,
+      TriggerFence fence,
+      Definition paused,
+      long deadline,
+      Consumer<Outcome<Json>> then) {
+    var channel = TriggerState.channelOf(paused.name());
+    var body = fence.deletion().take(Definition.ALL, paused.match());
+    body.take(channel, new JsonObject());
+    Runnable delete = () -> commit(session, body, () -> then.accept(deleted(true)), then);
+    Runnable later =
+        () -> {
+          if (loop.millis() < deadline) {
+            loop.after(
+                loop.timings().rpc().retryPauseMillis,
+                () -> deleteOnceStarted(session, fence, paused, deadline, then));
+          } else {
+            session
+                .failed()
+                .accept("It is paused, but a run of it has not started yet. Ask again.");
+          }
+        };
+    var open = new ArrayList<Run>();
+    session.scan(
+        List.of(Query.newBuilder().setPattern(Patterns.any(channel)).build()),
+        1,
+        row -> {
+          var state = TriggerState.parse(row.getTuple());
+          state.runs.stream().filter(Run::isOpen).forEach(open::add);
+          if (state.setAside > 0) {
+            // A trigger that is paused does not change these.
+            body.takeAny(SetAsideRuns.channelOf(paused.name()), state.setAside);
+          }
+          return false;
+        },
+        () -> whetherStarted(open, delete, later));
+  }
+
+  private void whetherStarted(List<Run> runs, Runnable ifAll, Runnable otherwise) {
+    var answers = new ArrayList<Boolean>();
+    for (var run : runs) {
+      client.status(
+          run.id(),
+          0,
+          outcome -> {
+            answers.add(outcome instanceof Outcome.Done);
+            if (answers.size() == runs.size()) {
+              (answers.contains(false) ? otherwise : ifAll).run();
+            }
+          });
+    }
+    if (runs.isEmpty()) {
+      ifAll.run();
+    }
+  }
+
+  private static Outcome<Json> deleted(boolean found) {
+    return new Outcome.Done<>(new JsonObject().with("deleted", found).json());
+  }
+
+  /** All triggers by name, with their progress, from one snapshot. */
+  public void list(Consumer<Outcome<Json>> then) {
+    var definitions = new ArrayList<Definition>();
+    var progress = new HashMap<String, TriggerState>();
+    List<Query> queries = List.of(Definition.queryAll(), Patterns.everyKeyOf(TriggerState.CHANNEL));
+    session(then)
+        .scan(
+            queries,
+            MAX_TRIGGERS,
+            row -> {
+              if (row.getKey().isEmpty()) {
+                Definition.parse(row.getTuple()).ifPresent(definitions::add);
+              } else {
+                progress.put(row.getKey(), TriggerState.parse(row.getTuple()));
+              }
+              return definitions.size() + progress.size() < 4 * MAX_TRIGGERS;
+            },
+            () -> then.accept(new Outcome.Done<>(describe(definitions, progress))));
+  }
+
+  private Json describe(List<Definition> definitions, Map<String, TriggerState> progress) {
+    var items =
+        definitions.stream()
+            .sorted(comparing(Definition::name))
+            .map(it -> describe(it, progress.getOrDefault(it.name(), new TriggerState())))
+            .toList();
+    return new JsonObject().with("triggers", new Json.Items(items)).json();
+  }
+
+  private Json describe(Definition definition, TriggerState state) {
+    var open = state.runs.stream().filter(Run::isOpen).map(Run::id).toList();
+    var json = describe(definition);
+    json.fields().putAll(state.counts().fields());
+    if (!definition.paused() && TriggerSpec.parse(definition.spec()) instanceof Schedule schedule) {
+      long next = schedule.next(definition, state, loop.wallMillis());
+      if (next != Timetable.NEVER) {
+        json.with("next", Instant.ofEpochMilli(next).toString());
+      }
+    }
+    var shown = open.stream().limit(MAX_IDS_SHOWN).<Json>map(Json.Text::new).toList();
+    return json.with("running", open.size())
+        .with("retrying", state.runs.size() - open.size())
+        .with("workflows", new Json.Items(shown))
+        .json();
+  }
+
+  private static JsonObject describe(Definition definition) {
+    return new JsonObject()
+        .with("name", definition.name())
+        .with("spec", definition.spec())
+        .with("paused", definition.paused());
+  }
+
+  private void edit(TriggerFence fence, Consumer<Outcome<Json>> then, Edit edit) {
+    var session = session(then);
+    Runnable read = () -> edit(session, fence.name(), edit);
+    if (isName(fence.name())) {
+      long deadline = loop.millis() + loop.timings().request().timeoutMillis;
+      fence.claim(session, deadline, read, () -> then.accept(Stamps.overtaken()));
+    } else {
+      read.run();
+    }
+  }
+
+  private static void edit(Session session, String name, Edit edit) {
+    var all = new ArrayList<Definition>();
+    session.scan(
+        List.of(Definition.queryAll()),
+        MAX_TRIGGERS,
+        row -> {
+          Definition.parse(row.getTuple()).ifPresent(all::add);
+          return all.size() < 2 * MAX_TRIGGERS;
+        },
+        () -> {
+          var current = all.stream().filter(it -> it.name().equals(name)).findFirst();
+          edit.apply(session, current.orElse(null), all.size());
+        });
+  }
+
+  /** Writes the next revision. A schedule keeps the times that it owes. */
+  private void replace(
+      Session session,
+      TriggerFence fence,
+      Definition old,
+      Json spec,
+      boolean paused,
+      Consumer<Outcome<Json>> then) {
+    long now = loop.wallMillis();
+    Consumer<List<Era>> write =
+        eras -> {
+          // The pause of a delete is never refused, so it may have left one more.
+          if (eras.size() > (old.paused() ? MAX_ERAS + 1 : MAX_ERAS)) {
+            var behind =
+                "'%s' still owes times from before %d changes. Let it catch up, or delete it."
+                    .formatted(old.name(), MAX_ERAS);
+            then.accept(new Outcome.Refused<>(Why.CONFLICT, behind));
+            return;
+          }
+          var next = new Definition(old.name(), session.randomId(), spec, paused, now, eras);
+          var body = fence.transaction().take(Definition.ALL, old.match());
+          commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
+        };
+    findOwedEras(session, old, spec, now, write);
+  }
+
+  /** Finds the timetables that still owe times, if a trigger gets this spec or is paused now. */
+  private void findOwedEras(
+      Session session, Definition old, Json spec, long now, Consumer<List<Era>> then) {
+    var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(old.name())));
+    var eras = new ArrayList<Era>();
+    if (TriggerSpec.parse(spec) instanceof Schedule) {
+      session.scan(
+          List.of(query.build()),
+          1,
+          row -> {
+            eras.addAll(Schedule.erasAfter(old, TriggerState.parse(row.getTuple()), now));
+            return false;
+          },
+          () -> then.accept(eras));
+    } else {
+      then.accept(eras);
+    }
+  }
+
+  private static void commit(
+      Session session, TransactionBody body, Definition next, Consumer<Outcome<Json>> then) {
+    commit(session, body, () -> then.accept(new Outcome.Done<>(describe(next).json())), then);
+  }
+
+  private static void commit(
+      Session session, TransactionBody body, Runnable next, Consumer<Outcome<Json>> then) {
+    session.transact(
+        body,
+        committed -> {
+          if (committed) {
+            next.run();
+          } else {
+            then.accept(overtaken());
+          }
+        });
+  }
+
+  private static Outcome<Json> overtaken() {
+    return new Outcome.Unknown<>("Another change of this trigger came first. Ask again.");
+  }
+
+  private Session session(Consumer<Outcome<Json>> then) {
+    return new Session(client, loop, why -> then.accept(new Outcome.Unknown<>(why)));
+  }
+}

@@ -1,0 +1,58 @@
+package dev.fermata.triggers;
+
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** The tuples that a consumer or an expiry looks at: those of one key, or of every key. */
+record TupleSource(Pattern pattern, boolean everyKey) {
+  private static final int DIGEST_BYTES = 12;
+
+  static TupleSource parse(JsonObject spec) {
+    var channel = Limits.channel(spec.text("channel"), spec.has("key") ? spec.text("key") : "");
+    if (channel.getName().startsWith(Definition.CHANNEL)) {
+      throw new IllegalArgumentException("A trigger cannot watch the channels that hold triggers.");
+    }
+    return new TupleSource(
+        Patterns.ofMatch(channel, spec.object("match").json()), !spec.has("key"));
+  }
+
+  /** Identifies a tuple under its key, whatever its count. */
+  static String digest(Row row) {
+    var hash = Digests.sha256(row.toBuilder().clearCount().build().toByteString());
+    return HexFormat.of().formatHex(hash.substring(0, DIGEST_BYTES).toByteArray());
+  }
+
+  String channel() {
+    return pattern.getChannel().getName();
+  }
+
+  Query query() {
+    return Query.newBuilder().setPattern(pattern).setEveryKey(everyKey).build();
+  }
+
+  boolean covers(String key) {
+    return everyKey || pattern.getChannel().getKey().equals(key);
+  }
+
+  Query queryAt(String key) {
+    var query = Query.newBuilder().setPattern(pattern);
+    query.getPatternBuilder().getChannelBuilder().setKey(key);
+    return query.build();
+  }
+
+  /** Checks the name of a channel to which tuples are to be moved from here. */
+  @Nullable String destination(@Nullable String name) {
+    if (name != null
+        && (Limits.channel(name, "").getName().equals(channel())
+            || name.startsWith(Definition.CHANNEL))) {
+      throw new IllegalArgumentException("Tuples cannot be moved to '" + name + "'. Name another.");
+    }
+    return name;
+  }
+}

@@ -1,5 +1,0 @@
-/**
- * Measures Tidewell's purchase under open-loop load, and checks every result. Start at {@link
- * dev.fermata.verification.bench.Bench}. Builds on {@code driver} and {@code checker}.
- */
-package dev.fermata.verification.bench;

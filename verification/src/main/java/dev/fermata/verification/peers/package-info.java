@@ -1,6 +1,0 @@
-/**
- * Measures Fermata, Restate and DBOS in turn, under one driver and on the same cores. Start at
- * {@link dev.fermata.verification.peers.Comparison}. Builds on {@code bench}; the peers' programs
- * and settings are in {@code verification/peers}, and the method is in {@code docs/performance.md}.
- */
-package dev.fermata.verification.peers;
