@@ -1,7 +1,6 @@
 package dev.fermata.continuations.loader;
 
 import static org.objectweb.asm.Opcodes.AALOAD;
-import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ARRAYLENGTH;
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
@@ -10,10 +9,8 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.SALOAD;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -51,11 +48,8 @@ final class LookupTables extends SourceInterpreter {
   /** Fields whose entries are exposed. They escape if any code sets an entry's value. */
   private final Set<String> withEntries = new HashSet<>();
 
-  /** By a method's name, the fields that are passed to a collection's method of that name. */
-  private final Map<String, Set<String>> passedTo = new HashMap<>();
-
-  /** The names of the program's own instance methods. */
-  private final Set<String> declared = new HashSet<>();
+  /** Fields that are passed to a collection's method which one of the program's own overrides. */
+  private final Set<String> passedToOverrides = new HashSet<>();
 
   private boolean setsEntries;
 
@@ -66,9 +60,7 @@ final class LookupTables extends SourceInterpreter {
 
   void scan(ClassNode owner) throws AnalyzerException {
     for (var method : owner.methods) {
-      if ((method.access & ACC_STATIC) == 0 && !known.isLibrary(owner.name)) {
-        declared.add(method.name);
-      }
+
       for (var instruction : method.instructions) {
         setsEntries |= instruction instanceof MethodInsnNode call && call.name.equals("setValue");
       }
@@ -91,9 +83,18 @@ final class LookupTables extends SourceInterpreter {
 
   /** Whether the table is passed to a method such as {@code addAll} that the program overrides. */
   boolean mayReachAnOverride(String owner, String field) {
-    return passedTo.entrySet().stream()
-        .anyMatch(
-            it -> declared.contains(it.getKey()) && it.getValue().contains(owner + "." + field));
+    return passedToOverrides.contains(owner + "." + field);
+  }
+
+  /** Whether a class of the program is of the call's type, and has code of its own for it. */
+  private boolean isOverridden(MethodInsnNode call) {
+    var called = known.outside(call.owner).orElse(Object.class);
+    return known.own.keySet().stream()
+        .filter(type -> !known.isLibrary(type))
+        .filter(type -> known.resolve(type, call.name, call.desc).isPresent())
+        .flatMap(type -> known.lineage(type).stream())
+        .flatMap(type -> known.jdk(type).stream())
+        .anyMatch(called::isAssignableFrom);
   }
 
   private boolean readsTable(AbstractInsnNode instruction) {
@@ -191,8 +192,13 @@ final class LookupTables extends SourceInterpreter {
                   : READS_ARGUMENTS.matcher(call.owner + "." + call.name).matches()
                       && !call.name.matches("get(Chars|Bytes)")
                       && !(i == 0 && call.name.equals("addAll")));
-      if (call != null && read && i > 0 && hasReceiver && call.name.endsWith("All")) {
-        addFieldsOf(operands.get(i), passedTo.computeIfAbsent(call.name, _ -> new HashSet<>()));
+      if (call != null
+          && read
+          && i > 0
+          && hasReceiver
+          && call.name.endsWith("All")
+          && isOverridden(call)) {
+        addFieldsOf(operands.get(i), passedToOverrides);
       }
       // What a library does with a table is checked as it runs.
       if (!read

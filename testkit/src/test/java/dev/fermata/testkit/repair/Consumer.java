@@ -38,4 +38,16 @@ final class Consumer {
     flow.sleep(Duration.ofHours(1));
     return idle;
   }
+
+  @Workflow
+  static void fill(Flow flow, Job last) {
+    for (int size = 1; size <= last.size(); size++) {
+      flow.put(JOBS, new Job(size));
+    }
+  }
+
+  @Workflow
+  static long count(Flow flow, None none) {
+    return flow.count(JOBS);
+  }
 }

@@ -46,6 +46,16 @@ class MalformedTuplesTest {
   }
 
   @Test
+  void aCountFindsThemBehindManyPagesOfOthers() {
+    cluster.put(JOBS, new Job(0), 100);
+    cluster.start("fill", new Job(5_000)).committed();
+    cluster.put(SAME_QUEUE, new Junk("large"), 3);
+    cluster.put(SAME_QUEUE, new Junk(-1));
+
+    assertThat(cluster.start("count", new None()).result(Long.class)).isEqualTo(5_100);
+  }
+
+  @Test
   void anAbsenceIsNoLongerTrueOnceOneIsReplacedByATupleThatFits() {
     cluster.put(SAME_QUEUE, new Junk("large"));
     var run = cluster.start("isIdle", new None());

@@ -62,6 +62,12 @@ class ResumingTest {
   }
 
   @Test
+  void aMethodThatIsOnlyNamedLikeSuchAnOverrideIsAccepted() {
+    assertThat(TestCluster.of(Packing.class).start("pack", new Packing.None()).resultJson())
+        .isEqualTo("[\"tea\",\"bag\"]");
+  }
+
+  @Test
   void textThatLooksLikeAnIdentityHashIsKept() {
     var run = TestCluster.of(Histories.class).start("label", new Histories.Size(120));
     assertThat(run.result(String.class)).isEqualTo("[B@120]");

@@ -19,9 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,42 +105,16 @@ public final class Conditions {
     return conditions;
   }
 
-  /** Returns the names in JSON of a dotted path. */
-  public static List<String> pathOf(Channel<?> channel, String name) {
-    return new Conditions(channel).find(channel.type(), name).path;
-  }
-
-  /**
-   * Returns the paths at which a shard sees another value than the program reads. The empty path
-   * stands for a tuple with fields that is read as a record without components.
-   */
-  public static List<List<String>> alteredPaths(Class<? extends Record> record, ByteString tuple) {
-    var paths = new ArrayList<List<String>>(0);
-    try {
-      var asRead = Encoder.encodeTuple(Decoder.TUPLE.decode(tuple, record));
-      if (asRead.equals(tuple)) {
-        return paths;
-      } else if (RecordShape.of(record).components.isEmpty()) {
-        return List.of(List.of());
+  /** Returns equalities for those of the tuple's components that no constructor may change. */
+  public static List<Condition> unchangedIn(Channel<?> channel, Record tuple) {
+    var conditions = new ArrayList<Condition>();
+    for (var component : RecordShape.of(channel.type()).components) {
+      var name = component.field().getName();
+      if (!Constructors.mayChange(channel.type(), name)) {
+        conditions.addAll(where(channel, name, new Is.Equal(component.of(tuple))));
       }
-      var outline = OUTLINES.get(record);
-      var stored = Outlines.normal(Json.parse(tuple), outline);
-      addDifferences(List.of(), stored, Outlines.normal(Json.parse(asRead), outline), paths);
-    } catch (TypeMismatch | IllegalArgumentException _) {
-      // The program gets that error itself, when it reads the tuple or writes the record.
     }
-    return paths;
-  }
-
-  private static void addDifferences(
-      List<String> path, @Nullable Json one, @Nullable Json other, List<List<String>> paths) {
-    if (one instanceof Json.Fields(var these) && other instanceof Json.Fields(var those)) {
-      var names = new TreeSet<>(these.keySet());
-      names.addAll(those.keySet());
-      names.forEach(it -> addDifferences(append(path, it), these.get(it), those.get(it), paths));
-    } else if (!Objects.equals(one, other)) {
-      paths.add(path);
-    }
+    return conditions;
   }
 
   private List<Condition> passing(Channel<?> channel, Field field, Is test) {

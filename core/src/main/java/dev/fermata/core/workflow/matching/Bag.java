@@ -46,6 +46,14 @@ final class Bag {
   }
 
   long count(Pattern pattern) {
+    long count = countWithoutExceptions(pattern);
+    for (var row : pattern.getExceptList()) {
+      count -= count(row.getTuple());
+    }
+    return count;
+  }
+
+  private long countWithoutExceptions(Pattern pattern) {
     if (Patterns.isWildcard(pattern)) {
       return total;
     }

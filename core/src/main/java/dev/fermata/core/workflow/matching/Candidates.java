@@ -1,14 +1,19 @@
 package dev.fermata.core.workflow.matching;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Pattern;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tuples that could serve a want, in order of preference, and how many copies each has. */
 final class Candidates {
   private final Map<ByteString, Long> counts = new LinkedHashMap<>(2);
   private Map<ByteString, Long> malformed = Map.of();
   private long total;
+
+  /** If a filter chose them: its coarse pattern, except for the tuples that it refused. */
+  @Nullable Pattern scope;
 
   /** Adds a tuple. A later count for the same tuple replaces the earlier one. */
   void add(ByteString tuple, long count) {

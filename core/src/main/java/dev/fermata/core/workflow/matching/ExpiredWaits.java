@@ -66,7 +66,7 @@ final class ExpiredWaits {
 
   /** Asks for the next check to confirm that at most so many committed copies match. */
   void confirm(Pattern pattern, long max, long event) {
-    unconfirmed.add(atMost(pattern, max, event));
+    unconfirmed.addAll(forShards(atMost(pattern, max, event)));
   }
 
   /** Counts a take that has just been staged. */
@@ -92,8 +92,9 @@ final class ExpiredWaits {
     var claims = new ArrayList<Grounded>(spares.size());
     spares.forEach(
         (pattern, it) ->
-            claims.add(
-                atMost(pattern, it.getClaim().getMax() + taken(pattern), it.getFirstEvent())));
+            claims.addAll(
+                forShards(
+                    atMost(pattern, it.getClaim().getMax() + taken(pattern), it.getFirstEvent()))));
     return claims;
   }
 
@@ -120,6 +121,12 @@ final class ExpiredWaits {
     if (spares.put(pattern, spare) == null) {
       sizeEstimate.add(pattern.getSerializedSize());
     }
+  }
+
+  private static List<Grounded> forShards(Grounded atMost) {
+    return FilteredClaims.forShards(atMost.getClaim()).stream()
+        .map(claim -> atMost.toBuilder().setClaim(claim).build())
+        .toList();
   }
 
   private static Grounded atMost(Pattern pattern, long max, long event) {

@@ -1,11 +1,33 @@
 package dev.fermata.core.workflow.matching;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Pattern;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Says whether a committed tuple can serve one of a match's wants at all. */
+/** What only the program's records can tell about the tuples that a match looks at. */
 @FunctionalInterface
 public interface Fit {
   Fit ANY = (_, _) -> true;
 
+  /**
+   * A want's pattern in two stages, for a record whose constructor may change what it tests.
+   *
+   * @param coarse matches every stored tuple that may pass
+   * @param passes whether a stored tuple matches the want as the program reads it
+   */
+  record Filter(Pattern coarse, Predicate<ByteString> passes) {}
+
+  /** Whether a committed tuple can serve this want at all. If not, it is malformed. */
   boolean test(int want, ByteString tuple);
+
+  /** The record that the want reads its tuples as. */
+  default Class<?> recordOf(int want) {
+    return Record.class;
+  }
+
+  /** Null if the want's own pattern is right about the stored tuples. */
+  default @Nullable Filter filterOf(int want) {
+    return null;
+  }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides one match, and changes nothing. Besides the copies that it picks, it records why each
@@ -45,12 +46,19 @@ final class Matcher {
   }
 
   private void count(Want want) throws PageWanted {
-    var sample =
-        want.shared() ? pageCache.sample(want, tuple -> fit.test(0, tuple)) : new Candidates();
+    if (fit.filterOf(0) != null) {
+      // No pattern describes the tuples that pass, so each of them is claimed.
+      finding.setCount(pickAll());
+      return;
+    }
+    var opened =
+        want.shared()
+            ? pageCache.malformed(want, fit.recordOf(0), tuple -> fit.test(0, tuple))
+            : new Candidates();
     long count = want.shared() ? pageCache.count(want.pattern()) : privateTuples.of(want.pattern());
     var exactly = seenCopies(0, ByteString.EMPTY, count, count);
-    pinMalformed(0, sample);
-    finding.setAlternative(1).setCount(Math.max(0, count - sample.malformedTotal()));
+    pinMalformed(0, opened);
+    finding.setAlternative(1).setCount(Math.max(0, count - opened.malformedTotal()));
     finding.addFloors(exactly).addCeilings(exactly);
   }
 
@@ -64,11 +72,12 @@ final class Matcher {
     }
   }
 
-  private void pickAll() throws PageWanted {
+  private long pickAll() throws PageWanted {
     var all = gather(0, Long.MAX_VALUE);
     all.counts().forEach((tuple, count) -> finding.addPicks(seenCopies(0, tuple, count, count)));
     finding.setAlternative(1);
     atMost(0, all.total(), all);
+    return all.total();
   }
 
   private void choose() throws PageWanted {
@@ -157,8 +166,9 @@ final class Matcher {
   private void atMost(int index, long most, Candidates all) {
     long malformed = all.malformedTotal();
     pinMalformed(index, all);
+    var ceiling = seenCopies(index, ByteString.EMPTY, most + malformed, all.total() + malformed);
     finding.addCeilings(
-        seenCopies(index, ByteString.EMPTY, most + malformed, all.total() + malformed));
+        all.scope == null ? ceiling : ceiling.toBuilder().setScope(all.scope).build());
   }
 
   private void pinMalformed(int index, Candidates all) {
@@ -196,9 +206,25 @@ final class Matcher {
 
   private Candidates gather(int index, long enough) throws PageWanted {
     var want = wants.get(index);
-    return want.shared()
-        ? pageCache.gather(want, enough, tuple -> fit.test(index, tuple))
-        : privateTuples.gatherAdded(want.pattern(), enough);
+    if (!want.shared()) {
+      return privateTuples.gatherAdded(want.pattern(), enough);
+    }
+    Predicate<ByteString> fits = tuple -> fit.test(index, tuple);
+    var filter = fit.filterOf(index);
+    if (filter == null) {
+      return pageCache.gather(want, enough, fits);
+    }
+    if (enough < Long.MAX_VALUE) {
+      // Most tuples are stored as they are read, and an index finds those.
+      var likely = new Candidates();
+      pageCache.gather(want, enough, fits).counts().entrySet().stream()
+          .filter(it -> filter.passes().test(it.getKey()))
+          .forEach(it -> likely.add(it.getKey(), it.getValue()));
+      if (likely.total() >= enough) {
+        return likely;
+      }
+    }
+    return pageCache.gatherAll(filter, fits);
   }
 
   private static SeenCopies seenCopies(int want, ByteString tuple, long copies, long seen) {

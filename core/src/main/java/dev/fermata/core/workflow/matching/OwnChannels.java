@@ -161,10 +161,11 @@ public final class OwnChannels {
       var want = wants.get(ceiling.getWant());
       if (want.shared()) {
         long most = ceiling.getCopies();
-        var absence = atMost(want.pattern(), most, ceiling.getSeen(), marginsOf(observer));
-        expiredWaits.add(want.pattern(), most, want.takes(), event);
+        var pattern = patternOf(ceiling, wants);
+        var absence = atMost(pattern, most, ceiling.getSeen(), marginsOf(observer));
+        expiredWaits.add(pattern, most, want.takes(), event);
         if (!replayed) {
-          claims.confirmTimeout(want.pattern(), absence.getMax(), event);
+          claims.confirmTimeout(pattern, absence.getMax(), event);
         }
       }
     }
@@ -182,7 +183,9 @@ public final class OwnChannels {
     if (hasSnapshot()) {
       return List.of();
     }
-    var taken = wants.stream().filter(Want::takes).map(Want::pattern).toList();
+    // A new tuple may be of no use to a filtered take, which must not keep it from waking others.
+    boolean filtered = failed.getCeilingsList().stream().anyMatch(SeenCopies::hasScope);
+    var taken = wants.stream().filter(it -> it.takes() && !filtered).map(Want::pattern).toList();
     return claimsBehind(failed, wants, (_, _, _) -> 0).stream()
         .map(claim -> claim.toBuilder().setForTake(taken.contains(claim.getPattern())).build())
         .toList();
@@ -268,8 +271,10 @@ public final class OwnChannels {
     }
     for (var ceiling : finding.getCeilingsList()) {
       if (wants.get(ceiling.getWant()).shared()) {
-        behind.add(
-            atMost(patternOf(ceiling, wants), ceiling.getCopies(), ceiling.getSeen(), margins));
+        var pattern = patternOf(ceiling, wants);
+        behind.addAll(
+            FilteredClaims.forShards(
+                atMost(pattern, ceiling.getCopies(), ceiling.getSeen(), margins)));
       }
     }
     return behind;
@@ -287,6 +292,9 @@ public final class OwnChannels {
   }
 
   private static Pattern patternOf(SeenCopies seenCopies, List<Want> wants) {
+    if (seenCopies.hasScope()) {
+      return seenCopies.getScope();
+    }
     var pattern = wants.get(seenCopies.getWant()).pattern();
     return seenCopies.getTuple().isEmpty() || Patterns.isExact(pattern)
         ? pattern

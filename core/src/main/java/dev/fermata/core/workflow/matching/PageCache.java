@@ -10,6 +10,7 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,8 +32,6 @@ public final class PageCache {
 
   /** The same for a read-only workflow, whose only budget is that for all it matches. */
   private static final int MAX_READ_ONLY_BYTES = 136 << 20;
-
-  private static final int SAMPLE_COPIES = 100;
 
   /** A match cannot be decided without the page that {@link #wanted} now asks for. */
   public static final class PageWanted extends Exception {
@@ -68,13 +67,24 @@ public final class PageCache {
     }
   }
 
+  /** How far a count has got. Of the tuples that it has opened, it keeps only the malformed. */
+  private static final class Census {
+    final List<Row> malformed = new ArrayList<>(0);
+    @Nullable Found unopened;
+    ByteString next = ByteString.EMPTY;
+    long copies;
+    boolean ended;
+  }
+
+  private record Reader(Pattern pattern, Class<?> record) {}
+
   private record Request(Find find, Consumer<Found> then) {}
 
   private final String workflow;
   private final Staging staging;
   private Map<Pattern, Cursor> cursors = new HashMap<>();
   private Map<Pattern, Long> totals = new HashMap<>();
-  private final Map<Pattern, Found> samples = new HashMap<>(0);
+  private final Map<Reader, Census> censuses = new HashMap<>(0);
   private @Nullable Request request;
   private long bytes;
 
@@ -135,7 +145,7 @@ public final class PageCache {
       cursors = new HashMap<>();
       totals = new HashMap<>();
     }
-    samples.clear();
+    censuses.clear();
     pagesAt = snapshot;
     bytes = 0;
     holdsEarlierPages = false;
@@ -146,37 +156,42 @@ public final class PageCache {
   }
 
   /**
-   * Finds the malformed tuples among the oldest matches. A count samples no further, so that its
-   * cost does not grow with the channel.
+   * Opens every tuple that matches, a page at a time, and returns the malformed ones. The next
+   * {@link #count} is of the same pages.
    */
-  Candidates sample(Want want, Predicate<ByteString> fits) throws PageWanted {
+  Candidates malformed(Want want, Class<?> record, Predicate<ByteString> fits) throws PageWanted {
     var found = new Candidates();
     var pattern = want.pattern();
     if (Patterns.isExact(pattern)) {
       return found;
     }
-    var page = samples.get(pattern);
-    if (page == null) {
+    var census = censuses.computeIfAbsent(new Reader(pattern, record), _ -> new Census());
+    if (census.unopened != null) {
+      open(census, census.unopened, fits);
+    }
+    if (!census.ended) {
       throw ask(
-          Find.newBuilder().setPattern(pattern).setCopies(SAMPLE_COPIES).build(),
-          oldest -> samples.put(pattern, oldest));
+          Find.newBuilder().setPattern(pattern).setAfter(census.next).build(),
+          page -> census.unopened = page);
     }
-    if (page.getNext().isEmpty()) {
-      totals.putIfAbsent(pattern, page.getRowsList().stream().mapToLong(Row::getCount).sum());
-    }
-    var kept = page.toBuilder().clearRows();
-    for (var row : page.getRowsList()) {
+    totals.put(pattern, census.copies);
+    for (var row : census.malformed) {
       long left = row.getCount() + staging.net.of(want.channel(), row.getTuple());
-      if (!fits.test(row.getTuple())) {
-        kept.addRows(row);
-        if (left > 0) {
-          found.passOver(row.getTuple(), left);
-        }
+      if (left > 0) {
+        found.passOver(row.getTuple(), left);
       }
     }
-    samples.put(pattern, kept.build());
-    bytes -= page.getSerializedSize() - kept.build().getSerializedSize();
     return found;
+  }
+
+  private void open(Census census, Found page, Predicate<ByteString> fits) {
+    var malformed = page.getRowsList().stream().filter(it -> !fits.test(it.getTuple())).toList();
+    census.malformed.addAll(malformed);
+    page.getRowsList().forEach(row -> census.copies = Math.addExact(census.copies, row.getCount()));
+    census.next = page.getNext();
+    census.ended = census.next.isEmpty();
+    census.unopened = null;
+    bytes += malformed.stream().mapToLong(Row::getSerializedSize).sum() - page.getSerializedSize();
   }
 
   /** How many copies match, staged effects included. */
@@ -212,6 +227,40 @@ public final class PageCache {
       cursors.put(pattern, cursor);
     }
     throw ask(nextPage(cursor, want, enough - found.total()), cursor::add);
+  }
+
+  /** Fetches all that the filter's coarse pattern matches, and gathers the tuples that pass. */
+  Candidates gatherAll(Fit.Filter filter, Predicate<ByteString> fits) throws PageWanted {
+    var coarse = filter.coarse();
+    var cursor = cursors.computeIfAbsent(coarse, _ -> new Cursor());
+    if (cursor.steered) {
+      cursor = new Cursor();
+      cursors.put(coarse, cursor);
+    }
+    cursor.refusesSteering = true;
+    if (!cursor.ended) {
+      throw ask(Find.newBuilder().setPattern(coarse).setAfter(cursor.next).build(), cursor::add);
+    }
+    var committed = new LinkedHashMap<ByteString, Long>();
+    staging.net.forEachIn(coarse.getChannel(), (tuple, _) -> committed.put(tuple, 0L));
+    committed.keySet().removeIf(Patterns.matcher(coarse).negate());
+    cursor.rows.forEach(row -> committed.put(row.getTuple(), row.getCount()));
+
+    var found = new Candidates();
+    var scope = coarse.toBuilder();
+    committed.forEach(
+        (tuple, count) -> {
+          long left = count + staging.net.of(coarse.getChannel(), tuple);
+          if (!filter.passes().test(tuple)) {
+            scope.addExceptBuilder().setTuple(tuple).setCount(count);
+          } else if (count > 0 && left > 0 && !fits.test(tuple)) {
+            found.passOver(tuple, left);
+          } else {
+            found.add(tuple, left);
+          }
+        });
+    found.scope = scope.build();
+    return found;
   }
 
   private void scan(

@@ -1,7 +1,9 @@
 package dev.fermata.core.workflow.matching;
 
+import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
+import dev.fermata.core.tuple.Patterns;
 import java.util.List;
 
 /** Tries the tuples that a recorded match passed over as malformed on another program's records. */
@@ -14,13 +16,28 @@ public final class PassedOver {
    * those that fit are shared out again.
    */
   public static boolean wouldNowCount(Finding finding, List<Want> wants, Fit fit) {
-    return finding.getFloorsList().stream()
-        .filter(floor -> floor.getWant() < wants.size() && fits(floor, fit))
-        .map(SeenCopies::getWant)
-        .distinct()
-        .map(want -> shortWith(wants.get(want), finding, wants))
-        .distinct()
-        .anyMatch(rivals -> rivals.size() < 2 || canAllBeServed(rivals, finding, wants, fit));
+    return finding.getCeilingsList().stream()
+            .anyMatch(
+                it -> it.getWant() < wants.size() && nowPasses(it, wants.get(it.getWant()), fit))
+        || finding.getFloorsList().stream()
+            .filter(floor -> floor.getWant() < wants.size() && fits(floor, fit))
+            .map(SeenCopies::getWant)
+            .distinct()
+            .map(want -> shortWith(wants.get(want), finding, wants))
+            .distinct()
+            .anyMatch(rivals -> rivals.size() < 2 || canAllBeServed(rivals, finding, wants, fit));
+  }
+
+  /** Whether a tuple that the old record's filter refused matches now. */
+  private static boolean nowPasses(SeenCopies ceiling, Want want, Fit fit) {
+    if (!ceiling.hasScope()) {
+      return false;
+    }
+    var filter = fit.filterOf(ceiling.getWant());
+    var passes = filter == null ? Patterns.matcher(want.pattern()) : filter.passes();
+    return ceiling.getScope().getExceptList().stream()
+        .map(Row::getTuple)
+        .anyMatch(tuple -> passes.test(tuple) && fit.test(ceiling.getWant(), tuple));
   }
 
   /** Returns the wants of the same alternative and channel that had too few tuples. */
