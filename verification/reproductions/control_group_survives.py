@@ -6,7 +6,10 @@ as leaves each shard its majority.
 What must happen: within 60 s, an acknowledged put reads back and a new one commits.
 """
 
-from rig import *
+import itertools
+import os
+
+from rig import Cluster, Node, expect, main, options, require, say, until
 
 os.environ["FERMATA_JIT_WARMUP"] = "false"
 

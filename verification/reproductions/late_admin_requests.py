@@ -7,7 +7,11 @@ The triggers are then changed at n1, and n3 thaws.
 What must happen: the later changes stand.
 """
 
-from rig import *
+import json
+import os
+import time
+
+from rig import Cluster, expect, main, options, require, say, until
 
 os.environ["FERMATA_JIT_WARMUP"] = "false"
 NAMES = ["changed", "renewed", "changed-plainly", "renewed-plainly"]

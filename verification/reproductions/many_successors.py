@@ -5,7 +5,10 @@ Three nodes share three cores. One workflow does nothing but start 1,000 of its 
 What must happen: for two minutes, each small put of another client commits within 15 s.
 """
 
-from rig import *
+import itertools
+import time
+
+from rig import Cluster, expect, main, options
 
 from handover_too_large import deploy
 

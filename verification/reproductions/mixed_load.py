@@ -14,11 +14,32 @@ It takes 5 to 15 minutes, and about 20 GB of disk. --scale 0.1 makes every load 
 
 import asyncio
 import collections
+import contextlib
+import itertools
+import json
 import re
 import socket
+import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from rig import *
+from rig import (
+    Cluster,
+    Defect,
+    FIRST_PORT,
+    PROJECT,
+    expect,
+    fermata,
+    main,
+    noise,
+    options,
+    require,
+    say,
+    temporary_folder,
+    until,
+)
 
 LARGE = 1_000_000
 KEYS = [f"shop{i}" for i in range(16)]
