@@ -1,6 +1,7 @@
 package dev.fermata.triggers;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Row;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -11,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * hold more copies. The trigger skips each for a minute, so that the tuples behind it go on.
  */
 final class FailedMoves {
-  private static final long SKIP_MILLIS = 60_000;
   private static final int MAX_TUPLES = 1_024;
 
   private final Loop loop;
@@ -27,7 +27,7 @@ final class FailedMoves {
   }
 
   void add(Row row, String why) {
-    retryAt.putLast(TupleSource.digest(row), loop.millis() + SKIP_MILLIS);
+    retryAt.putLast(TupleSource.digest(row), loop.millis() + WorkflowTimings.FAILED_MOVE_MILLIS);
     if (retryAt.size() > MAX_TUPLES) {
       retryAt.pollFirstEntry();
     }

@@ -3,6 +3,7 @@ package dev.fermata.triggers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class TriggerState {
   static final String CHANNEL = Definition.CHANNEL + ".state";
 
-  private static final long FIRST_BACKOFF_MILLIS = 1_000;
-  private static final int MAX_DOUBLINGS = 8;
   private static final int MAX_ERROR_CHARS = 400;
 
   /**
@@ -74,7 +73,7 @@ final class TriggerState {
     /** A time beyond the longest backoff was written by a wrong clock, and is not waited for. */
     boolean isDueAt(long nowMillis) {
       long wait = notBeforeMillis - nowMillis;
-      return wait <= 0 || wait > backoffMillis(failures);
+      return wait <= 0 || wait > WorkflowTimings.CONSUMER_RETRY.millisAfter(failures);
     }
 
     boolean isOpen() {
@@ -150,7 +149,10 @@ final class TriggerState {
           return;
         }
         // One that was set aside has waited for a person. A backoff would only block a place.
-        long backoff = hadPlace ? backoffMillis(lostItsTuple ? 0 : run.failures()) : 0;
+        long backoff =
+            hadPlace
+                ? WorkflowTimings.CONSUMER_RETRY.millisAfter(lostItsTuple ? 0 : run.failures())
+                : 0;
         // An equal tuple that is there by the retry of a lost one is another, and begins anew.
         runs.add(
             lostItsTuple
@@ -174,10 +176,6 @@ final class TriggerState {
   /** The bytes that a run's key takes in the tuple. An escaped character takes up to six. */
   static int keyBytes(String key) {
     return new Json.Text(key).canonical().size();
-  }
-
-  private static long backoffMillis(int earlierFailures) {
-    return FIRST_BACKOFF_MILLIS << Math.min(earlierFailures, MAX_DOUBLINGS);
   }
 
   /** Where to cut a long message, without splitting a surrogate pair. */

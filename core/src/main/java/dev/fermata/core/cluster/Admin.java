@@ -167,7 +167,7 @@ public final class Admin {
     packet.setReplyLane(jobs.lane).setImageRequest(step);
     job.listen((_, answer) -> job.end(Backups.outcomeOf(step, answer.getImageResponse())));
     job.repeat(
-        jobs.router.timings().rpc().resendMillis,
+        jobs.router.timings().rpc().resend.firstMillis(),
         () -> {
           if (Views.isUp(jobs.router.view(), step.getNode())) {
             jobs.router.send(step.getNode(), packet.build());

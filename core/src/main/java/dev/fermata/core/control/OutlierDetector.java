@@ -39,7 +39,6 @@ final class OutlierDetector {
   private static final int POINTS_FOR_A_BAD_ROUND = 2;
 
   private static final int POINTS_TO_SET_ASIDE = 4 * POINTS_FOR_A_BAD_ROUND;
-  private static final int MAX_DOUBLINGS = 6;
 
   private static final class NodeStatus {
     @Nullable Slowness verdict;
@@ -144,13 +143,14 @@ final class OutlierDetector {
   }
 
   private boolean releaseIfHealthy(String node, NodeStatus status) {
-    if (status.healthyMillis < timings.detector().coolDownMillis << status.relapses) {
+    var coolDown = timings.detector().coolDown;
+    if (status.healthyMillis < coolDown.millisAfter(status.relapses)) {
       return false;
     }
     LOG.info("{} is back in service, after being well for {} ms", node, status.healthyMillis);
     status.verdict = null;
     status.healthyMillis = 0;
-    status.relapses = Math.min(status.relapses + 1, MAX_DOUBLINGS);
+    status.relapses = Math.min(status.relapses + 1, coolDown.maxDoublings());
     return true;
   }
 

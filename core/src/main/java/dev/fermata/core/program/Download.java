@@ -11,7 +11,6 @@ import java.util.function.Consumer;
  * Fetches a JAR from the shards that store it, trying the next if one is silent or lacks a chunk.
  */
 final class Download {
-  private static final int MAX_DOUBLINGS = 4;
 
   private final Router router;
   private final Loop loop;
@@ -41,8 +40,7 @@ final class Download {
     stopAsking = pending::cancel;
     timeout =
         loop.after(
-            loop.timings().request().downloadMillis
-                << Math.min(failures / groups.size(), MAX_DOUBLINGS),
+            loop.timings().request().download.millisAfter(failures / groups.size()),
             () -> {
               pending.cancel();
               failures++;

@@ -44,8 +44,6 @@ public final class Router {
     }
   }
 
-  private static final int MAX_DOUBLINGS = 3;
-
   /** The slowest link allowed for, before a large request is sent again. */
   private static final int BYTES_PER_MILLI = 4 << 10;
 
@@ -396,7 +394,7 @@ public final class Router {
   }
 
   private void startTimeout(PendingRequest ask) {
-    long timeout = timings().rpc().resendMillis << Math.min(ask.timeouts, MAX_DOUBLINGS);
+    long timeout = timings().rpc().resend.millisAfter(ask.timeouts);
     long transfer = ask.request.getSerializedSize() / BYTES_PER_MILLI;
     ask.resendAt = loop.millis() + ask.holdMillis + transfer + timeout;
   }

@@ -41,9 +41,6 @@ final class Splitter implements Server {
   /** A leader's or a copy's number is the Raft term, followed by a counter of this many bits. */
   private static final int NUMBER_BITS = 16;
 
-  /** Keeps the limit of a pause from overflowing. It is over ten minutes by then. */
-  private static final int MAX_DOUBLINGS = 10;
-
   private enum Phase {
     SERVING,
     COPYING,
@@ -204,8 +201,7 @@ final class Splitter implements Server {
   }
 
   private long maxPauseMillis() {
-    long first = shard.loop.timings().shard().maxSplitPauseMillis;
-    return first << Math.min(postponements, MAX_DOUBLINGS);
+    return shard.loop.timings().shard().maxSplitPause.millisAfter(postponements);
   }
 
   /**

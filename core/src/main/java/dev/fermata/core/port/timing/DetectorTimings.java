@@ -47,7 +47,7 @@ public final class DetectorTimings extends TimingGroup {
   public final long syncFreshMillis = vary(1_000);
 
   /** How long a slow node must be healthy before it serves again. It doubles with each relapse. */
-  public final long coolDownMillis = vary(5_000);
+  public final Backoff coolDown = new Backoff(vary(5_000), 6);
 
   /** One relapse is forgotten for each period of this length in which the node is healthy. */
   public final long forgetRelapseMillis = vary(120_000);

@@ -66,7 +66,7 @@ public final class RequestTimings extends TimingGroup {
   public final long uploadMillis = vary(5_000);
 
   /** When a download of a JAR tries another shard. It doubles once all have been tried. */
-  public final long downloadMillis = vary(300);
+  public final Backoff download = new Backoff(vary(300), 4);
 
   /** The pause before a program that failed to load is fetched again. */
   public final long loadRetryMillis = vary(5_000);

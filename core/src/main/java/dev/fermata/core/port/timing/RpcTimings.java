@@ -5,8 +5,8 @@ public final class RpcTimings extends TimingGroup {
   /** The step in which the router and the relays count time. */
   public static final long TICK_MILLIS = 50;
 
-  /** When a request without an answer is first sent again. It doubles. */
-  public final long resendMillis = vary(1_000);
+  /** When a request without an answer is sent again. */
+  public final Backoff resend = new Backoff(vary(1_000), 3);
 
   /** How often the router looks for such requests. It saves a timer for each request. */
   public final long resendSweepTicks = vary(10);

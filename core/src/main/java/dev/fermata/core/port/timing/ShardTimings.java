@@ -59,11 +59,11 @@ public final class ShardTimings extends TimingGroup {
   /** How often a leader checks whether it should split, or take the next step of a split. */
   public final long splitTickMillis = vary(200);
 
-  /** How long a shard may delay requests before it postpones its split for the first time. */
-  public final long maxSplitPauseMillis = vary(600);
+  /** How long a shard may delay requests before it postpones its split. */
+  public final Backoff maxSplitPause = new Backoff(vary(600), 10);
 
   /** How long the shard serves before it retries a postponed split. */
-  public final long splitRetryMillis = 5 * maxSplitPauseMillis;
+  public final long splitRetryMillis = 5 * maxSplitPause.firstMillis();
 
   /** How often a restored shard checks whether the restore is over, and it may serve. */
   public final long restorePollMillis = vary(20);

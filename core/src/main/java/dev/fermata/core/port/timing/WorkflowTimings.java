@@ -80,6 +80,12 @@ public final class WorkflowTimings extends TimingGroup {
   /** How long a slow grant gives the later ones more time. */
   public final long slowGrantMemoryMillis = vary(20_000);
 
+  /** When a consumer tries a tuple again. The manual states it, so it is never varied. */
+  public static final Backoff CONSUMER_RETRY = new Backoff(1_000, 8);
+
+  /** How long a trigger skips a tuple that it has failed to remove. */
+  public static final long FAILED_MOVE_MILLIS = 60_000;
+
   /** How often definitions of triggers are read, and how often an idle trigger looks for tuples. */
   public final long triggerPollMillis = vary(1_000);
 
