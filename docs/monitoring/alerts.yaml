@@ -91,6 +91,15 @@ groups:
           summary: "Branches of {{ $labels.type }} workflows have thrown, and nothing has handled that yet."
           description: The nodes' logs name the workflows, and 'fermata show' has the exception.
 
+      - alert: FermataWorkflowsStarve
+        expr: >-
+          sum by (type) (increase(fermata_starving_rewinds_total[15m])) > 0
+          or sum by (type) (fermata_starving_rewinds_total unless fermata_starving_rewinds_total offset 15m) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.type }} workflows keep being rewound, and get no further."
+          description: The nodes' logs name them, and 'fermata show' names the channel that keeps changing.
+
       - alert: FermataMalformedTuples
         expr: >-
           sum by (channel) (increase(fermata_tuples_malformed_total[15m])) > 0

@@ -192,6 +192,15 @@ tests:
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="FermataFailedBranches"}', value: 1 }]
 
+  - name: a workflow starves
+    interval: 1m
+    input_series:
+      - { series: 'fermata_starving_rewinds_total{type="purchase"}', values: _x15 1+1x5 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="FermataWorkflowsStarve"}', value: 1 }]
+
   - name: a scrub finds damage
     interval: 1m
     input_series:

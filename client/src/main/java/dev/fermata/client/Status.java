@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param resumes how often it was loaded from storage
  * @param mostReplayed the most journal events that one of those loads ran again
  * @param paused null unless it is paused
+ * @param starving null unless it keeps being rewound
  */
 public record Status(
     String id,
@@ -35,7 +36,8 @@ public record Status(
     @Omittable int rewinds,
     @Omittable int resumes,
     @Omittable int mostReplayed,
-    @Nullable Paused paused) {
+    @Nullable Paused paused,
+    @Nullable Starving starving) {
 
   /**
    * Why a running workflow is set aside until a person acts.
@@ -44,6 +46,12 @@ public record Status(
    * @param detail a sentence for people
    */
   public record Paused(String reason, String detail) {}
+
+  /**
+   * So many rewinds in a row have brought a running workflow no further, since this channel keeps
+   * changing.
+   */
+  public record Starving(int rewinds, String channel, String key) {}
 
   /** Whether it has not ended yet. A paused workflow is running. */
   public boolean running() {

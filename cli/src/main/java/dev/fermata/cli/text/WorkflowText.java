@@ -79,6 +79,16 @@ public final class WorkflowText {
                   others == 0 ? "" : " (and %,d more)".formatted(others),
                   failed.path("detail").asText()));
     }
+    if (workflow.has("starving")) {
+      var starving = workflow.path("starving");
+      facts.add(
+          "starving",
+          "%s rewinds in a row have brought it no further, since %s/%s keeps changing"
+              .formatted(
+                  starving.path("rewinds"),
+                  starving.path("channel").asText(),
+                  starving.path("key").asText()));
+    }
     if (workflow.has("malformed")) {
       var last = workflow.path("malformed");
       facts.add(

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -140,6 +141,27 @@ class RepairIT {
     rig.cluster.urls().forEach(_ -> metrics.append(rig.http.get("/metrics").raw().body()));
     assertThat(metrics).contains("fermata_branches_failed_total{type=\"forgetful\"} 1");
     run("cancel", "forgot").succeeds();
+  }
+
+  @Test
+  void aWorkflowThatKeepsBeingRewoundSaysSo() throws IOException {
+    deploy(Hesitant.class);
+    rig.http.put("/v1/workflows/starved", "{'type': 'hesitant', 'input': {'name': 'x'}}").is(202);
+    var bid = "{'put': [{'channel': 'bids', 'key': 'x', 'tuple': {}}]}";
+    Await.require(
+        "the tenth rewind",
+        () -> {
+          rig.http.put("/v1/transactions/" + UUID.randomUUID(), bid).is(200);
+          return status("starved").has("starving");
+        });
+
+    assertThat(run("show", "starved").succeeds()).contains("since bids/x keeps changing");
+    var metrics = new StringBuilder();
+    rig.cluster.urls().forEach(_ -> metrics.append(rig.http.get("/metrics").raw().body()));
+    assertThat(metrics)
+        .containsPattern("fermata_starving_rewinds_total\\{type=\"hesitant\"} [1-9]");
+    run("put", "bids", "closing", "{}").succeeds();
+    assertThat(rig.http.ending("starved").has("starving")).isFalse();
   }
 
   private JsonNode status(String id) {

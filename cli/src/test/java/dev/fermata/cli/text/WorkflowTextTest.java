@@ -20,7 +20,8 @@ class WorkflowTextTest {
   /** The commands print the client's record, which has a null where the HTTP body has no field. */
   private static JsonNode status(String state, Status.@Nullable Paused paused) {
     var status =
-        new Status("w", state, null, NullNode.getInstance(), null, null, null, 0, 0, 0, 0, paused);
+        new Status(
+            "w", state, null, NullNode.getInstance(), null, null, null, 0, 0, 0, 0, paused, null);
     return new ObjectMapper().valueToTree(status);
   }
 }

@@ -30,6 +30,9 @@ public interface Monitor {
   /** So many branches of a workflow have thrown while no join was there to get the exception. */
   default void branchesFailed(String type, long branches) {}
 
+  /** A workflow that keeps being rewound to the same place has been so again. */
+  default void starved(String type, int rewinds) {}
+
   default void ended(String type, boolean committed) {}
 
   /**

@@ -1,9 +1,12 @@
 package dev.fermata.core.worker;
 
 import dev.fermata.core.home.state.Answers;
+import dev.fermata.core.home.state.Starvation;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Seen;
+import dev.fermata.core.schema.Setbacks;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +20,7 @@ final class PendingAppend {
   private final Set<Seen> seen = new LinkedHashSet<>();
 
   private int rewinds;
+  private Setbacks setbacks = Setbacks.getDefaultInstance();
   private int resumes;
   private int mostReplayed;
 
@@ -30,8 +34,11 @@ final class PendingAppend {
     seen.addAll(answers);
   }
 
-  void rewound() {
+  void rewound(long event, Claim stale) {
     rewinds++;
+    var setback = Setbacks.newBuilder().setCount(1).setEvent(event);
+    setbacks =
+        Starvation.after(setbacks, setback.setChannel(stale.getPattern().getChannel()).build());
   }
 
   void resumed(int replayed) {
@@ -41,5 +48,8 @@ final class PendingAppend {
 
   void addTo(Append.Builder append) {
     append.addAllSeen(seen).setRewinds(rewinds).setResumes(resumes).setMostReplayed(mostReplayed);
+    if (rewinds > 0) {
+      append.setSetbacks(setbacks);
+    }
   }
 }

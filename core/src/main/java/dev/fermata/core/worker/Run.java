@@ -642,7 +642,7 @@ final class Run {
 
     long event = from.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
-      pendingAppend.rewound();
+      pendingAppend.rewound(event, stale.getFirst());
       wasRewound = true;
     }
     conflictRetry.takeConflict();
@@ -960,7 +960,7 @@ final class Run {
     trueView = null;
     long event = stopped.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
-      pendingAppend.rewound();
+      pendingAppend.rewound(event, stale.getFirst());
     }
     conflictRetry.takeConflict();
     load(Load.newBuilder().setUntil(event));

@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.home.state.Starvation;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Ending;
@@ -89,6 +90,13 @@ final class Documents {
       json.writeNumberField("count", status.getFailedBranches().getCount());
       json.writeNumberField("branch", status.getFailedBranches().getBranch());
       json.writeStringField("detail", status.getFailedBranches().getDetail());
+      json.writeEndObject();
+    }
+    if (Starvation.isStarving(status)) {
+      json.writeObjectFieldStart("starving");
+      json.writeNumberField("rewinds", status.getSetbacks().getCount());
+      json.writeStringField("channel", status.getSetbacks().getChannel().getName());
+      json.writeStringField("key", status.getSetbacks().getChannel().getKey());
       json.writeEndObject();
     }
     if (status.hasPaused()) {

@@ -52,7 +52,11 @@ final class Metrics implements Monitor {
           .toArray(Duration[]::new);
 
   private record Counters(
-      Counter started, Counter committed, Counter aborted, Counter failedBranches) {}
+      Counter started,
+      Counter committed,
+      Counter aborted,
+      Counter failedBranches,
+      Counter starvingRewinds) {}
 
   private final MeterRegistry registry;
   private final Timer answerToAck;
@@ -288,6 +292,11 @@ final class Metrics implements Monitor {
   }
 
   @Override
+  public void starved(String type, int rewinds) {
+    types.computeIfAbsent(type, this::counters).starvingRewinds().increment(rewinds);
+  }
+
+  @Override
   public void malformed(String channel, long tuples) {
     boolean named =
         malformedChannels.contains(channel)
@@ -376,6 +385,10 @@ final class Metrics implements Monitor {
         ended(type, "aborted"),
         Counter.builder("fermata.branches.failed")
             .description("Branches that threw while no join was there to get the exception")
+            .tag("type", type)
+            .register(registry),
+        Counter.builder("fermata.starving.rewinds")
+            .description("Rewinds of workflows that keep being rewound, and get no further")
             .tag("type", type)
             .register(registry));
   }

@@ -963,6 +963,14 @@ components:
             count: { type: integer }
             branch: { type: integer }
             detail: { type: string, description: The line and the exception. }
+        starving:
+          description: Present while it runs, once ten rewinds in a row have brought it no further. The channel is one that has changed under it.
+          type: object
+          required: [rewinds, channel, key]
+          properties:
+            rewinds: { type: integer }
+            channel: { type: string }
+            key: { type: string }
         malformed:
           description: How often it has passed over a tuple that does not fit its record, and the last one.
           type: object

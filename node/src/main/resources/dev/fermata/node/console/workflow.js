@@ -41,7 +41,7 @@ export function workflowPage({ id = '' }) {
 }
 
 function summary(workflow, { cancel, resume, migrate }) {
-  const { paused, malformed, failedBranches: failed } = workflow;
+  const { paused, starving, malformed, failedBranches: failed } = workflow;
   const facts = {
     Type: workflow.type,
     Started: new Date(workflow.started).toLocaleString(),
@@ -67,6 +67,10 @@ function summary(workflow, { cancel, resume, migrate }) {
     [workflow.detail, paused?.detail, workflow.warning].map((text) => text && h('pre', { className: 'warning' }, text)),
     failed && h('pre', { className: 'warning' },
       `Branch ${failed.branch}${failed.count > 1 ? ` (and ${count(failed.count - 1)} more)` : ''} failed at ${failed.detail}`),
+    starving && h('p', { className: 'warning' },
+      `It is starving: ${count(starving.rewinds)} rewinds in a row have brought it no further, since `,
+      link('tuples', { channel: starving.channel, key: starving.key }, `${starving.channel}/${starving.key}`),
+      ' keeps changing.'),
     malformed && h('p', { className: 'warning' },
       `It has passed over ${count(malformed.count)} malformed ${malformed.count === 1 ? 'tuple' : 'tuples'}. The last was `,
       code(malformed.tuple), ' on ',

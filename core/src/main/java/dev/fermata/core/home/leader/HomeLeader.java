@@ -397,6 +397,9 @@ public final class HomeLeader implements Home.Listener {
                 home.workflows.find(append.getWorkflow()),
                 append.getProgress().getFailedBranches());
           }
+          if (append.hasSetbacks() && response.getAppended().getAccepted()) {
+            homeMetrics.rewound(home.workflows.find(append.getWorkflow()), append.getSetbacks());
+          }
           dispatcher.applied(append);
           if (append.hasAttempt()) {
             coordinator.appended(append.getAttempt());

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.home.state.Starvation;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
@@ -9,6 +10,7 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.FailedBranches;
 import dev.fermata.core.schema.Malformed;
 import dev.fermata.core.schema.Pulse;
+import dev.fermata.core.schema.Setbacks;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -117,6 +119,21 @@ final class HomeMetrics implements LeaderTask {
   void branchesFailed(@Nullable WorkflowState workflow, FailedBranches failed) {
     if (workflow != null) {
       monitor.branchesFailed(workflow.status().getType(), failed.getCount());
+    }
+  }
+
+  /** Counts each rewind of a starving workflow, so that an alert lasts as long as that does. */
+  void rewound(@Nullable WorkflowState workflow, Setbacks latest) {
+    if (workflow == null || !Starvation.isStarving(workflow.status())) {
+      return;
+    }
+    monitor.starved(workflow.status().getType(), latest.getCount());
+    if (workflow.status().getSetbacks().getCount() - latest.getCount() < Starvation.REWINDS) {
+      LOG.warn(
+          "{}: is starving, since {}/{} keeps changing before it can commit",
+          workflow.id(),
+          latest.getChannel().getName(),
+          latest.getChannel().getKey());
     }
   }
 

@@ -449,6 +449,7 @@ public final class WorkflowState {
 
   public void end(Ending ending, long time) {
     invariant(!hasEnded(), "%s ends twice", id);
+    status.clearSetbacks();
     status.setEnding(
         ending.hasCommitActions() ? ending.toBuilder().clearCommitActions().build() : ending);
     firstAttemptWallMillis = record.getContender().getSince();
@@ -695,6 +696,9 @@ public final class WorkflowState {
     status.setRewinds(status.getRewinds() + append.getRewinds());
     status.setResumes(status.getResumes() + append.getResumes());
     status.setMostReplayed(Math.max(status.getMostReplayed(), append.getMostReplayed()));
+    if (append.hasSetbacks()) {
+      status.setSetbacks(Starvation.after(status.getSetbacks(), append.getSetbacks()));
+    }
     if (append.getProgress().hasMalformed()) {
       var more = append.getProgress().getMalformed();
       status.setMalformed(
