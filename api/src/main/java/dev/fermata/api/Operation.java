@@ -51,7 +51,9 @@ public record Operation<Q extends Record, A extends Record>(
   public enum Effect {
     /** GET and HEAD are questions, and all other methods are deeds. */
     BY_METHOD,
+    /** See {@link Operation#question}. */
     QUESTION,
+    /** See {@link Operation#deed}. */
     DEED
   }
 

@@ -90,7 +90,18 @@ public final class Admin {
         "DELETE", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
   }
 
-  /** The same, but it leaves the workflow alone unless that is paused for this reason. */
+  /**
+   * Resumes a workflow that is paused as {@code conflict}, and lets it go on without the deeds that
+   * its status names. It leaves any other workflow alone.
+   */
+  public Status waive(String id) {
+    var path = "/v1/admin/pauses/%s?reason=conflict&waive=true".formatted(encode(id));
+    return requests.change("DELETE", path, null, TO_ANSWER, Status.class);
+  }
+
+  /**
+   * Like {@link #resume}, but it leaves the workflow alone unless that is paused for this reason.
+   */
   public Status resumeIfPausedAs(String id, String reason) {
     var path = "/v1/admin/pauses/%s?reason=%s".formatted(encode(id), encode(reason));
     return requests.change("DELETE", path, null, TO_ANSWER, Status.class);

@@ -2,6 +2,7 @@ package dev.fermata.testkit;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
@@ -124,6 +125,11 @@ public final class Run {
   /** As an operator's {@code fermata resume} would. */
   public void resume() {
     cluster.<Status>done(then -> cluster.lane().clientService().resume(id, then));
+  }
+
+  /** Lets it go on without the deeds that it owes, as {@code fermata resume --waive} would. */
+  public void waive() {
+    cluster.<Status>done(then -> cluster.lane().clientService().waive(id, "", Stamps.NONE, then));
   }
 
   void pause() {

@@ -5,13 +5,13 @@ import dev.fermata.cli.options.Output;
 import dev.fermata.client.Client;
 import dev.fermata.client.Status;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "resume",
@@ -22,10 +22,16 @@ import picocli.CommandLine.Mixin;
           + " that is the --reason.",
       "It fails if one that was named has ended."
     },
-    footer = {"%nExamples:", "  fermata resume po-17", "  fermata resume --all --reason runaway"})
+    footer = {
+      "%nExamples:",
+      "  fermata resume po-17",
+      "  fermata resume po-18 --waive",
+      "  fermata resume --all --reason runaway"
+    })
 public final class ResumeCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;
-  private static final Set<String> MAY_REPEAT_A_DEED = Set.of("possible-repeat", "restored");
+  private static final String RESTORED = "restored";
+  private static final String CONFLICT = "conflict";
 
   /**
    * @param leftPaused how many are still paused, by their reason
@@ -34,6 +40,13 @@ public final class ResumeCommand implements Callable<Integer> {
 
   @ArgGroup(multiplicity = "1")
   private Selection selection = new Selection();
+
+  @Option(
+      names = "--waive",
+      description =
+          "Resumes only those that are paused as conflict, and lets them go on without the deeds"
+              + " that they owe. Those stay done, so settle them with their services.")
+  private boolean waive;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
   @Mixin private Output output = new Output();
@@ -58,14 +71,21 @@ public final class ResumeCommand implements Callable<Integer> {
 
   private boolean isMeant(Selection.Chosen chosen) {
     var reason = chosen.pausedAs();
-    if (reason == null || selection.namesReason() || !MAY_REPEAT_A_DEED.contains(reason)) {
+    if (waive && reason != null && !reason.equals(CONFLICT)) {
+      leftPaused.merge(reason, 1L, Long::sum);
+      return false;
+    }
+    if (reason == null || selection.namesReason() || !reason.equals(RESTORED)) {
       return true;
     }
     leftPaused.merge(reason, 1L, Long::sum);
     return false;
   }
 
-  private static Status resume(Client client, Selection.Chosen chosen) {
+  private Status resume(Client client, Selection.Chosen chosen) {
+    if (waive) {
+      return client.admin().waive(chosen.id());
+    }
     var reason = chosen.pausedAs();
     return reason == null
         ? client.admin().resume(chosen.id())
@@ -88,10 +108,10 @@ public final class ResumeCommand implements Callable<Integer> {
     if (ended > 0) {
       text.append(" %,d had ended.".formatted(ended));
     }
+    var advice = waive ? "Leave out --waive for those." : "Name them, or that --reason.";
     leftPaused.forEach(
         (reason, count) ->
-            text.append(
-                " %,d left paused as %s. Name them, or that --reason.".formatted(count, reason)));
+            text.append(" %,d left paused as %s. %s".formatted(count, reason, advice)));
     return text + "\n";
   }
 }

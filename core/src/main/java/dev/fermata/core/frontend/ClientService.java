@@ -302,6 +302,11 @@ public final class ClientService {
     change(id, stamped(stamp).setResume(id).setIfPausedAs(ifPausedAs), then);
   }
 
+  /** Like {@link #resume}, but a workflow in a conflict goes on without the deeds that it owes. */
+  public void waive(String id, String ifPausedAs, Position stamp, Consumer<Outcome<Status>> then) {
+    change(id, stamped(stamp).setResume(id).setIfPausedAs(ifPausedAs).setWaive(true), then);
+  }
+
   private static HomeRequest.Builder stamped(Position stamp) {
     var request = HomeRequest.newBuilder();
     return stamp.equals(Stamps.NONE)

@@ -148,58 +148,32 @@ final class Migration {
 
     var question =
         MigrationQuestion.newBuilder()
-            .setHistory(found.getHistory().toBuilder().setTakesNotes(true).setTakesFullNotes(true))
+            .setHistory(found.getHistory())
             .setFacts(found.getMigrationFacts())
             .setAllowRepeats(options.allowRepeats())
             .setPausedAs(found.getStatus().getPaused().getReason())
             .setWallMillis(migrator.loop.wallMillis());
     Runnable interrupted =
         () -> release(found, () -> end(Kind.UNKNOWN, "Its replay was interrupted."));
-    Runnable decide = () -> decide(found, program, question.build(), interrupted);
-    var facts = question.getFacts();
-    if (facts.getCallsCount() == 0 || (options.allowRepeats() && facts.getRewoundCount() == 0)) {
-      decide.run(); // A rewind after the migration can repeat no call, or is allowed to.
-      return;
-    }
-    var claimsOnly = question.clone().setClaimsOnly(true).build();
+    Runnable decide =
+        () ->
+            replay(
+                program,
+                question.build(),
+                verdict -> onVerdict(found, program.hash(), verdict),
+                interrupted);
+    // Without a baseline, all that is amiss counts against the new program.
     migrator.programLoader.load(
         found.getHistory().getStart().getProgram(),
         old ->
             replay(
                 old,
-                claimsOnly,
+                question.clone().setBaselineOnly(true).build(),
                 verdict -> {
-                  if (!options.allowRepeats()) {
-                    question.addAllOldClaims(verdict.getClaimsList());
-                  }
-                  question.addAllCurrentCalls(verdict.getCurrentCallsList());
-                  question.addAllCurrentTerms(verdict.getCurrentTermsList());
+                  question.setBaseline(verdict.getBaseline());
                   decide.run();
                 },
-                options.allowRepeats() ? decide : interrupted));
-  }
-
-  /** If the new program is refused for troubles, asks whether the old one has the same. */
-  private void decide(
-      Extracted found, Program program, MigrationQuestion question, Runnable interrupted) {
-    Consumer<MigrationVerdict> conclude = verdict -> onVerdict(found, program.hash(), verdict);
-    Consumer<MigrationVerdict> askAgain =
-        ofOld -> {
-          var informed = question.toBuilder().addAllOldTroubles(ofOld.getTroublesList());
-          replay(program, informed.build(), conclude, interrupted);
-        };
-    Consumer<MigrationVerdict> first =
-        verdict -> {
-          if (verdict.getTroublesCount() == 0) {
-            conclude.accept(verdict);
-            return;
-          }
-          var troublesOnly = question.toBuilder().setTroublesOnly(true).build();
-          migrator.programLoader.load(
-              found.getHistory().getStart().getProgram(),
-              old -> replay(old, troublesOnly, askAgain, () -> conclude.accept(verdict)));
-        };
-    replay(program, question, first, interrupted);
+                decide));
   }
 
   /** The replay comes after all the lane's work for running workflows. */

@@ -3,6 +3,7 @@ package dev.fermata.core.tuple;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.ChannelId;
 import java.math.BigDecimal;
 
@@ -22,10 +23,11 @@ public final class Limits {
   public static final int MAX_ANSWER_BYTES = 8 << 20;
 
   /**
-   * The calls and answers from before a workflow's last rewind are kept, since it may come back to
-   * them. Up to this many times its limits of those do not count.
+   * The same for a rewound workflow. Its home also keeps what is cut off, and cannot tell which
+   * that is. So its worker holds the present run to the limit, and evicts what is cut off beyond
+   * one more.
    */
-  public static final int REWOUND_LIMITS = 3;
+  public static final int MAX_REWOUND_ANSWER_BYTES = 4 * MAX_ANSWER_BYTES;
 
   public static final int MAX_NAME_BYTES = 256;
   public static final int MAX_KEY_BYTES = 1_024;
@@ -43,6 +45,15 @@ public final class Limits {
   public static final String TRIGGER_CHANNELS = "fermata.triggers";
 
   private Limits() {}
+
+  /** What counts towards a workflow's limit on answers: the body and the headers. */
+  public static int bytesOf(Answer answer) {
+    int bytes = answer.getBody().size();
+    for (int i = 0; i < answer.getHeadersCount(); i++) {
+      bytes += answer.getHeaders(i).getSerializedSize();
+    }
+    return bytes;
+  }
 
   /** Checks that a client or a workflow may put on, or take from, the channels of this name. */
   public static void checkWritable(String name) {

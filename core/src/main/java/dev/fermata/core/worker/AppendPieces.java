@@ -43,7 +43,7 @@ final class AppendPieces {
 
     // The journal rests on the memos. A call must follow all of the journal that led to it.
     var calls = progress.toBuilder().setSegment(blank.getSegment());
-    calls.clearObserved().clearIntents().clearCheckpoint();
+    calls.clearObserved().clearIntents().clearCheckpoint().clearOwed();
     for (var intent : progress.getIntentsList()) {
       (intent.getKind() == Intent.Kind.MEMO ? pieces.getFirst() : calls).addIntents(intent);
     }
@@ -58,7 +58,7 @@ final class AppendPieces {
 
     var appends = new ArrayList<Append>();
     pieces.forEach(piece -> appends.add(Append.newBuilder().setProgress(piece).build()));
-    appends.add(whole.toBuilder().setProgress(blank).build());
+    appends.add(whole.toBuilder().setProgress(blank.addAllOwed(progress.getOwedList())).build());
     return appends;
   }
 

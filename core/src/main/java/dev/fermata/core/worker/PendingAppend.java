@@ -7,8 +7,10 @@ import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.Setbacks;
+import dev.fermata.core.workflow.Conflicts;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -19,6 +21,7 @@ final class PendingAppend {
   /** In the order of their arrival. Two answers to one call are both kept, and both checked. */
   private final Set<Seen> seen = new LinkedHashSet<>();
 
+  private final SequencedSet<String> falseClaims = new LinkedHashSet<>(0);
   private int rewinds;
   private Setbacks setbacks = Setbacks.getDefaultInstance();
   private int resumes;
@@ -34,11 +37,19 @@ final class PendingAppend {
     seen.addAll(answers);
   }
 
-  void rewound(long event, Claim stale) {
+  void rewound(long event, List<Claim> stale) {
     rewinds++;
     var setback = Setbacks.newBuilder().setCount(1).setEvent(event);
     setbacks =
-        Starvation.after(setbacks, setback.setChannel(stale.getPattern().getChannel()).build());
+        Starvation.after(
+            setbacks, setback.setChannel(stale.getFirst().getPattern().getChannel()).build());
+    stale.stream()
+        .limit(Conflicts.MAX_CAUSES)
+        .map(Conflicts::describe)
+        .forEach(falseClaims::addLast);
+    while (falseClaims.size() > Conflicts.MAX_CAUSES) {
+      falseClaims.removeFirst();
+    }
   }
 
   void resumed(int replayed) {
@@ -51,5 +62,6 @@ final class PendingAppend {
     if (rewinds > 0) {
       append.setSetbacks(setbacks);
     }
+    append.addAllFalseClaims(falseClaims);
   }
 }

@@ -28,7 +28,6 @@ import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.Timeouts;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -138,9 +137,6 @@ final class Run {
    * on the heap.
    */
   private Runnable cancelRequest = () -> {};
-
-  /** Whether the workflow is older than notes, so that a rewind may cut off what has none. */
-  private boolean predatesNotes;
 
   private String trace = "";
   private long revision;
@@ -642,7 +638,7 @@ final class Run {
 
     long event = from.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
-      pendingAppend.rewound(event, stale.getFirst());
+      pendingAppend.rewound(event, stale);
       wasRewound = true;
     }
     conflictRetry.takeConflict();
@@ -667,7 +663,6 @@ final class Run {
     builder.setWorkflow(id).setRevision(revision).setWorker(worker.router.self());
     builder.setStartNonce(startNonce).setSeenInOrder(true);
     pendingAppend.addTo(builder);
-    builder.setRenewsLimits(builder.getRewinds() > 0);
     var append = builder.setNonce(worker.loop.random().nextLong() | 1).build();
     pendingAppend = new PendingAppend();
     worker.appending(this);
@@ -723,10 +718,6 @@ final class Run {
     } else {
       revision++;
       phase = phaseAfter(append);
-      if (phase == Phase.RUNNING
-          && append.getProgress().getIntentsList().stream().anyMatch(Timeouts::mayChange)) {
-        drop(); // A load shows whether the home has undone a timeout, or let it stand.
-      }
     }
   }
 
@@ -754,10 +745,6 @@ final class Run {
 
   private void loadPage(Load.Builder load, long heardOf, Loaded.Builder soFar) {
     var asked = soFar.hasNext() ? load.clone().setCursor(soFar.getNext()) : load.clone();
-    if (load.hasUntil() && predatesNotes) {
-      long limit = load.hasCheckpointBefore() ? load.getCheckpointBefore() : load.getUntil() + 1;
-      asked.clearUntil().setCheckpointBefore(limit);
-    }
     cancelRequest =
         worker.router.askHome(
                 id,
@@ -832,10 +819,6 @@ final class Run {
     givenBytes = history.getSerializedSize() - loadingBytes;
     parkNow |= Flows.isLarge(history.getSerializedSize()) && load != null;
     phase = Phase.RUNNING;
-    var told = history.toBuilder().setRewound(load != null && load.hasUntil());
-    if (load != null && load.hasUntil() && predatesNotes) {
-      told.setRewindTo(Math.min(load.getUntil(), history.getUntil()));
-    }
     long at = checkpoint.getAt();
     skipCheckpoint =
         damage -> {
@@ -848,9 +831,7 @@ final class Run {
                 program ->
                     skippingDamage(
                         () -> {
-                          predatesNotes = history.getStart().getEncoding() < 2;
-                          told.setTakesNotes(true).setTakesFullNotes(true);
-                          execution = supervision.open(program, told.build());
+                          execution = supervision.open(program, history);
                           if (load != null) {
                             pendingAppend.resumed(execution.replayed());
                           }
@@ -960,7 +941,7 @@ final class Run {
     trueView = null;
     long event = stopped.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
-      pendingAppend.rewound(event, stale.getFirst());
+      pendingAppend.rewound(event, stale);
     }
     conflictRetry.takeConflict();
     load(Load.newBuilder().setUntil(event));

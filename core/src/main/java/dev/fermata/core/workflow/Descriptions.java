@@ -25,6 +25,9 @@ final class Descriptions {
   private static final int MAX_BYTES = 400;
   private static final int MAX_PARTS = 8;
 
+  /** A label is stored with each deed. */
+  private static final int MAX_LABEL_CHARS = 100;
+
   private Descriptions() {}
 
   static Need need(Branch branch, Wait wait) {
@@ -48,6 +51,9 @@ final class Descriptions {
   static String outcome(Event event, Wait wait, KnownCalls calls) {
     return switch (event.getVerb()) {
       case CALL -> {
+        if (event.getLost()) {
+          yield words(Answer.Kind.LOST);
+        }
         var call = wait.awaitedCall();
         var answer = call == null ? null : calls.answerTo(call.getCall());
         yield answer == null ? "" : answer(answer);
@@ -83,6 +89,11 @@ final class Descriptions {
     var http = call.getHttp();
     var target = http.getTarget().isEmpty() ? call.getOperation() : clip(http.getTargetBytes());
     return (http.getMethod() + " " + call.getService() + "/" + target).strip();
+  }
+
+  /** Names a deed by its operation and the beginning of its request. */
+  static String label(Intent call) {
+    return Stop.clip((subject(call) + " " + clip(call.getRequest())).strip(), MAX_LABEL_CHARS);
   }
 
   private static String answer(Answer answer) {
@@ -169,7 +180,7 @@ final class Descriptions {
         + some(members, member -> "" + member.number());
   }
 
-  private static <T> String some(Collection<T> parts, Function<T, String> caption) {
+  static <T> String some(Collection<T> parts, Function<T, String> caption) {
     var more = parts.size() > MAX_PARTS ? " and " + (parts.size() - MAX_PARTS) + " more" : "";
     return parts.stream().limit(MAX_PARTS).map(caption).collect(joining(", ", "", more));
   }

@@ -29,6 +29,7 @@ final class JournalTail {
   private static final byte[] NO_BYTES = {};
   private static final int INITIAL_BYTES = 128;
 
+  private final long loadedLength;
   private long checkpointAt;
 
   /**
@@ -64,6 +65,7 @@ final class JournalTail {
     toReplay = new ArrayDeque<>(EventParts.join(events));
     position = checkpointAt;
     length = checkpointAt + events.size();
+    loadedLength = length;
     events.forEach(event -> effort += effortOf(event));
   }
 
@@ -111,9 +113,9 @@ final class JournalTail {
     return effort;
   }
 
-  /** How many events the home has. */
-  long drained() {
-    return length - freshEvents;
+  /** Whether an event has been added since the load or the rewind. */
+  boolean hasGrown() {
+    return length > loadedLength;
   }
 
   long sinceCheckpoint() {
@@ -181,7 +183,7 @@ final class JournalTail {
         Stop.DIVERGED,
         """
         Cannot replay event %d: it recorded %s, but now %s (%s). Nothing was committed. Look for \
-        something in the program that differs from run to run, and submit it again."""
+        something in the program that differs from run to run, and migrate to a fix, or cancel it."""
             .formatted(position(), describe(recorded), asked, where));
   }
 

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 /**
  * Derives call keys, ids and random numbers from a workflow's secret. They depend on the branch's
  * place in the tree and on what it asks, but not on how branches interleave, so a rewind finds the
- * same ones again. If it has moved them, {@link Names} and {@link CutOffCalls} find them.
+ * same ones again. If it has moved them, the {@link Ledger} finds the calls.
  */
 final class Keys {
   private static final int KEY_BYTES = 16;

@@ -100,12 +100,6 @@ final class Requests {
     return text.toString();
   }
 
-  /** Hashes a call's service and operation. The hash is never 0. */
-  static int operation(IntentOrBuilder call) {
-    return Long.hashCode(Keys.mix(call.getService().hashCode(), call.getOperation().hashCode()))
-        | 1;
-  }
-
   private static RetryPolicy.Builder policy(Retry retry) {
     var policy =
         RetryPolicy.newBuilder().setAttempts(retry.attempts()).addAllStatuses(retry.statuses());

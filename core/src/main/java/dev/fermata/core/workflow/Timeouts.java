@@ -11,13 +11,13 @@ public final class Timeouts {
   private Timeouts() {}
 
   /** Whether the answer says that the call timed out sooner than it now asks. */
-  public static boolean cameTooSoon(Answer answer, Intent call) {
+  static boolean cameTooSoon(Answer answer, Intent call) {
     return answer.getTimeoutMillis() > 0
         && (call.getTimeoutMillis() == 0 || call.getTimeoutMillis() > answer.getTimeoutMillis());
   }
 
-  /** Whether the intent may change the timeout of a call that the home has already. */
-  public static boolean mayChange(Intent intent) {
-    return intent.getReopen() && intent.getKeepsTimeout();
+  /** Whether the answer only says that an earlier run stopped waiting where this one would not. */
+  public static boolean isGivenUp(Answer answer, Intent call) {
+    return answer.getKind() == Answer.Kind.CANCELLED || cameTooSoon(answer, call);
   }
 }

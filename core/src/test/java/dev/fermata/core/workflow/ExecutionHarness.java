@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Checkpoint;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.History;
@@ -49,6 +50,7 @@ final class ExecutionHarness {
   private final Start start;
   private final List<Segment> segments = new ArrayList<>();
   private final Map<ByteString, Answer> answers = new LinkedHashMap<>();
+  private final Map<ByteString, CallFacts> facts = new LinkedHashMap<>();
   private long length;
 
   ExecutionHarness(Program program, String type, FakeSpace space) {
@@ -66,6 +68,7 @@ final class ExecutionHarness {
     length = history.getUntil();
     segments.addAll(history.getSegmentsList());
     history.getAnswersList().forEach(answer -> answers.put(answer.getCall(), answer));
+    history.getFactsList().forEach(each -> facts.put(each.getCall(), each));
     execution = Execution.resume(program, history);
   }
 
@@ -160,6 +163,7 @@ final class ExecutionHarness {
     segments.stream()
         .filter(segment -> segment.getFrom() + segment.getCount() > history.getCheckpoint().getAt())
         .forEach(history::addSegments);
+    history.addAllFacts(facts.values());
     return history.addAllAnswers(answers.values()).addAllOpenCalls(open.keySet()).build();
   }
 
@@ -199,6 +203,7 @@ final class ExecutionHarness {
       warnings.add(progress.getWarning());
     }
     progress.getIntentsList().forEach(this::record);
+    progress.getFactsList().forEach(each -> facts.put(each.getCall(), each));
     progress.getCancelsList().forEach(this::cancel);
     afterDrain.accept(progress);
   }

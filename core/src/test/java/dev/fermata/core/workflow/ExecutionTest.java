@@ -63,7 +63,7 @@ class ExecutionTest {
   }
 
   @Test
-  void aRewindKeepsAnswersTheirOrderTimeAndChanceButNeverAppliesAnAnswerToOtherTerms() {
+  void aRewindKeepsAnswersTheirOrderAndChanceButNeverAppliesAnAnswerToOtherTerms() {
     var stage =
         new ExecutionHarness(PROGRAM, "asksOnWhatItSaw", new Item(0), space.with("a", 1, 1));
     stage.settle();
@@ -77,8 +77,8 @@ class ExecutionTest {
     assertThat(stage.rewindIfStale()).isTrue();
 
     assertThat(first).startsWith("[100,[103,102,101],").endsWith(",1]");
-    assertThat(stage.result()).isEqualTo(first.replace(",1]", ",2]"));
-    assertThat(stage.sent).hasSize(7).extracting(Intent::getCall).doesNotHaveDuplicates();
+    assertThat(stage.result()).isEqualTo(first.replace(",1]", ",2]").replace(":01Z", ":06Z"));
+    assertThat(stage.sent).hasSize(8).extracting(Intent::getCall).doesNotHaveDuplicates();
     assertThat(new ExecutionHarness(PROGRAM, stage.history(), space).result())
         .isEqualTo(stage.result());
   }
@@ -117,7 +117,8 @@ class ExecutionTest {
     stage.cancelOpenCalls();
     stage.rewindIfStale();
     assertThat(stage.result()).isEqualTo("null");
-    assertThat(stage.sent).containsExactly(stage.sent.getFirst(), stage.sent.getFirst());
+    var timer = stage.sent.getFirst();
+    assertThat(stage.sent).containsExactly(timer, timer.toBuilder().setReopen(true).build());
     assertThat(stage.execution.claims())
         .singleElement()
         .matches(claim -> claim.hasMax() && claim.getMax() == 0);

@@ -64,7 +64,7 @@ final class LongPrograms {
         regardless.first(3),
         flow.now(),
         flow.random(1_000_000),
-        flow.call(ECHO, seen).n());
+        flow.call(ECHO.<Item>question(), seen).n());
   }
 
   @Workflow

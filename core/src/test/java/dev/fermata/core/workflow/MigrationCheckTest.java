@@ -7,36 +7,22 @@ import dev.fermata.core.schema.MigrationQuestion;
 import org.junit.jupiter.api.Test;
 
 class MigrationCheckTest {
-  @Test
-  void aWorkflowWhoseHomeIsOfAnOlderVersionIsRefused() {
-    var question = MigrationQuestion.newBuilder();
-    question
-        .getHistoryBuilder()
-        .getStartBuilder()
-        .setType(Program.TRANSACTION)
-        .setInput(ByteString.copyFromUtf8("{}"));
-
-    assertThat(MigrationCheck.of(Program.TRANSACTIONS, question.build()).getDifference())
-        .contains("older version");
-  }
-
   /** Its old program is not run beyond the last event, so it may make any of them there. */
   @Test
-  void noRewoundJournalVouchesForTheCallsOfARunaway() {
+  void noCallOfARunawayCountsAsCutOff() {
     var call = ByteString.copyFromUtf8("a call");
-    var question = MigrationQuestion.newBuilder().setClaimsOnly(true);
+    var question = MigrationQuestion.newBuilder().setBaselineOnly(true);
     question
         .getHistoryBuilder()
         .getStartBuilder()
         .setType(Program.TRANSACTION)
         .setInput(ByteString.copyFromUtf8("{}"));
-    question.getFactsBuilder().addCallsBuilder().setCall(call).setOpen(true);
-    question.getFactsBuilder().addRewoundBuilder();
+    question.getHistoryBuilder().addOpenCalls(call).addFactsBuilder().setCall(call);
 
     var parked = MigrationCheck.of(Program.TRANSACTIONS, question.build());
     var runaway = MigrationCheck.of(Program.TRANSACTIONS, question.setPausedAs("runaway").build());
 
-    assertThat(parked.getCurrentCallsList()).isEmpty();
-    assertThat(runaway.getCurrentCallsList()).containsExactly(call);
+    assertThat(parked.getBaseline().getCutOffList()).containsExactly(call);
+    assertThat(runaway.getBaseline().getCutOffList()).isEmpty();
   }
 }

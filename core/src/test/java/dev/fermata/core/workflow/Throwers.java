@@ -155,6 +155,11 @@ final class Throwers {
   }
 
   @Workflow
+  static long draws(Flow flow, None none) {
+    return flow.random(10);
+  }
+
+  @Workflow
   static int inARestore(Flow flow, None none) {
     var book = new Book();
     book.offers.putAll(Map.of("acme", "monday", "bolt", "friday"));

@@ -3,7 +3,10 @@ package dev.fermata.core.workflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Invariants;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.journal.Events;
 import dev.fermata.core.workflow.SharedTypes.Item;
 import dev.fermata.core.workflow.binding.Encoder;
 import java.util.List;
@@ -80,8 +83,14 @@ class ThrowingTest {
 
   @Test
   void aBrokenInvariantGetsThroughEvenFromBeneathTheProgram() {
-    var harness = new ExecutionHarness(PROGRAM, "inARestore", new FakeSpace().with("a", 5, 1));
-    harness.execution.reportKeysTo(_ -> Invariants.invariant(false, "broken"));
+    // The replay of a renamed draw is the one place where the journal is written beneath it.
+    var history = new ExecutionHarness(PROGRAM, "draws", new FakeSpace()).history().toBuilder();
+    var usual = Keys.derive(history.getStart().getSecret(), 0, "random", ByteString.EMPTY);
+    var events = Events.newBuilder();
+    events.addEventsBuilder().setVerb(Event.Verb.RENAME).setDigest(usual.hashCode()).setName(usual);
+    history.setUntil(1).addSegmentsBuilder().setCount(1).setEvents(events.build().toByteString());
+    var harness = new ExecutionHarness(PROGRAM, history.build(), new FakeSpace());
+    harness.execution.journal().beforeEach((_, _) -> Invariants.invariant(false, "broken"));
 
     assertThatThrownBy(harness::finish).isInstanceOf(Invariants.Broken.class);
   }

@@ -133,4 +133,12 @@ final class Parameters {
     }
     return text == null ? "" : text;
   }
+
+  /** Parses a parameter that is false unless it is given. */
+  static boolean flag(String name, @Nullable String text) {
+    if (text != null && !text.equals("true") && !text.equals("false")) {
+      throw new IllegalArgumentException("'" + name + "' must be true or false.");
+    }
+    return "true".equals(text);
+  }
 }

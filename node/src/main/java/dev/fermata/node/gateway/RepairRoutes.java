@@ -44,7 +44,12 @@ record RepairRoutes(
 
   private void resume(Exchange exchange, Position stamp) {
     var reason = Parameters.pauseReason(exchange.parameter("reason"));
-    clientService.resume(exchange.subject(), reason, stamp, ClientRoutes.withStatus(exchange, 200));
+    var then = ClientRoutes.withStatus(exchange, 200);
+    if (Parameters.flag("waive", exchange.parameter("waive"))) {
+      clientService.waive(exchange.subject(), reason, stamp, then);
+    } else {
+      clientService.resume(exchange.subject(), reason, stamp, then);
+    }
   }
 
   private void migrate(Exchange exchange, Position stamp) {

@@ -561,6 +561,10 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Stamp'
         - $ref: '#/components/parameters/PauseReason'
+        - name: waive
+          in: query
+          description: A workflow that is paused as conflict goes on without the deeds that it owes. Otherwise it meets the same conflict again.
+          schema: { type: boolean, default: false }
       responses:
         '200': { $ref: '#/components/responses/Status' }
         default: { $ref: '#/components/responses/Problem' }
@@ -584,7 +588,7 @@ paths:
                 allowRepeats:
                   type: boolean
                   default: false
-                  description: Also move one whose open or unused calls the new code would make under new keys, which cancels the old ones, or one that is paused as possible-repeat.
+                  description: Also move one whose deeds or timers the new code would not make again. That cancels those that are open, and waives all deeds that it owes.
       responses:
         '200':
           description: A result for each different id.

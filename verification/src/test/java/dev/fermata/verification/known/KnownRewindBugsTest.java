@@ -2,17 +2,10 @@ package dev.fermata.verification.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.fermata.core.schema.History;
-import dev.fermata.core.workflow.Execution;
-import dev.fermata.core.workflow.Pause;
-import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.known.Invoices.Invoice;
 import dev.fermata.verification.known.Invoices.Payment;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class KnownRewindBugsTest {
@@ -106,27 +99,5 @@ class KnownRewindBugsTest {
     signature.answer(new Invoice(0));
 
     assertThat(run.result(Boolean.class)).as("the changed check came in time").isTrue();
-  }
-
-  /** Another input stands for another match, and an empty journal for the rewind. */
-  @Test
-  @KnownBug(number = 24, failsWith = "what the new item does")
-  void aWorkflowWithNotesOfFormat7GivesANewItemItsOwnSleep() throws Program.Refused {
-    var program = Program.load(Program.pack(List.of(Invoices.class)));
-    var history = History.newBuilder().setTakesNotes(true);
-    history
-        .getStartBuilder()
-        .setType("waitPadded")
-        .setEncoding(Encoder.VERSION)
-        .setInput(ByteString.copyFromUtf8("{\"number\":1}"));
-    var first = Execution.resume(program, history.build());
-    var _ = first.run(0);
-    for (var intent : first.drain().getIntentsList()) {
-      history.addAnswersBuilder().setCall(intent.getCall()).setBody(intent.getRequest());
-    }
-
-    history.getStartBuilder().setInput(ByteString.copyFromUtf8("{\"number\":2}"));
-    var rewound = Execution.resume(program, history.setTakesFullNotes(true).build());
-    assertThat(rewound.run(0)).as("what the new item does").isInstanceOf(Pause.Waiting.class);
   }
 }

@@ -392,7 +392,7 @@ public final class Home {
 
   private static void resume(WorkflowState workflow, HomeCommand command) {
     if (isMeant(workflow, command)) {
-      workflow.resume();
+      workflow.resume(command.getWaive());
     }
   }
 

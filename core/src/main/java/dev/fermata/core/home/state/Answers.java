@@ -20,15 +20,6 @@ public final class Answers {
     return answer.getKind() == Answer.Kind.VALUE || answer.getKind() == Answer.Kind.FAILED;
   }
 
-  /** What counts towards a workflow's limit on answers: the body and the headers. */
-  static int bytes(Answer answer) {
-    int bytes = answer.getBody().size();
-    for (int i = 0; i < answer.getHeadersCount(); i++) {
-      bytes += answer.getHeaders(i).getSerializedSize();
-    }
-    return bytes;
-  }
-
   public static Seen seen(Answer answer) {
     return Seen.newBuilder().setCall(answer.getCall()).setChecksum(checksum(answer)).build();
   }

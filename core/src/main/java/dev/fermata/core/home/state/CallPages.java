@@ -86,6 +86,19 @@ final class CallPages {
     changedPages.set(number / PAGE_CALLS);
   }
 
+  /** Frees a call's number for another call. */
+  void evict(int number) {
+    changed(number);
+    if (storedRequests.get(number)) {
+      store.delete(Table.REQUESTS.key(workflow, number));
+    }
+    if (storedAnswers.get(number)) {
+      store.delete(Table.ANSWERS.key(workflow, number));
+    }
+    storedRequests.clear(number);
+    storedAnswers.clear(number);
+  }
+
   /** Writes the changed pages of a table with this many calls, and puts the first in the record. */
   void write(int count, IntFunction<Call.Builder> calls, WorkflowRecord.Builder record) {
     record.addAllCalls(page(0, count, calls));

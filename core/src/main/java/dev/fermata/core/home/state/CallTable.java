@@ -5,13 +5,14 @@ import dev.fermata.core.schema.AfterCommit;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Call;
+import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.schema.MadeCall;
 import dev.fermata.core.schema.MigrationVerdict;
+import dev.fermata.core.schema.OpenCall;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
@@ -19,11 +20,12 @@ import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Limits;
-import dev.fermata.core.workflow.Notes;
 import dev.fermata.core.workflow.Timeouts;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the first answer recorded for a call is final. That keeps promise 4: a recorded
  * response is never fetched twice. A cancellation or a timeout is no response, and a rewind may
- * undo it.
+ * undo it. A deed is never evicted.
  */
 public final class CallTable {
   private static final class Entry {
@@ -62,8 +64,14 @@ public final class CallTable {
     int answeredAs;
     boolean seen;
 
-    /** Whether the last migration found that its program does not make this call. */
-    boolean dropped;
+    /** Whether an operator has let the workflow go on without this call. */
+    boolean waived;
+
+    /** Whether the workflow is paused in a conflict, and owes this deed. */
+    boolean owed;
+
+    /** Those of its facts that no other field holds. */
+    CallFacts facts = CallFacts.getDefaultInstance();
 
     Entry(int number, ByteString call, Intent.Kind kind, long deadline) {
       this.number = number;
@@ -80,6 +88,10 @@ public final class CallTable {
       return delivery != null && delivery.isDetached();
     }
 
+    boolean isDeed() {
+      return (kind == Intent.Kind.ONCE || kind == Intent.Kind.KEYED) && !question;
+    }
+
     boolean isCancelled() {
       return answer != null && answer.getKind() == Answer.Kind.CANCELLED;
     }
@@ -93,9 +105,26 @@ public final class CallTable {
       return Objects.requireNonNull(answer);
     }
 
+    Answer memo(Intent intent) {
+      return Answer.newBuilder().setCall(call).setBody(intent.getRequest()).build();
+    }
+
+    /** The size of its answer, wherever the body is. */
+    int answerBytes() {
+      var answer = answer();
+      return Limits.bytesOf(answer) + (answer.getBody().isEmpty() ? storedBytes : 0);
+    }
+
+    CallFacts allFacts() {
+      var all = facts.toBuilder().setCall(call).setKind(kind);
+      return all.setQuestion(question).setWaived(waived).build();
+    }
+
     static Entry fromStored(int number, Call call) {
       var entry = new Entry(number, call.getCall(), call.getKind(), call.getDeadline());
-      entry.dropped = call.getDropped();
+      entry.waived = call.getWaived();
+      entry.owed = call.getOwed();
+      entry.facts = call.getFacts();
       entry.question = call.getQuestion();
       if (call.hasAnswer()) {
         entry.answer = call.getAnswer().toBuilder().setCall(entry.call).build();
@@ -109,7 +138,10 @@ public final class CallTable {
 
     Call.Builder toStored() {
       var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
-      stored.setDropped(dropped).setQuestion(question);
+      stored.setWaived(waived).setOwed(owed).setQuestion(question);
+      if (facts.getSerializedSize() > 0) {
+        stored.setFacts(facts);
+      }
       if (answer != null) {
         var keyless = answer.toBuilder().clearCall();
         stored.setAnswer(storedBytes > 0 ? keyless.clearBody() : keyless);
@@ -131,20 +163,21 @@ public final class CallTable {
   private final CallPages pages;
   private final CallQueue queue;
   private final String workflow;
-  private final List<Entry> numbered = new ArrayList<>();
+
+  /** By number. The place of an evicted entry is null, until a new one takes it. */
+  private final List<@Nullable Entry> numbered = new ArrayList<>();
+
+  private final BitSet free = new BitSet(0);
   private final Map<ByteString, Entry> entries = new HashMap<>();
   private final List<Entry> open = new ArrayList<>();
   private final List<Entry> answered = new ArrayList<>();
   private final List<Entry> unseen = new ArrayList<>();
   private long answerBytes;
 
-  /** The part of those bytes that is the interpreter's notes, and so counts towards no limit. */
-  private long noteBytes;
+  /** The part of those bytes that is in memos, and so counts towards no limit. */
+  private long memoBytes;
 
-  /** The entries, and the bytes of their answers, at the last rewind. */
-  private int callsBeforeRewind;
-
-  private long answerBytesBeforeRewind;
+  private boolean rewound;
 
   /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
   private final List<Entry> detached = new ArrayList<>();
@@ -153,9 +186,13 @@ public final class CallTable {
     this.pages = pages;
     this.queue = queue;
     this.workflow = record.getStatus().getWorkflow();
-    callsBeforeRewind = record.getCallsBeforeRewind();
-    answerBytesBeforeRewind = record.getAnswerBytesBeforeRewind();
+    rewound = record.getStatus().getRewinds() > 0;
     for (var call : pages.read(record)) {
+      if (call.getCall().isEmpty()) {
+        free.set(numbered.size());
+        numbered.add(null);
+        continue;
+      }
       var entry = Entry.fromStored(numbered.size(), call);
       entry.delivery = Delivery.read(queue, workflow, call, record.getStatus().hasEnding());
       if (call.getSeparateRequest()) {
@@ -167,7 +204,7 @@ public final class CallTable {
     }
     answered.sort(Comparator.comparingInt(entry -> entry.answeredAs));
     for (var entry : answered) {
-      count(entry, entry.storedBytes + Answers.bytes(entry.answer()));
+      count(entry, entry.answerBytes());
       if (!entry.seen) {
         entry.answer = answerOf(entry);
         unseen.add(entry);
@@ -177,20 +214,9 @@ public final class CallTable {
 
   /** Whether the workflow's limit on answers allows this one too. */
   public boolean hasRoomFor(Answer answer) {
-    int bytes = Answers.bytes(answer);
-    long exempt =
-        Math.min(answerBytesBeforeRewind, (long) Limits.REWOUND_LIMITS * Limits.MAX_ANSWER_BYTES);
-    return bytes == 0 || answerBytes - noteBytes - exempt + bytes <= Limits.MAX_ANSWER_BYTES;
-  }
-
-  /** Exempts all that the table has now from the limits, since a rewind may have cut it off. */
-  void renewLimits() {
-    callsBeforeRewind = numbered.size();
-    answerBytesBeforeRewind = answerBytes - noteBytes;
-  }
-
-  int callsBeforeRewind() {
-    return callsBeforeRewind;
+    int bytes = Limits.bytesOf(answer);
+    long most = rewound ? Limits.MAX_REWOUND_ANSWER_BYTES : Limits.MAX_ANSWER_BYTES;
+    return bytes == 0 || answerBytes - memoBytes + bytes <= most;
   }
 
   /** Whether the call is unanswered and not detached, so that a branch may be waiting for it. */
@@ -272,44 +298,31 @@ public final class CallTable {
         .toList();
   }
 
-  /**
-   * The calls and timers that a migration must preserve. A program that derived other keys for them
-   * would repeat them. A cancelled call counts, since it may have been sent, and a rewind may lead
-   * to it again.
-   */
-  List<MadeCall> made() {
-    var made = new ArrayList<MadeCall>();
-    for (var entry : Stream.concat(open.stream(), answered.stream()).toList()) {
-      boolean timer = entry.kind == Intent.Kind.TIMER;
-      if (entry.kind != Intent.Kind.MEMO && !(timer && entry.isCancelled())) {
-        var call = MadeCall.newBuilder().setCall(entry.call).setOpen(entry.answer == null);
-        call.setCancelled(entry.isCancelled()).setDropped(entry.dropped);
-        if (entry.delivery != null && entry.delivery.hasIntent()) {
-          var report = entry.delivery.report();
-          call.setName(report.getService() + "/" + report.getOperation());
-          if (entry.answer == null) {
-            call.setTerms(entry.delivery.terms());
-            call.setAccepted(entry.delivery.stage() == Stage.ACCEPTED);
-          }
-        }
-        made.add(call.setTimer(timer).build());
+  /** The terms of the open calls, which a migration must preserve. */
+  List<OpenCall> openCalls() {
+    var calls = new ArrayList<OpenCall>();
+    for (var entry : open) {
+      if (entry.delivery != null && entry.delivery.hasIntent()) {
+        var report = entry.delivery.report();
+        calls.add(
+            OpenCall.newBuilder()
+                .setCall(entry.call)
+                .setName(report.getService() + "/" + report.getOperation())
+                .setTerms(entry.delivery.terms())
+                .setAccepted(entry.delivery.stage() == Stage.ACCEPTED)
+                .build());
       }
     }
-    return made;
+    return calls;
   }
 
-  /** Stores the notes of a migration's program, and gives up the calls that it does not make. */
+  /** Stores what a migration's program changes, and gives up the calls that it does not make. */
   void migrate(MigrationVerdict verdict, long time) {
-    for (var memo : verdict.getNotesList()) {
+    endConflict(false);
+    for (var memo : verdict.getMemosList()) {
       var _ = enter(memo, time);
     }
-    var dropped = Set.copyOf(verdict.getDroppedCallsList());
-    for (var entry : numbered) {
-      if (entry.dropped != dropped.contains(entry.call)) {
-        entry.dropped = !entry.dropped;
-        changed(entry);
-      }
-    }
+    verdict.getFactsList().forEach(this::setFacts);
     verdict.getDroppedCallsList().forEach(call -> drop(call, time));
     for (var terms : verdict.getNewTermsList()) {
       var entry = entries.get(terms.getCall());
@@ -328,18 +341,57 @@ public final class CallTable {
     }
   }
 
-  /**
-   * Leaves an open or cancelled call cancelled, so that a program which needs it makes it again.
-   */
+  /** Waives a call. If it has no response, a program that needs it after all makes it again. */
   private void drop(ByteString call, long time) {
     var entry = entries.get(call);
-    if (isOpen(call)) {
+    if (entry == null || entry.isDetached()) {
+      return;
+    }
+    entry.waived = true;
+    changed(entry);
+    if (entry.answer == null) {
       var answer = Answers.of(call, Answer.Kind.CANCELLED).toBuilder().setRepeatable(true);
-      close(Objects.requireNonNull(entry), answer.build(), time);
-    } else if (entry != null && entry.isCancelled()) {
+      close(entry, answer.build(), time);
+    } else if (entry.isCancelled() || entry.hasTimedOut()) {
       entry.answer = entry.answer().toBuilder().setRepeatable(true).build();
+    }
+  }
+
+  /** The workflow goes on, with or without the deeds that it was paused for. */
+  void endConflict(boolean waive) {
+    for (var entry : entries.values()) {
+      if (entry.owed) {
+        entry.owed = false;
+        entry.waived = waive;
+        changed(entry);
+      }
+    }
+  }
+
+  private void setFacts(CallFacts facts) {
+    var entry = entries.get(facts.getCall());
+    if (entry != null) {
+      entry.question = facts.getQuestion();
+      entry.waived = facts.getWaived();
+      entry.facts = facts.toBuilder().clearCall().clearKind().clearQuestion().clearWaived().build();
       changed(entry);
     }
+  }
+
+  private void evict(List<ByteString> calls) {
+    var evicted = new HashSet<Entry>();
+    for (var call : calls) {
+      var entry = entries.get(call);
+      if (entry != null && entry.answer != null && entry.seen && !entry.isDeed()) {
+        count(entry, -entry.answerBytes());
+        entries.remove(call);
+        numbered.set(entry.number, null);
+        free.set(entry.number);
+        pages.evict(entry.number);
+        evicted.add(entry);
+      }
+    }
+    answered.removeIf(evicted::contains);
   }
 
   /** The deadlines of its open calls, given what must be added to shard time to get wall time. */
@@ -381,18 +433,34 @@ public final class CallTable {
 
   /**
    * Adds the calls, timers and memos of an append. Calls that are not held back are assigned to the
-   * append's worker.
+   * append's worker. Returns whether one is a new deed.
    */
-  void intend(Append append, long time) {
+  boolean intend(Append append, long time) {
+    var progress = append.getProgress();
+    rewound |= append.getRewinds() > 0;
+    boolean newDeed = false;
     var held = Set.copyOf(append.getHeldCallsList());
-    for (var intent : append.getProgress().getIntentsList()) {
+    for (var intent : progress.getIntentsList()) {
       var delivery = enter(intent, time);
+      newDeed |= delivery != null && !intent.getQuestion() && !intent.getReopen();
       if (delivery != null && held.contains(intent.getCall())) {
         delivery.waitUntil(time);
       } else if (delivery != null) {
         delivery.send(append.getWorker(), append.getNonce());
       }
     }
+    progress.getFactsList().forEach(this::setFacts);
+    for (var call : progress.getOwedList()) {
+      var entry = entries.get(call);
+      if (entry != null) {
+        entry.owed = true;
+        changed(entry);
+      }
+    }
+    if (progress.getEvictionsCount() > 0) {
+      evict(progress.getEvictionsList());
+    }
+    return newDeed;
   }
 
   /**
@@ -411,27 +479,40 @@ public final class CallTable {
   private @Nullable Delivery enter(Intent intent, long time) {
     var entry = entries.get(intent.getCall());
     if (entry != null) {
-      if (entry.isCancelled()) {
-        return reopen(entry, intent, time);
-      }
-      return Timeouts.mayChange(intent) ? retime(entry, intent, time) : null;
+      return intent.getReopen() ? enterAgain(entry, intent, time) : null;
     }
-    entry = new Entry(numbered.size(), intent.getCall(), intent.getKind(), deadline(intent, time));
+    int number = free.isEmpty() ? numbered.size() : free.nextSetBit(0);
+    entry = new Entry(number, intent.getCall(), intent.getKind(), deadline(intent, time));
     entry.question = intent.getQuestion();
-    numbered.add(entry);
+    if (number == numbered.size()) {
+      numbered.add(entry);
+    } else {
+      numbered.set(number, entry);
+      free.clear(number);
+    }
     changed(entry);
     entries.put(entry.call, entry);
     if (entry.kind == Intent.Kind.MEMO) {
       entry.seen = true;
-      addAnswer(
-          entry, Answer.newBuilder().setCall(entry.call).setBody(intent.getRequest()).build());
+      addAnswer(entry, entry.memo(intent));
       return null;
     }
     if (entry.kind != Intent.Kind.TIMER) {
       entry.delivery = new Delivery(queue, workflow, intent);
     }
-    (entry.isDetached() ? detached : open).add(entry);
+    addInOrder(entry.isDetached() ? detached : open, entry);
     return entry.delivery;
+  }
+
+  /**
+   * Keeps the order that a load gives, since calls that end together are answered in this order.
+   */
+  private static void addInOrder(List<Entry> list, Entry entry) {
+    int at = list.size();
+    while (at > 0 && list.get(at - 1).number > entry.number) {
+      at--;
+    }
+    list.add(at, entry);
   }
 
   private static long deadline(Intent intent, long time) {
@@ -685,22 +766,28 @@ public final class CallTable {
     return answered.size();
   }
 
-  /** Returns an answer by its index, from 0, in the order in which the answers were recorded. */
-  Answer answerAt(int index) {
-    return answerOf(answered.get(index));
+  /**
+   * Adds an answer by its index, from 0, in the order in which they were recorded. Returns its
+   * size.
+   */
+  int addAnswerTo(History.Builder history, int index) {
+    var entry = answered.get(index);
+    var answer = answerOf(entry);
+    history.addAnswers(answer);
+    if (entry.kind != Intent.Kind.MEMO) {
+      history.addFacts(entry.allFacts());
+    }
+    return answer.getSerializedSize() + entry.facts.getSerializedSize();
   }
 
   void addOpenCalls(History.Builder history) {
     for (var entry : open) {
-      history.addOpenCalls(entry.call);
+      history.addOpenCalls(entry.call).addFacts(entry.allFacts());
       history.addOpenTimeoutsMillis(entry.delivery == null ? 0 : entry.delivery.timeoutMillis());
     }
   }
 
   void write(WorkflowRecord.Builder record) {
-    record
-        .setCallsBeforeRewind(callsBeforeRewind)
-        .setAnswerBytesBeforeRewind(answerBytesBeforeRewind);
     pages.write(numbered.size(), number -> toStoredReleasingBody(numbered.get(number)), record);
   }
 
@@ -716,7 +803,8 @@ public final class CallTable {
     pages.delete();
     entries.clear();
     List.of(numbered, open, answered, unseen, detached).forEach(List::clear);
-    answerBytes = noteBytes = 0;
+    free.clear();
+    answerBytes = memoBytes = 0;
   }
 
   /** Must follow every change of an entry, or the change may not be stored. */
@@ -728,7 +816,10 @@ public final class CallTable {
    * Returns the entry's stored form. A large answer's body is then in the store, so it is dropped
    * from memory if a worker has seen it. So is a large request.
    */
-  private Call.Builder toStoredReleasingBody(Entry entry) {
+  private Call.Builder toStoredReleasingBody(@Nullable Entry entry) {
+    if (entry == null) {
+      return Call.newBuilder();
+    }
     var stored = entry.toStored();
     if (CallPages.isLarge(stored.getIntent().getRequest())) {
       releaseRequest(entry);
@@ -754,39 +845,18 @@ public final class CallTable {
   }
 
   /**
-   * Opens a cancelled timer or keyed call that a rewound program waits for, and returns the call's
-   * delivery. If the service knows of the cancellation, it would not answer that key again. The
-   * call is then answered as withdrawn, and the program makes a new one.
+   * Gives a later run what it asks of an entry that exists. Returns the call's delivery if it must
+   * be sent again.
    */
-  private @Nullable Delivery reopen(Entry entry, Intent intent, long time) {
-    boolean timer = entry.kind == Intent.Kind.TIMER;
-    if (!timer && !intent.getReopen()) {
-      return null;
-    }
-    var cancellation = entry.answer();
-    boolean withdrawn = isWithdrawn(entry);
-    removeAnswer(entry);
-    if (withdrawn) {
-      addAnswer(entry, cancellation.toBuilder().setWithdrawn(true).build());
-      return null;
-    }
-    if (intent.getReopen()) { // Before format 7, a timer kept its deadline.
+  private @Nullable Delivery enterAgain(Entry entry, Intent intent, long time) {
+    if (entry.kind == Intent.Kind.MEMO) {
+      removeAnswer(entry);
+      entry.seen = true;
+      addAnswer(entry, entry.memo(intent));
+    } else if (entry.answer != null && Timeouts.isGivenUp(entry.answer, intent)) {
+      return intent.getKind() == Intent.Kind.ONCE ? null : reopen(entry, intent, time);
+    } else if (isOpen(entry.call) && entry.delivery != null) {
       entry.deadline = deadline(intent, time);
-    }
-    return openAgain(entry, intent);
-  }
-
-  /**
-   * Gives a call the timeout that a rewound program asks for. That runs from when the call was
-   * recorded, or from now if it had none. Returns the call's delivery if it must be sent again.
-   */
-  private @Nullable Delivery retime(Entry entry, Intent intent, long time) {
-    if (entry.hasTimedOut()) {
-      return undoTimeout(entry, intent, time);
-    }
-    if (isOpen(entry.call) && entry.delivery != null) {
-      long before = entry.delivery.timeoutMillis();
-      entry.deadline = deadline(intent, before == 0 ? time : Math.max(0, entry.deadline - before));
       entry.delivery.setTimeout(intent.getTimeoutMillis());
       changed(entry);
     }
@@ -794,34 +864,24 @@ public final class CallTable {
   }
 
   /**
-   * Lets a call that has timed out wait for the rest of a longer timeout. A keyed call that its
-   * service had not accepted is sent again. A call that can get no answer any more is lost.
+   * Starts a timer or a keyed call afresh that was given up. If the service knows that, or the call
+   * was first sent as a once call, its key cannot be sent again. It is then answered as withdrawn.
    */
-  private @Nullable Delivery undoTimeout(Entry entry, Intent intent, long time) {
-    var timeout = entry.answer();
-    if (!Timeouts.cameTooSoon(timeout, intent)) {
-      return null;
-    }
-    entry.deadline = deadline(intent, Math.max(0, entry.deadline - timeout.getTimeoutMillis()));
-    if (entry.deadline != 0 && entry.deadline <= time) {
-      // It keeps its place among the answers, so that races keep their winners.
-      entry.answer = timeout.toBuilder().setTimeoutMillis(intent.getTimeoutMillis()).build();
-      changed(entry);
-      return null;
-    }
-    boolean keyed = entry.kind == Intent.Kind.KEYED && intent.getKind() == Intent.Kind.KEYED;
-    boolean lost = isWithdrawn(entry) || !(keyed || timeout.getAccepted());
+  private @Nullable Delivery reopen(Entry entry, Intent intent, long time) {
+    var givenUp = entry.answer();
+    boolean withdrawn = entry.kind == Intent.Kind.ONCE || isWithdrawn(entry);
     removeAnswer(entry);
-    if (lost) {
-      addAnswer(entry, Answers.of(entry.call, Answer.Kind.LOST));
+    if (withdrawn) {
+      addAnswer(entry, givenUp.toBuilder().setWithdrawn(true).build());
       return null;
     }
-    var delivery = openAgain(entry, intent);
-    if (!timeout.getAccepted()) {
-      return delivery;
+    entry.deadline = deadline(intent, time);
+    addInOrder(open, entry);
+    if (entry.kind != Intent.Kind.TIMER) {
+      entry.delivery = new Delivery(queue, workflow, intent.toBuilder().clearReopen().build());
+      entry.delivery.startAtGeneration(entry.answeredAs * GENERATIONS_APART);
     }
-    entry.delivery().accept();
-    return null;
+    return entry.delivery;
   }
 
   /** Whether the service knows that nobody waits for this call, which has its answer. */
@@ -830,25 +890,12 @@ public final class CallTable {
   }
 
   private void removeAnswer(Entry entry) {
+    count(entry, -entry.answerBytes());
     answered.remove(entry);
     unseen.remove(entry);
     entry.answer = null;
     entry.seen = false;
-    entry.dropped = false;
     changed(entry);
-  }
-
-  private @Nullable Delivery openAgain(Entry entry, Intent intent) {
-    open.add(entry);
-    // Keep the order that a load from the store gives, since calls that end together are answered
-    // in this order.
-    open.sort(Comparator.comparingInt(other -> other.number));
-    if (entry.kind != Intent.Kind.TIMER) {
-      entry.kind = intent.getKind();
-      entry.delivery = new Delivery(queue, workflow, intent.toBuilder().clearReopen().build());
-      entry.delivery.startAtGeneration(entry.answeredAs * GENERATIONS_APART);
-    }
-    return entry.delivery;
   }
 
   private void close(Entry entry, Answer answer, long time) {
@@ -861,14 +908,14 @@ public final class CallTable {
 
   private void count(Entry entry, long bytes) {
     answerBytes += bytes;
-    noteBytes += Notes.isKeyOfNotes(entry.call) ? bytes : 0;
+    memoBytes += entry.kind == Intent.Kind.MEMO ? bytes : 0;
   }
 
   private void addAnswer(Entry entry, Answer answer) {
     entry.answer = answer;
     entry.storedBytes = 0;
     entry.answeredAs = answered.isEmpty() ? 1 : answered.getLast().answeredAs + 1;
-    count(entry, Answers.bytes(answer));
+    count(entry, Limits.bytesOf(answer));
     changed(entry);
     answered.add(entry);
     if (!entry.seen) {

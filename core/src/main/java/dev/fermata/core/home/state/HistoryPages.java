@@ -79,7 +79,6 @@ public final class HistoryPages {
   private static @Nullable HistoryCursor begin(
       WorkflowState workflow, long from, long until, History.Builder page) {
     page.setStart(workflow.start()).setUntil(until).setAppended(!workflow.isNew());
-    page.setCallsBeforeRewind(workflow.calls().callsBeforeRewind());
     return fill(workflow, HistoryCursor.newBuilder().setEvent(from).setUntil(until).build(), page);
   }
 
@@ -104,9 +103,7 @@ public final class HistoryPages {
     var calls = workflow.calls();
     int answer = cursor.getAnswer();
     while (event >= until && answer < calls.answerCount() && bytes < PAGE_BYTES) {
-      var next = calls.answerAt(answer++);
-      page.addAnswers(next);
-      bytes += next.getSerializedSize();
+      bytes += calls.addAnswerTo(page, answer++);
     }
     if (event < until || answer < calls.answerCount()) {
       return cursor.toBuilder().clearCheckpointPiece().setEvent(event).setAnswer(answer).build();

@@ -42,10 +42,8 @@ final class LargeFields {
         record -> resultBytes(record.getStatus().getEnding()),
         record -> result(record.getStatus().getEnding()),
         record -> record.getStatusBuilder().getEndingBuilder().clearResult().clearDetail()),
-    REWOUND(
-        RewoundJournals::bytes,
-        record -> blank().addAllRewound(record.getRewoundList()),
-        WorkflowRecord.Builder::clearRewound);
+    /** Only read, and so deleted at the next write. */
+    OLD_JOURNALS(_ -> 0, _ -> blank(), WorkflowRecord.Builder::clearOldJournals);
 
     private static final Field[] ALL = values();
 

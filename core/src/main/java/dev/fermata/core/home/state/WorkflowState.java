@@ -31,6 +31,8 @@ import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.workflow.Conflicts;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +102,7 @@ public final class WorkflowState {
             .clearSegments()
             .clearCheckpointRefs()
             .clearTail()
+            .clearOldJournals()
             .clearAgenda();
     status = stored.getStatus().toBuilder();
     journal = new Journal(store, id, stored);
@@ -317,23 +320,17 @@ public final class WorkflowState {
       noteIncident(append);
     }
     if (progress.hasSegment()) {
-      if (!append.hasEnding() || append.hasAttempt()) {
-        RewoundJournals.beforeCut(progress.getSegment().getFrom(), journal, record);
-      }
       journal.append(progress);
       record.setJournalBytes(record.getJournalBytes() + progress.getSegment().getEvents().size());
-    }
-    if (progress.getIntentsCount() > 0) {
-      record.setLastCallAt(journal.length());
     }
     progress.getLogList().forEach(this::noteLogLine);
     if (append.getSeenInOrder()) {
       calls.orderAs(append.getSeenList());
     }
     calls.markSeen(append.getSeenList());
-    calls.intend(append, time);
-    if (append.getRenewsLimits()) {
-      calls.renewLimits();
+    append.getFalseClaimsList().forEach(this::noteFalseClaim);
+    if (calls.intend(append, time)) {
+      record.clearFalseClaims(); // It owes nothing, so they have led to no conflict.
     }
     progress.getCancelsList().forEach(call -> calls.cancel(call, time));
     record.setRevision(revision() + 1).setLastNonce(append.getNonce()).clearStartNonce();
@@ -352,7 +349,7 @@ public final class WorkflowState {
     } else if (append.hasEnding()) {
       end(append.getEnding(), time);
     } else if (append.hasPaused()) {
-      markPaused(append.getPaused());
+      markPaused(Conflicts.withCauses(append.getPaused(), record.getFalseClaimsList()));
     }
   }
 
@@ -369,8 +366,12 @@ public final class WorkflowState {
     }
   }
 
-  public void resume() {
+  /**
+   * @param waive whether a workflow in a conflict may go on without the deeds that it owes
+   */
+  public void resume(boolean waive) {
     if (isPaused()) {
+      calls.endConflict(waive);
       status.clearPaused();
       record.setRevision(revision() + 1).clearAnsweredWallMillis();
     }
@@ -393,7 +394,6 @@ public final class WorkflowState {
             .setAt(verdict.getUntil())
             .setUndone(journal.length() - verdict.getUntil())
             .setMigratedTo(migrate.getProgram()));
-    RewoundJournals.beforeCut(verdict.getUntil(), journal, record);
     journal.dropCheckpoints();
     var progress =
         Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(verdict.getUntil()));
@@ -428,9 +428,7 @@ public final class WorkflowState {
   MigrationFacts migrationFacts() {
     return MigrationFacts.newBuilder()
         .setRevision(revision())
-        .setComplete(true)
-        .addAllCalls(calls.made())
-        .addAllRewound(record.getRewoundList())
+        .addAllCalls(calls.openCalls())
         .build();
   }
 
@@ -455,7 +453,7 @@ public final class WorkflowState {
     firstAttemptWallMillis = record.getContender().getSince();
     record.clearAttempt().clearProposed().clearBlocked().clearConflict().clearContender();
     status.clearPaused();
-    record.clearLastCallAt().clearRewound();
+    record.clearFalseClaims();
     journal.dropCheckpoints();
     calls.cancelAll(time);
     if (ending.getCommitted()) {
@@ -607,6 +605,15 @@ public final class WorkflowState {
 
   List<LogLine> log() {
     return record.getLogList();
+  }
+
+  private void noteFalseClaim(String claim) {
+    var latest = new LinkedHashSet<>(record.getFalseClaimsList());
+    latest.addLast(claim);
+    if (latest.size() > Conflicts.MAX_CAUSES) {
+      latest.removeFirst();
+    }
+    record.clearFalseClaims().addAllFalseClaims(latest);
   }
 
   private void noteLogLine(LogLine line) {

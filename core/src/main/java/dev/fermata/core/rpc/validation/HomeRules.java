@@ -86,8 +86,8 @@ final class HomeRules {
         !verdict.hasCheckpoint() || verdict.getCheckpoint().getAt() == verdict.getUntil(),
         "a checkpoint is not at the end of its journal");
     require(verdict.getCheckpoint().getPieces() == 0, "its checkpoint is only a piece");
-    for (var memo : verdict.getNotesList()) {
-      require(memo.getKind() == Intent.Kind.MEMO, "a note is no memo");
+    for (var memo : verdict.getMemosList()) {
+      require(memo.getKind() == Intent.Kind.MEMO, "a memo is of another kind");
     }
     for (var terms : verdict.getNewTermsList()) {
       var kind = terms.getKind();

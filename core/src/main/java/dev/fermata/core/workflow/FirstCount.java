@@ -1,0 +1,38 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.matching.Want;
+
+/**
+ * Finds the event to which a migration rewinds. A count journals its number and not its tuples, so
+ * a replay cannot tell whether the new code's record would accept them. It has to count again.
+ */
+final class FirstCount {
+  private final JournalTail journal;
+  private long firstSnapshot = Long.MAX_VALUE;
+  private long event = Long.MAX_VALUE;
+
+  FirstCount(JournalTail journal) {
+    this.journal = journal;
+  }
+
+  /** Sees each event of a replay. */
+  void note(Branch branch, Event next) {
+    if (next.getFinding().hasSnapshot()) {
+      // A read-only workflow then takes a new snapshot, since the old one may be long gone.
+      firstSnapshot = Math.min(firstSnapshot, journal.position());
+    }
+    if (next.getFinding().getCount() > 0
+        && branch.waitingFor instanceof Wait.Matching matching
+        && matching.wants().getFirst().verb() == Want.Verb.COUNT
+        && !Patterns.isExact(matching.wants().getFirst().pattern())) {
+      event = Math.min(event, Math.min(firstSnapshot, journal.position()));
+    }
+  }
+
+  /** The largest long if nothing has to be counted again. */
+  long event() {
+    return event;
+  }
+}

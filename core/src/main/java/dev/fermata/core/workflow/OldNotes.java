@@ -1,0 +1,35 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.port.Invariants;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.journal.NoteBatch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Format 8 kept the hashes of requests in memos of the call table. This reads them. */
+final class OldNotes {
+  /** How the key of such a memo begins. */
+  private static final ByteString MARK = ByteString.copyFromUtf8("\0notes\0\0");
+
+  private OldNotes() {}
+
+  /** Returns {@link Keys#request} for each call that these answers have a note on. */
+  static Map<ByteString, Long> requests(List<Answer> answers) {
+    var requests = new HashMap<ByteString, Long>(0);
+    try {
+      for (var answer : answers) {
+        if (answer.getCall().startsWith(MARK)) {
+          for (var note : NoteBatch.parseFrom(answer.getBody()).getCallsList()) {
+            requests.put(note.getCall(), note.getRequest());
+          }
+        }
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new Invariants.Broken("a workflow's notes cannot be read", e);
+    }
+    return requests;
+  }
+}

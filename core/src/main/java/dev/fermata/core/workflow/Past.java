@@ -1,0 +1,18 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * All that has reached a branch, directly or through others. Two runs in which a branch has the
+ * same past have given it the same inputs, so it has done the same in both.
+ *
+ * @param hash of the results of matches, and of the key and kind of each answer
+ * @param latestDeed the key of the deed among those answers whose response came last, or empty
+ */
+record Past(long hash, ByteString latestDeed) {
+  static final Past NONE = new Past(0, ByteString.EMPTY);
+
+  Past with(long input) {
+    return new Past(Keys.mix(hash, input), latestDeed);
+  }
+}
