@@ -171,6 +171,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       bootstrapAloneIfNew();
       log.tick();
       handleDamage();
+      copyLeadersLineage();
       withState(this::saveAndFlushIfDue);
       guard.tick();
       catchUp();
@@ -255,6 +256,14 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (!sources.isEmpty() && leadership() == null && repair.beginsToReopen(applier.store)) {
       StateStore failed = applier.store;
       afterAllSaves(List.of(), () -> reopen(failed));
+    }
+  }
+
+  private void copyLeadersLineage() {
+    String leader = leader();
+    boolean follows = leader != null && !leader.equals(host.self);
+    if (follows && unapplied.isOfAnotherLineage() && mayBeginCopy(false)) {
+      receiver = new CopyReceiver(host, group, leader, List.of(), log.floor(), this::install);
     }
   }
 
@@ -615,7 +624,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   private void trim() {
-    if (receiver != null && repair.isNeeded()) {
+    if (receiver != null && (repair.isNeeded() || unapplied.isOfAnotherLineage())) {
       return; // The copy that is coming will need these entries.
     }
     long wanted =
@@ -699,11 +708,14 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         index <= committed.index()
             || (log.recent().has(index)
                 && log.recent().get(index).getTerm() == copy.getApplied().getTerm());
+    boolean changesLineage = copy.getLineage() != applier.store.lineage() && leadership() == null;
     boolean useful =
         inLog
-            ? repair.isNeeded() && index >= repair.lowestUsefulIndex(log.floor())
+            ? (repair.isNeeded() || changesLineage)
+                && index >= repair.lowestUsefulIndex(log.floor())
             : leadership() == null;
     if (receiver == null || !useful) {
+      unapplied.forgetLeadersLineage();
       abandonCopy();
       return;
     }

@@ -53,6 +53,7 @@ final class UnappliedEntries {
   private long waitingSince;
   private long overdueIndex;
   private boolean betweenSlices;
+  private boolean ofAnotherLineage;
 
   /** {@code resume} must call {@link #work} again, unless the replica has stopped. */
   UnappliedEntries(Host host, Applier<?, ?> applier, DurableLog log, Runnable resume) {
@@ -86,6 +87,16 @@ final class UnappliedEntries {
     return bytes;
   }
 
+  /** Whether the last diff was of no use, since an upgrade left its leader another state. */
+  boolean isOfAnotherLineage() {
+    return ofAnotherLineage;
+  }
+
+  /** The next diff shows it again, if it is still so. */
+  void forgetLeadersLineage() {
+    ofAnotherLineage = false;
+  }
+
   /** Whether the machine can be given the next entry at once. */
   boolean isCaughtUp() {
     return entries.isEmpty() && !applier.isTaking();
@@ -112,7 +123,11 @@ final class UnappliedEntries {
 
   private void onUnpacked(Diffs.@Nullable Unpacked diff) {
     unpacking--;
-    if (diff != null) {
+    if (diff == null) {
+      return;
+    }
+    ofAnotherLineage = diff.lineage() != applier.store.lineage();
+    if (!ofAnotherLineage) {
       diffsByFrom.put(diff.from(), diff);
       if (diffsByFrom.size() > MAX_DIFFS) {
         diffsByFrom.pollFirstEntry();

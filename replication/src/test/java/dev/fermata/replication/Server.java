@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 /** One machine of a {@link World}, with a replica of its one group. */
 final class Server {
   static final int FROZEN = Integer.MAX_VALUE;
-  private static final int GROUP = 7;
+  static final int GROUP = 7;
 
   final String name;
   MemoryDisk disk;

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * tried again.
  *
  * <p>Invariant: the state in use is replaced only by a copy that is complete, and whose chunks are
- * all from states at the same index.
+ * all from states of one {@link Lineage} at the same index.
  */
 public final class CopyReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(CopyReceiver.class);
@@ -47,6 +47,7 @@ public final class CopyReceiver {
   private long asksAllAt;
   private Fetch wanted;
   private Point applied = Point.getDefaultInstance();
+  private long lineage;
   private long progressAt;
   private long retryAt;
   private long receivedBytes;
@@ -86,10 +87,11 @@ public final class CopyReceiver {
         || chunk.getNumber() != wanted.getNumber()
         || (chunk.getNumber() == 0 && !sender.equals(source))
         // A stand-in may be at another index, and so may a source that has restarted.
-        || (chunk.getNumber() > 0 && !isAtTheSamePoint(chunk.getApplied()))) {
+        || (chunk.getNumber() > 0 && !isOfTheSameState(chunk))) {
       return;
     }
     applied = chunk.getApplied();
+    lineage = chunk.getLineage();
     lastSender = sender;
     if (receivedBytes == 0) {
       LOG.info(
@@ -107,8 +109,10 @@ public final class CopyReceiver {
   }
 
   /** The terms can differ only if an operator has trusted the wrong disk. */
-  private boolean isAtTheSamePoint(Point other) {
-    return other.getIndex() == applied.getIndex() && other.getTerm() == applied.getTerm();
+  private boolean isOfTheSameState(Chunk chunk) {
+    return chunk.getApplied().getIndex() == applied.getIndex()
+        && chunk.getApplied().getTerm() == applied.getTerm()
+        && chunk.getLineage() == lineage;
   }
 
   private void onWritten(Chunk chunk) {
@@ -122,6 +126,7 @@ public final class CopyReceiver {
           StateHead.newBuilder()
               .setGeneration(generation)
               .setApplied(chunk.getApplied())
+              .setLineage(lineage)
               .setCopied(true)
               .build());
     } else {

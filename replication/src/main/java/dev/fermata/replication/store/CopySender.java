@@ -124,6 +124,7 @@ public final class CopySender {
             .setCopy(copy.number)
             .setNumber(fetch.getNumber())
             .setApplied(copy.head.getApplied())
+            .setLineage(copy.head.getLineage())
             .setLast(true);
     long generation = copy.head.getGeneration();
     long[] bytes = {0};

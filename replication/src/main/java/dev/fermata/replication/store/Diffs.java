@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a leader's save as a diff for its followers, and decodes it. Both run off the loop. */
 public final class Diffs {
   /** A decoded diff, as changes to a follower's disk. */
-  public record Unpacked(long from, long to, int toTerm, List<Change> changes) {}
+  public record Unpacked(long lineage, long from, long to, int toTerm, List<Change> changes) {}
 
   private Diffs() {}
 
   /** Encodes the writes as a complete {@link Envelope}. */
-  static ByteString pack(long from, Point to, Overlay writes) {
+  static ByteString pack(long lineage, long from, Point to, Overlay writes) {
     var diff = Diff.newBuilder().setFrom(from).setTo(to.getIndex()).setToTerm(to.getTerm());
+    diff.setLineage(lineage);
     writes.forEach(
         (key, value) -> {
           if (value == null) {
@@ -51,6 +52,6 @@ public final class Diffs {
     for (ByteString key : diff.getDeletedList()) {
       changes.add(new Change.Delete(diskKeyOf.apply(key.toByteArray())));
     }
-    return new Unpacked(diff.getFrom(), diff.getTo(), diff.getToTerm(), changes);
+    return new Unpacked(diff.getLineage(), diff.getFrom(), diff.getTo(), diff.getToTerm(), changes);
   }
 }

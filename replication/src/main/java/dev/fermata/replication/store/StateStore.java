@@ -42,6 +42,7 @@ public final class StateStore implements Store {
   private final Host host;
   private final int group;
   private final long generation;
+  private final long lineage;
   private final Disk.Reader onDisk;
   private Overlay unsaved;
   private boolean saving;
@@ -58,6 +59,7 @@ public final class StateStore implements Store {
     this.host = host;
     this.group = group;
     generation = head.getGeneration();
+    lineage = head.getLineage();
     onDisk = new OnDisk(host.disk.state(), this::failedRead);
     unsaved = new Overlay(onDisk);
     savedIndex = head.getApplied().getIndex();
@@ -67,7 +69,8 @@ public final class StateStore implements Store {
   /** A group's head, or null if it is missing or damaged. */
   public static @Nullable StateHead headIn(Disk.Reader state, int group) {
     try {
-      return Checksummed.open(state.get(Keys.head(group)), StateHead.parser());
+      var head = Checksummed.open(state.get(Keys.head(group)), StateHead.parser());
+      return head == null ? null : Lineage.convert(head);
     } catch (Disk.UnreadableException _) {
       return null;
     }
@@ -77,6 +80,7 @@ public final class StateStore implements Store {
   public static StateHead genesis(Host host, List<String> initialMembers) {
     return StateHead.newBuilder()
         .setGeneration(host.uniqueNumber())
+        .setLineage(GENESIS)
         .setApplied(
             Point.newBuilder()
                 .setIndex(GENESIS)
@@ -207,6 +211,11 @@ public final class StateStore implements Store {
     return saving;
   }
 
+  /** See {@link Lineage}. */
+  public long lineage() {
+    return lineage;
+  }
+
   public long savedIndex() {
     return savedIndex;
   }
@@ -228,7 +237,9 @@ public final class StateStore implements Store {
     unsaved = new Overlay(writes);
     saving = true;
     host.loop.offload(
-        () -> new Packed(changesOf(writes), shared ? Diffs.pack(from, applied, writes) : null),
+        () ->
+            new Packed(
+                changesOf(writes), shared ? Diffs.pack(lineage, from, applied, writes) : null),
         packed -> {
           if (saveListener != null && packed.diff != null) {
             saveListener.share(from, packed.diff);
@@ -264,7 +275,12 @@ public final class StateStore implements Store {
     if (closed) {
       return;
     }
-    var head = StateHead.newBuilder().setGeneration(generation).setApplied(applied).build();
+    var head =
+        StateHead.newBuilder()
+            .setGeneration(generation)
+            .setLineage(lineage)
+            .setApplied(applied)
+            .build();
     changes.add(new Change.Put(Keys.head(group), Checksummed.seal(head)));
     Runnable readable =
         () -> {
