@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's identity and its peers' addresses, and the checks on a hello. All lanes share it. */
 public final class Directory {
+  /** Its updates may be mixed, so that they can be rolled out a node at a time. */
+  private static final int JDK = Runtime.version().feature();
+
   private static final int MAX_ADDRESSES = 100_000;
 
   private final String self;
@@ -103,6 +106,7 @@ public final class Directory {
 
   Hello hello(String to, int lane, boolean bulk) {
     return Hello.newBuilder()
+        .setJdk(JDK)
         .setCluster(cluster)
         .setFrom(self)
         .setTo(to)
@@ -129,6 +133,11 @@ public final class Directory {
         !cluster.isEmpty() && !hello.getCluster().isEmpty() && !hello.getCluster().equals(cluster);
     if (foreign) {
       return hello.getAddress();
+    }
+    if (hello.getJdk() != JDK) {
+      throw new ProtocolException(
+          "it runs on JDK %d and this node on JDK %d, so a workflow might not replay alike on both. Stop all nodes, and start them all on one JDK"
+              .formatted(hello.getJdk(), JDK));
     }
     if (from.equals(self) && !hello.getAddress().equals(advertised.toString())) {
       throw new ProtocolException("it has the same id as this node");

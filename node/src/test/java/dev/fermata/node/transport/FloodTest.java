@@ -24,7 +24,13 @@ class FloodTest {
   /** If only the timeout closed the flood, it would close the older connection first. */
   @Test
   void silentConnectionsDisplaceEachOtherAndNotAPeerThatIsSlow() throws IOException {
-    var hello = Hello.newBuilder().setFrom("b").setTo("a").setAddress("127.0.0.1:1").build();
+    var hello =
+        Hello.newBuilder()
+            .setJdk(Runtime.version().feature())
+            .setFrom("b")
+            .setTo("a")
+            .setAddress("127.0.0.1:1")
+            .build();
     var frame = Unpooled.buffer();
     Frame.write(frame, Frame.Kind.HELLO, hello);
     var bytes = ByteBufUtil.getBytes(frame);

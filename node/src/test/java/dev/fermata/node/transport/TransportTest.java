@@ -265,6 +265,26 @@ class TransportTest {
   }
 
   @Test
+  void aNodeOfAnotherReleaseIsRefusedWithWhatToDo() {
+    var frame = hello("c", b.address);
+    frame[0] = (byte) 0xf3;
+
+    assertThatThrownBy(() -> Frame.read(Unpooled.wrappedBuffer(frame), Frame.MAX_HELLO_BYTES))
+        .hasMessageContaining("an earlier release")
+        .hasMessageContaining("Stop all nodes");
+  }
+
+  @Test
+  void soIsOneOnAnotherJdk() throws ProtocolException {
+    var hello = new Directory("b", b.address).hello("a", 0, false);
+    var directory = new Directory("a", a.address);
+
+    assertThat(directory.admit(hello)).isEqualTo("b");
+    assertThatThrownBy(() -> directory.admit(hello.toBuilder().setJdk(24).build()))
+        .hasMessageContaining("it runs on JDK 24");
+  }
+
+  @Test
   void noFlippedBitOfAFrameGoesUnnoticed() {
     var frame = hello("c", b.address);
     for (int bit = 0; bit < frame.length * 8; bit++) {
@@ -278,6 +298,7 @@ class TransportTest {
   private static byte[] hello(String from, Address address) {
     var hello =
         Hello.newBuilder()
+            .setJdk(Runtime.version().feature())
             .setCluster("ours")
             .setFrom(from)
             .setTo("a")

@@ -35,7 +35,13 @@ public final class FramesTarget implements Target, Link.Owner {
 
   @Override
   public List<byte[]> seeds() {
-    var hello = Hello.newBuilder().setFrom("b").setTo("a").setAddress("b:1").build();
+    var hello =
+        Hello.newBuilder()
+            .setJdk(Runtime.version().feature())
+            .setFrom("b")
+            .setTo("a")
+            .setAddress("b:1")
+            .build();
     var gossip = Packet.newBuilder().setGossip(Gossip.newBuilder().setCluster("c")).build();
     var fellow = hello.toBuilder().setCluster("c").setTo("a:1").setBulk(true).build();
     return List.of(talk(hello, gossip), talk(fellow, Packet.newBuilder().setSeek(true).build()));
