@@ -39,10 +39,25 @@ public final class Admin {
       Map<String, String> services,
       Map<String, Integer> limits,
       Set<String> changeShared) {
+    return deploy(jar, services, limits, changeShared, Set.of());
+  }
+
+  /**
+   * Also takes over workflow types.
+   *
+   * @param replace the types that it may take although another Java package declares them now
+   */
+  public Deployed deploy(
+      byte[] jar,
+      Map<String, String> services,
+      Map<String, Integer> limits,
+      Set<String> changeShared,
+      Set<String> replace) {
     var query = new StringJoiner("&", "/v1/admin/programs?", "");
     services.forEach((name, url) -> query.add("service=" + encode(name + "=" + url)));
     limits.forEach((name, calls) -> query.add("limit=" + encode(name + "=" + calls)));
     changeShared.forEach(name -> query.add("changeShared=" + encode(name)));
+    replace.forEach(type -> query.add("replace=" + encode(type)));
     var path = query.toString();
     var answer = requests.sendStamped("POST", path, "application/java-archive", jar, TO_WORK);
     return Requests.parse(answer, Deployed.class);

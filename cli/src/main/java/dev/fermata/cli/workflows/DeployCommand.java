@@ -54,13 +54,21 @@ public final class DeployCommand implements Callable<Integer> {
       description = "Changes this service's address or limit although other programs use it too.")
   private Set<String> changeShared = new LinkedHashSet<>();
 
+  @Option(
+      names = "--replace",
+      paramLabel = "TYPE",
+      showDefaultValue = Visibility.NEVER,
+      description = "Takes over this workflow type although another Java package declares it now.")
+  private Set<String> replace = new LinkedHashSet<>();
+
   @Override
   public Integer call() throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new IOException(jar + " is no file. Name the JAR that 'mvn package' leaves in target.");
     }
     try (var client = cluster.connect()) {
-      var program = client.admin().deploy(Files.readAllBytes(jar), services, limits, changeShared);
+      var program =
+          client.admin().deploy(Files.readAllBytes(jar), services, limits, changeShared, replace);
       System.out.printf(
           "Deployed %s as %.12s: %s%n",
           jar.getFileName(), program.hash(), String.join(", ", program.types()));

@@ -30,6 +30,7 @@ import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,11 +120,16 @@ public final class Admin {
   }
 
   public void deploy(ByteString jar, ServiceSettings services, Consumer<Outcome<Deployed>> then) {
-    deploy(jar, services, Stamps.NONE, then);
+    deploy(jar, services, Set.of(), Stamps.NONE, then);
   }
 
+  /** The workflow types in {@code replaced} may be taken over from an unrelated program. */
   public void deploy(
-      ByteString jar, ServiceSettings services, Position stamp, Consumer<Outcome<Deployed>> then) {
+      ByteString jar,
+      ServiceSettings services,
+      Set<String> replaced,
+      Position stamp,
+      Consumer<Outcome<Deployed>> then) {
     if (jar.size() > MAX_JAR_BYTES) {
       then.accept(invalid("a JAR may have up to " + MAX_JAR_BYTES + " bytes"));
     } else if (!hasJoined()) {
@@ -131,7 +137,7 @@ public final class Admin {
     } else if (jobs.router.view().getRestoring()) {
       then.accept(new Outcome.Unknown<>(Backups.RESTORING));
     } else {
-      new Deployment(jobs, programLoader, jar, services, stamp, then).start();
+      new Deployment(jobs, programLoader, jar, services, replaced, stamp, then).start();
     }
   }
 

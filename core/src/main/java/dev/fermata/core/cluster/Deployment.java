@@ -8,6 +8,7 @@ import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.program.ProgramLinter;
 import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.program.Takeovers;
 import dev.fermata.core.program.Upload;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -16,11 +17,13 @@ import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.View;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -31,6 +34,7 @@ final class Deployment {
   private final ProgramLoader programLoader;
   private final ByteString jar;
   private final ServiceSettings services;
+  private final Takeovers takeovers;
   private final Position stamp;
   private final AdminJobs.Job<Outcome<Admin.Deployed>> job;
 
@@ -39,12 +43,14 @@ final class Deployment {
       ProgramLoader programLoader,
       ByteString jar,
       ServiceSettings services,
+      Set<String> replaced,
       Position stamp,
       Consumer<Outcome<Admin.Deployed>> then) {
     this.jobs = jobs;
     this.programLoader = programLoader;
     this.jar = jar;
     this.services = services;
+    this.takeovers = new Takeovers(replaced);
     this.stamp = stamp;
     this.job =
         jobs.begin(jobs.router.timings().request().deployTimeoutMillis, Deployment::late, then);
@@ -72,15 +78,13 @@ final class Deployment {
     switch (loadResult) {
       case LoadResult.Accepted(var program) when !program.objections().isEmpty() ->
           refuse(program.objections());
-      case LoadResult.Accepted(var program) -> store(jobs.nodeState.programs().keep(program));
+      case LoadResult.Accepted(var program) -> check(jobs.nodeState.programs().keep(program));
       case LoadResult.Refused(var errors) -> refuse(errors);
     }
   }
 
-  private void store(Program program) {
-    var router = jobs.router;
-    Runnable stored = () -> job.atEnd(ControlRequests.refresh(router, () -> lint(program))::cancel);
-    job.atEnd(new Upload(router, jobs.loop, program.hash(), jar, stored)::cancel);
+  private void check(Program program) {
+    job.atEnd(ControlRequests.refresh(jobs.router, () -> lint(program))::cancel);
   }
 
   /**
@@ -105,12 +109,13 @@ final class Deployment {
         jobs.begin(
             jobs.router.timings().request().compareProgramsMillis,
             () -> false,
-            _ -> announce(program, linter));
+            _ -> store(program, linter));
     for (var hash : others) {
       programLoader.load(
           hash,
           other -> {
             linter.compareWith(other);
+            takeovers.learn(other);
             missing.remove(hash);
             if (missing.isEmpty()) {
               comparing.end(true);
@@ -122,16 +127,34 @@ final class Deployment {
     }
   }
 
-  private void announce(Program program, ProgramLinter linter) {
-    if (job.hasEnded()) {
-      return;
+  /** A JAR that is refused is not stored. */
+  private void store(Program program, ProgramLinter linter) {
+    if (!job.hasEnded() && passes(jobs.router.view(), program)) {
+      Runnable stored = () -> announce(program, linter);
+      job.atEnd(new Upload(jobs.router, jobs.loop, program.hash(), jar, stored)::cancel);
     }
-    // The deploy takes effect only if there was no other since this view, so this check has no
-    // race.
-    var view = jobs.router.view();
-    var conflicts = services.conflicts(view, program.types());
+  }
+
+  /** Ends the deploy if it would take what belongs to another program in this view. */
+  private boolean passes(View view, Program program) {
+    if (!takeovers.knowsHolders(view, program)) {
+      job.end(
+          new Outcome.Unknown<>(
+              "the program that has its workflow types now could not be loaded. Deploy again, or name those types with --replace."));
+      return false;
+    }
+    var conflicts = new ArrayList<>(takeovers.conflicts(view, program));
+    conflicts.addAll(services.conflicts(view, program.types()));
     if (!conflicts.isEmpty()) {
       job.end(new Outcome.Refused<>(Why.CONFLICT, String.join("\n", conflicts)));
+    }
+    return conflicts.isEmpty();
+  }
+
+  /** It takes effect only if there was no other deploy since the view that it was checked in. */
+  private void announce(Program program, ProgramLinter linter) {
+    var view = jobs.router.view();
+    if (job.hasEnded() || !passes(view, program)) {
       return;
     }
     var warnings = new ArrayList<>(linter.warnings());

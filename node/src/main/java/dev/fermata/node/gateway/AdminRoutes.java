@@ -108,7 +108,8 @@ final class AdminRoutes {
 
   /**
    * Deploys the JAR in the body. The parameters give services their addresses and limits, and
-   * "changeShared" names those that may be changed although other programs use them.
+   * "changeShared" names those that may be changed although other programs use them. "replace"
+   * names the workflow types that it may take from unrelated programs.
    */
   private void deploy(Exchange exchange, Position stamp) {
     var services = new LinkedHashMap<String, String>();
@@ -131,7 +132,9 @@ final class AdminRoutes {
     }
     var settings =
         new ServiceSettings(services, limits, Set.copyOf(exchange.parameters("changeShared")));
-    admin.deploy(exchange.body(), settings, stamp, answering(exchange, AdminRoutes::deployed));
+    var replaced = Set.copyOf(exchange.parameters("replace"));
+    admin.deploy(
+        exchange.body(), settings, replaced, stamp, answering(exchange, AdminRoutes::deployed));
   }
 
   private static Documents.Fields deployed(Admin.Deployed program) {

@@ -508,6 +508,10 @@ paths:
           in: query
           description: NAME=CALLS, the most calls that the cluster sends a service at once. 0 removes it.
           schema: { type: array, items: { type: string } }
+        - name: replace
+          in: query
+          description: A workflow type that may be taken over although another Java package declares it now. Otherwise that is 409.
+          schema: { type: array, items: { type: string } }
         - name: changeShared
           in: query
           description: A service that may be changed although other programs use it. Otherwise that is 409.

@@ -17,6 +17,7 @@ import dev.fermata.memory.SoloCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -218,7 +219,8 @@ class LateRequestsTest {
   }
 
   private Outcome<Admin.Deployed> deploy(ByteString jar, Position stamp) {
-    return cluster.await(then -> admin().deploy(jar, ServiceSettings.of(Map.of()), stamp, then));
+    return cluster.await(
+        then -> admin().deploy(jar, ServiceSettings.of(Map.of()), Set.of(), stamp, then));
   }
 
   private Outcome<Boolean> setReadOnly(boolean readOnly, Position stamp) {
