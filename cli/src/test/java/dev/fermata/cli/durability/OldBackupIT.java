@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * A backup from commit d5e6845 restores, and its workflows go on. Its folder says what it holds.
  */
 class OldBackupIT {
-  private static final Path FOLDER = Path.of("src/test/resources/backup-format-1");
+  private static final Path FOLDER = Path.of("src/test/resources/releases/d5e6845-busy");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private static Path scratch;

@@ -3,6 +3,7 @@ package dev.fermata.core.cluster;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.control.Formats;
+import dev.fermata.core.control.ViewConverter;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.NodeRecords;
 import dev.fermata.core.port.Timings;
@@ -86,7 +87,7 @@ public final class NodeState {
     this.programs = new ProgramCache(settings.loader());
     this.listener = listener;
     this.routing = new Router.Shared(timings, settings.shard().monitor());
-    this.saved = readRecord(records::read, self.getNode());
+    this.saved = converted(readRecord(records::read, self.getNode()), records);
     if (saved.hasView()) {
       listener.viewChanged(saved.getView());
     }
@@ -98,12 +99,26 @@ public final class NodeState {
    */
   public static void checkFormat(NodeInfo self, Function<String, byte @Nullable []> records) {
     var view = readRecord(records, self.getId()).getView();
-    Formats.whyTooNew(view)
+    ViewConverter.whyNot(view)
         .or(() -> Formats.whyTooOld(self.getMaxFormat(), view))
         .ifPresent(
             why -> {
               throw new IllegalStateException(why);
             });
+  }
+
+  private static NodeRecord converted(NodeRecord found, NodeRecords records) {
+    var view = ViewConverter.convert(found.getView());
+    if (view.equals(found.getView())) {
+      return found;
+    }
+    var record = found.toBuilder().setView(view).build();
+    records.write(RECORD, record.toByteArray());
+    LOG.info(
+        "This folder goes from format {} to {}. Earlier releases can no longer open it",
+        found.getView().getFormat(),
+        view.getFormat());
+    return record;
   }
 
   private static NodeRecord readRecord(Function<String, byte @Nullable []> records, String node) {

@@ -44,7 +44,9 @@ public final class Control implements StateMachine<ControlCommand, View> {
 
   private static View read(Store store) {
     var stored = store.get(VIEW);
-    return stored == null ? View.getDefaultInstance() : Stored.parse(View.parser(), stored);
+    return stored == null
+        ? View.getDefaultInstance()
+        : ViewConverter.convert(Stored.parse(View.parser(), stored));
   }
 
   @Override
@@ -52,7 +54,7 @@ public final class Control implements StateMachine<ControlCommand, View> {
     if (!command.hasNext()) {
       return view;
     }
-    var next = command.getNext();
+    var next = ViewConverter.convert(command.getNext());
     invariant(
         next.getVersion() == Math.max(view.getVersion(), Views.INITIAL_VERSION) + 1,
         "view %s cannot follow view %s",

@@ -19,6 +19,10 @@ import java.util.Optional;
  * constant here, go on reading the old form, and write the new one only where {@link #isOn}. A
  * shard's replicas see the view at different times, so only a leader may call that. What a command
  * does must depend on the command alone.
+ *
+ * <p>A step that would need two code paths raises {@link #OLDEST} instead, and takes one stop of
+ * all nodes. Earlier builds are then refused as peers, and what they stored is converted as it is
+ * first read. See journal/upgrades.md.
  */
 public final class Formats {
   /** The name of this build, as nodes report it. */
@@ -45,17 +49,6 @@ public final class Formats {
                 + " format %d. Its data was not changed. Start it with a newer Fermata, and without"
                 + " --max-format.")
             .formatted(view.getCluster(), view.getRequiredFormat(), VERSION, maxFormat));
-  }
-
-  /** Why this build cannot take over a data folder that holds this view. */
-  public static Optional<String> whyTooNew(View view) {
-    if (!Views.isBootstrapped(view) || view.getFormat() >= 6) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        ("This data folder is in a format before %d, which Fermata %s cannot upgrade in place. It was"
-                + " not changed. Take a backup with the version that wrote it, and restore that.")
-            .formatted(6, VERSION));
   }
 
   static int readByAll(Collection<NodeInfo> nodes) {

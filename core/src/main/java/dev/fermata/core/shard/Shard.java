@@ -10,6 +10,7 @@ import dev.fermata.core.backup.RestoreProgress;
 import dev.fermata.core.home.leader.Home;
 import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.home.leader.TriggerRuns;
+import dev.fermata.core.home.state.ImageConverter;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
@@ -167,9 +168,9 @@ public final class Shard implements StateMachine<Command, Object> {
         yield NOTHING;
       }
       case RESTORE -> {
-        var indexer = new ImageIndexer(store);
-        progress.load(command.getRestore(), indexer::written, this::restore);
-        indexer.save();
+        var converter = new ImageConverter(store);
+        progress.load(command.getRestore(), converter::written, this::restore);
+        converter.save();
         yield NOTHING;
       }
       case SPLIT -> split(command.getSplit());

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code cluster.json}.
  *
  * @param id null until the cluster has been bootstrapped, which happens only once
+ * @param format that of the build which made the commands; 0 in a file of an earlier release
  */
-record ClusterFile(@Nullable String id, int shards, int replicas, List<Member> nodes) {
+record ClusterFile(int format, @Nullable String id, int shards, int replicas, List<Member> nodes) {
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
@@ -60,17 +61,17 @@ record ClusterFile(@Nullable String id, int shards, int replicas, List<Member> n
 
   ClusterFile with(Member changed) {
     var all = nodes.stream().map(node -> node.id().equals(changed.id()) ? changed : node).toList();
-    return new ClusterFile(id, shards, replicas, all);
+    return new ClusterFile(format, id, shards, replicas, all);
   }
 
   ClusterFile plus(Member newcomer) {
     var all = Stream.concat(nodes.stream(), Stream.of(newcomer)).toList();
-    return new ClusterFile(id, shards, replicas, all);
+    return new ClusterFile(format, id, shards, replicas, all);
   }
 
   /** Records the cluster's id, and makes its nodes refuse the data folders of any other cluster. */
   ClusterFile withClusterId(String cluster) {
     var pinned = nodes.stream().map(node -> node.withOption("--cluster-id", cluster)).toList();
-    return new ClusterFile(cluster, shards, replicas, pinned);
+    return new ClusterFile(format, cluster, shards, replicas, pinned);
   }
 }

@@ -2,6 +2,7 @@ package dev.fermata.node.local;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.fermata.core.control.Formats;
 import dev.fermata.node.process.NodeCommand;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.transport.Address;
@@ -33,7 +34,34 @@ final class Layout {
 
   ClusterFile clusterFile() {
     var members = IntStream.range(0, plan.nodes()).mapToObj(this::member).toList();
-    return new ClusterFile(null, plan.shards(), plan.replicas(), members);
+    return new ClusterFile(Formats.OLDEST, null, plan.shards(), plan.replicas(), members);
+  }
+
+  /**
+   * Gives an earlier release's nodes this build's JVM. They keep their prefix and their options.
+   */
+  static ClusterFile convert(ClusterFile old, Plan plan) {
+    var members = old.nodes().stream().map(it -> convert(it, plan.nodes(old.nodes().size())));
+    return new ClusterFile(
+        Formats.OLDEST, old.id(), old.shards(), old.replicas(), members.toList());
+  }
+
+  private static Member convert(Member old, Plan plan) {
+    var words = old.command();
+    var prefix = words.stream().takeWhile(word -> !word.endsWith("/bin/java")).toList();
+    var command = launcher(plan.prefix(prefix), Path.of(old.log()).resolveSibling(""), old.id());
+    command.addAll(words.subList(words.indexOf("--id"), words.size()));
+    return new Member(old.id(), old.http(), old.peer(), 0, old.data(), old.log(), command);
+  }
+
+  /** A node's command, up to its options. */
+  private static List<String> launcher(Plan plan, Path dir, String id) {
+    var command = new ArrayList<>(plan.prefix());
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("-XX:ErrorFile=" + dir.resolve(id + ".crash.log"));
+    command.addAll(JvmFlags.forOneOf(plan.nodes(), cores(plan), plan.jvmFlags()));
+    command.addAll(List.of("-cp", classPath(), NodeCommand.class.getName()));
+    return command;
   }
 
   private Member member(int index) {
@@ -42,11 +70,7 @@ final class Layout {
     var data = dir.resolve(id).toString();
     var log = dir.resolve(id + ".log").toString();
 
-    var command = new ArrayList<>(plan.prefix());
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("-XX:ErrorFile=" + dir.resolve(id + ".crash.log"));
-    command.addAll(JvmFlags.forOneOf(plan.nodes(), cores(), plan.jvmFlags()));
-    command.addAll(List.of("-cp", classPath(), NodeCommand.class.getName()));
+    var command = launcher(plan, dir, id);
     command.addAll(List.of("--id", id, "--data", data, "--log", log));
     command.addAll(List.of("--host", http.host(), "--port", Integer.toString(http.port())));
     command.addAll(List.of("--seeds", seeds(), "--neighbours", Integer.toString(plan.nodes() - 1)));
@@ -70,7 +94,7 @@ final class Layout {
   }
 
   /** Counts the cores that the nodes get, which a prefix such as {@code taskset} can restrict. */
-  private int cores() {
+  private static int cores(Plan plan) {
     if (plan.prefix().isEmpty()) {
       return Runtime.getRuntime().availableProcessors();
     }

@@ -3,6 +3,7 @@ package dev.fermata.node.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.fermata.core.control.Formats;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.security.PrivateFolders;
 import java.io.IOException;
@@ -70,6 +71,7 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster up(Plan plan, Function<LocalCluster, String> bootstrapper) {
     var cluster = existsIn(plan.dir()) ? open(plan.dir()) : create(plan);
+    cluster.convertCommands(plan);
     boolean bootstrapping = cluster.clusterFile.id() == null;
     try {
       cluster.startThoseDown();
@@ -109,6 +111,19 @@ public final class LocalCluster implements AutoCloseable {
     }
     clusterFile.write(dir);
     return new LocalCluster(dir, clusterFile);
+  }
+
+  private void convertCommands(Plan plan) {
+    if (clusterFile.format() >= Formats.OLDEST) {
+      return;
+    }
+    if (members().stream().anyMatch(member -> isRunning(member.id()))) {
+      throw new IllegalStateException(
+          "An earlier release of Fermata runs in %s. To upgrade it, first stop all its nodes: ./fermata down --dir %s"
+              .formatted(dir, dir));
+    }
+    clusterFile = Layout.convert(clusterFile, plan);
+    clusterFile.write(dir);
   }
 
   private void startThoseDown() {

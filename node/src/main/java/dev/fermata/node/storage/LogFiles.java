@@ -75,17 +75,12 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
   private volatile boolean closed;
 
   LogFiles(Path folder, int segmentBytes, DamageReports damageReports) throws IOException {
-    if (Files.exists(folder.resolve("IDENTITY"))) {
-      throw new IllegalStateException(
-          folder
-              + " is in the format of an older version of Fermata, and was not changed. Take a"
-              + " backup with that version, and restore it with this one.");
-    }
+
     this.folder = Files.createDirectories(folder);
     this.damageReports = damageReports;
     this.segmentBytes = segmentBytes;
     io = DirectIo.in(folder);
-    LocalizedNames.renameSegments(folder, io);
+
     var files = new SegmentFiles(folder);
     var replay = new LogReplay(io, index, damageReports);
     for (var segment : files.list()) {

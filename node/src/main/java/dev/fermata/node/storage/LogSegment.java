@@ -67,7 +67,11 @@ final class LogSegment {
 
   /** Null if the file is not named like a segment. */
   static @Nullable LogSegment at(Path file) {
-    var name = NAME.matcher(LocalizedNames.plainName(file));
+    return at(file, String.valueOf(file.getFileName()));
+  }
+
+  static @Nullable LogSegment at(Path file, String fileName) {
+    var name = NAME.matcher(fileName);
     return name.matches()
         ? new LogSegment(
             file, Long.parseLong(name.group(1)), HexFormat.fromHexDigitsToLong(name.group(2)))

@@ -92,7 +92,7 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     this.options = options;
     this.damageReports = damageReports;
     this.deleter = deleter;
-    LocalizedNames.renameStates(folder);
+
     List<Matcher> names;
     try (var files = Files.list(folder)) {
       names =

@@ -55,6 +55,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
   private Storage(Path folder, FileChannel lock, LongConsumer afterSync) throws IOException {
     this.folder = folder;
     this.lock = lock;
+    FolderConverter.convert(folder.resolve("log"), folder.resolve("state"));
     NativeLibrary.load();
     tuning = new Tuning();
     marks = Marks.open(folder);

@@ -173,9 +173,8 @@ class LogFilesTest {
 
   @Test
   void theLogOfAnOlderVersionIsNotTakenForAnEmptyOne(@TempDir Path old) throws IOException {
-    Files.writeString(old.resolve("IDENTITY"), "");
-    assertThatThrownBy(() -> new LogFiles(old, SEGMENT_BYTES, damageReports))
-        .hasMessageContaining("older version");
+    Files.writeString(Files.createDirectory(old.resolve("log")).resolve("IDENTITY"), "");
+    assertThatThrownBy(() -> Storage.open(old)).hasMessageContaining("older version");
   }
 
   private Change put(int group, long index, int size) {

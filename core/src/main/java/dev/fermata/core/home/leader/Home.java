@@ -147,20 +147,6 @@ public final class Home {
     retention.save();
   }
 
-  /**
-   * Whether {@link #restored} has work to do for this key. Such keys precede all that a home reads
-   * when it is created, so one can be created on an image that is loaded up to here.
-   */
-  public static boolean indexesWhenRestored(byte[] key) {
-    return WorkflowTable.isRecord(key) || Retention.isOldList(key);
-  }
-
-  /** Indexes an entry of a backup, straight after the entry was put in the store. */
-  public void restored(byte[] key, byte[] value) {
-    workflows.restored(key, value);
-    retention.restored(key, value);
-  }
-
   public void discard(String workflow) {
     workflows.discard(workflow);
   }

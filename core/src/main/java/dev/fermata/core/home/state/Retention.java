@@ -107,22 +107,11 @@ public final class Retention {
     }
   }
 
-  /** Converts the lists of a backup from before there were batches. Their bytes are not counted. */
-  public void restored(byte[] key, byte[] value) {
-    if (Table.FINISHED.has(key)) {
-      for (var id : Stored.parse(Finished.parser(), value).getWorkflowsList()) {
-        makeRoom(Table.numberOf(key));
-        open.addWorkflows(id);
-        unwritten = true;
-      }
-    }
-    if (isOldList(key)) {
-      store.delete(key);
-    }
-  }
-
-  public static boolean isOldList(byte[] key) {
-    return Table.FINISHED.has(key) || Table.PURGED.has(key);
+  /** Lists a workflow that finished in this second of shard time, without counting its bytes. */
+  void listUncounted(String workflow, long second) {
+    makeRoom(second);
+    open.addWorkflows(workflow);
+    unwritten = true;
   }
 
   private void makeRoom(long second) {

@@ -93,14 +93,6 @@ public final class StartIndex {
   }
 
   /**
-   * Adds a workflow's entry while a backup is restored, since old backups have no index. A newer
-   * backup contains the entry, which then overwrites the one added here.
-   */
-  void restore(Entry entry) {
-    store.put(entry.key(), entry.value.toByteArray());
-  }
-
-  /**
    * Packs an ended workflow's start time and outcome into one number. From that number and the
    * workflow's id, {@link #deleteEnded} can compute the entry's key.
    */

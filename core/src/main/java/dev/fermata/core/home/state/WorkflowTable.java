@@ -50,7 +50,7 @@ public final class WorkflowTable {
    * A restored record above this size is in the old format without pages. This version writes no
    * record as large.
    */
-  private static final int MAX_RECORD_BYTES = 1 << 20;
+  static final int MAX_RECORD_BYTES = 1 << 20;
 
   /** The most overdue workflows that one command indexes. A command adds at most one. */
   private static final int MAX_INDEXED_AT_ONCE = 8;
@@ -365,34 +365,6 @@ public final class WorkflowTable {
   /** The changed workflows, whose entries in the stored indexes may be out of date. */
   public List<WorkflowState> unwritten() {
     return List.copyOf(changed);
-  }
-
-  /**
-   * Indexes a record that has just been restored, since older backups lack these indexes. A newer
-   * backup has the same entries, and its own count is restored later and overwrites this one.
-   */
-  public void restored(byte[] key, byte[] value) {
-    if (!isRecord(key)) {
-      return;
-    }
-    var record = Stored.parse(WorkflowRecord.parser(), value);
-    if (value.length > MAX_RECORD_BYTES) {
-      // The record predates pages, so it can be read before the keys that follow it are restored.
-      store.put(key, new WorkflowState(store, callQueue, record).write().toByteArray());
-    }
-    var id = record.getStatus().getWorkflow();
-    if (!record.getUnindexed()) {
-      startIndex.restore(StartIndex.Entry.of(record.getStatus(), record.getStart().getProgram()));
-    }
-    if (record.hasAgenda()) {
-      suspendedIndex.moveDue(id, null, record.getAgenda());
-    }
-    if (record.hasBlocked() && record.getAgenda().getActive()) {
-      suspendedIndex.setWait(id, record.getRevision(), null, record.getBlocked());
-    }
-    if (!record.getStatus().hasEnding()) {
-      suspendedIndex.countRestored();
-    }
   }
 
   public Browsed browse(Browse browse) {

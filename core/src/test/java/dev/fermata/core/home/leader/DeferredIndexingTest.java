@@ -2,6 +2,7 @@ package dev.fermata.core.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.home.state.ImageConverter;
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.schema.Browse;
@@ -128,12 +129,14 @@ class DeferredIndexingTest {
 
   private static MeasuredHome restoredFrom(MeasuredHome source) {
     var copy = new MeasuredHome();
+    var converter = new ImageConverter(copy);
     source.entries.forEach(
         (key, value) -> {
           copy.put(key, value);
-          copy.home.restored(key, value);
+          converter.written(key, value);
         });
-    copy.restart();
+    converter.save();
+    copy.home = new Home(copy);
     return copy;
   }
 }

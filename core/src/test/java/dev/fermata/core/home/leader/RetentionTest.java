@@ -3,6 +3,7 @@ package dev.fermata.core.home.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.home.state.ImageConverter;
 import dev.fermata.core.schema.Finished;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
@@ -82,7 +83,10 @@ class RetentionTest {
 
   private void restore(byte[] key, byte[] value) {
     replica.put(key, value);
-    replica.home.restored(key, value);
+    var converter = new ImageConverter(replica);
+    converter.written(key, value);
+    converter.save();
+    replica.home = new Home(replica);
   }
 
   private void finishAll(int inputBytes) {

@@ -19,14 +19,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Renames the files that an earlier version named with the digits of its machine's language.
+ * Brings the files of a data folder to the form that the rest of this package knows, before any is
+ * opened. That takes only renaming those which an earlier version named with the digits of its
+ * machine's language.
  *
  * <p>That version never found such files again, and began afresh beside them at each start. So a
  * folder may hold the files of several starts, and those that were written last count. A wrong
  * choice gives an old copy of the disk, which the replicas never trust without proof. No data is
  * deleted, and after a crash the work is done again.
  */
-final class LocalizedNames {
+final class FolderConverter {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
   private record Segment(LogSegment file, long firstBatch, long lastBatch, FileTime written) {
@@ -37,12 +39,24 @@ final class LocalizedNames {
 
   private record State(Path folder, int group, long age, long number, FileTime written) {}
 
-  private LocalizedNames() {}
+  private FolderConverter() {}
+
+  /** Converts the folders of the log and of the states, either of which may be missing. */
+  static void convert(Path log, Path states) throws IOException {
+    if (Files.exists(log.resolve("IDENTITY"))) {
+      throw new IllegalStateException(
+          log
+              + " is in the format of an older version of Fermata, and was not changed. Take a"
+              + " backup with that version, and restore it with this one.");
+    }
+    renameSegments(Files.createDirectories(log));
+    renameStates(Files.createDirectories(states));
+  }
 
   /**
    * A file's name with the digits 0 to 9. Its URI has its bytes, whatever the machine's charset.
    */
-  static String plainName(Path file) {
+  private static String plainName(Path file) {
     var plain = new StringBuilder();
     nameOf(file)
         .codePoints()
@@ -60,11 +74,18 @@ final class LocalizedNames {
   }
 
   /** Gives plain names to the segments of the latest log, and sets all others aside. */
-  static void renameSegments(Path folder, DirectIo io) throws IOException {
-    var files = new SegmentFiles(folder).list();
+  private static void renameSegments(Path folder) throws IOException {
+    var files = new ArrayList<LogSegment>();
+    for (Path path : filesIn(folder).stream().sorted().toList()) {
+      var segment = LogSegment.at(path, plainName(path));
+      if (segment != null) {
+        files.add(segment);
+      }
+    }
     if (files.stream().noneMatch(file -> isLocalized(file.path))) {
       return;
     }
+    var io = DirectIo.in(folder);
     var segments = new ArrayList<Segment>();
     for (var file : files) {
       var replay = new LogReplay(io, new LogIndex(), new DamageReports());
@@ -111,7 +132,7 @@ final class LocalizedNames {
   }
 
   /** Gives plain names to the states, and makes each group's last written one its youngest. */
-  static void renameStates(Path folder) throws IOException {
+  private static void renameStates(Path folder) throws IOException {
     var states = new ArrayList<State>();
     for (Path own : filesIn(folder)) {
       var name = StateDatabases.FOLDER.matcher(plainName(own));

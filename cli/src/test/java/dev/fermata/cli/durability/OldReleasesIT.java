@@ -1,0 +1,278 @@
+package dev.fermata.cli.durability;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.fermata.cli.backup.Restore;
+import dev.fermata.client.Client;
+import dev.fermata.client.Query;
+import dev.fermata.client.Status;
+import dev.fermata.client.Transaction;
+import dev.fermata.core.control.Formats;
+import dev.fermata.core.schema.NodeRecord;
+import dev.fermata.node.local.LocalCluster;
+import dev.fermata.node.local.Member;
+import dev.fermata.node.local.Plan;
+import dev.fermata.node.storage.Storage;
+import dev.fermata.verification.driver.Await;
+import dev.fermata.verification.driver.Commands;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What each release really stored opens whole, and its workflows go on with no call repeated. The
+ * README beside the fixtures says what they hold.
+ */
+class OldReleasesIT {
+  private static final Path FIXTURES = Path.of("src/test/resources/releases");
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final int SHOP_PORT = 15110;
+
+  private record Call(String workflow, String operation, String key) {}
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path dir;
+
+  private final List<Call> calls = new CopyOnWriteArrayList<>();
+  private JsonNode facts;
+  private HttpServer shop;
+  private LocalCluster cluster;
+  private Client client;
+
+  @AfterEach
+  void stop() {
+    try (var _ = cluster;
+        var _ = client) {
+      shop.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d5e6845", "ed741bd2", "c80dc072"})
+  void aBackupIsRestored(String release) throws IOException {
+    openShop(release);
+    var restore = Restore.of(FIXTURES.resolve(release).resolve("cluster.backup"));
+    cluster = LocalCluster.up(Plan.of(dir).port(0), nodes -> found(restore, nodes));
+    client = Client.of(cluster.urls());
+    restore.load(client, _ -> {});
+    restore.finish(client, Map.of());
+
+    expectEverything(release);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ed741bd2", "c80dc072"})
+  void itsFoldersOpenInPlace(String release) throws IOException {
+    unpack(release);
+
+    openInPlace(release);
+  }
+
+  /** A state is durable only once it is flushed, so a stop can leave any part of a log to apply. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ed741bd2", "c80dc072"})
+  void soDoItsLogsAlone(String release) throws IOException {
+    unpack(release);
+    List.of("n1", "n2", "n3").forEach(it -> Commands.run("rm", "-r", dir + "/" + it + "/state"));
+
+    openInPlace(release);
+  }
+
+  private void unpack(String release) throws IOException {
+    openShop(release);
+    Commands.run("tar", "-xzf", FIXTURES + "/" + release + "/folders.tar.gz", "-C", dir.toString());
+    var file = dir.resolve("cluster.json");
+    Files.writeString(file, Files.readString(file).replace("/cluster/", dir + "/"));
+  }
+
+  private void openInPlace(String release) throws IOException {
+    cluster = LocalCluster.up(Plan.of(dir));
+    client = Client.of(cluster.urls());
+    for (var node : cluster.members()) {
+      var view = NodeRecord.parseFrom(Storage.peek(Path.of(node.data()), "node")).getView();
+      assertThat(Formats.whyTooOld(Formats.OLDEST - 1, view))
+          .as("an old build's refusal")
+          .isPresent();
+    }
+    assertThat(client.read(Query.of("late")).count(0)).isEqualTo(100);
+
+    expectEverything(release);
+    assertThat(result("dozing")).isEqualTo("awake");
+  }
+
+  private void expectEverything(String release) throws IOException {
+    assertThat(client.cluster().path("format").asInt()).isEqualTo(Formats.NEWEST);
+    expectWhatClientsSaw();
+    expectParkedWorkflowsToGoOn();
+    expectRewindsToRepeatNothing();
+    expectAfterCommitCallsToBeDelivered();
+    if (facts.has("changes")) {
+      expectTheFeed();
+      expectTriggersToGoOn();
+    }
+    assertThat(calls).extracting(Call::operation).doesNotContain("quote", "pay");
+  }
+
+  private void expectWhatClientsSaw() throws IOException {
+    for (var channel : facts.get("tuples").properties()) {
+      var rows = client.read(Query.of(channel.getKey())).results().getFirst();
+      assertSameJson(rows, channel.getValue());
+    }
+    for (var old : facts.get("statuses")) {
+      var status = client.status(old.get("id").asText());
+      assertThat(status.state()).as(status.id()).isEqualTo(old.get("state").asText());
+      assertThat(status.position()).isEqualTo(old.path("position").textValue());
+      assertThat(status.reason()).isEqualTo(old.path("reason").textValue());
+      assertThat(status.rewinds()).isEqualTo(old.get("rewinds").asInt());
+      assertThat(status.events()).isEqualTo(old.get("events").asLong());
+    }
+    assertThat(result("bought")).isEqualTo("old-quote 0 old-pay old-yes at 1");
+    assertThat(client.inspect("bought").toString()).contains("old-yes");
+  }
+
+  private void expectParkedWorkflowsToGoOn() {
+    List.of("parked", "checkpointed", "held").forEach(this::approve);
+    if (facts.at("/statuses/held").has("paused")) {
+      assertThat(client.status("held").paused().reason()).isEqualTo("operator");
+      client.admin().resume("held");
+    }
+    client.transact("signal", new Transaction().put("signals", "listening", said("go"), 1));
+
+    assertThat(result("parked")).isEqualTo("old-quote 0 old-pay yes at 1");
+    assertThat(result("held")).isEqualTo("old-quote 0 old-pay yes at 1");
+    assertThat(result("checkpointed")).isEqualTo("old-quote 3123750 old-pay yes at 1");
+    assertThat(result("listening")).isEqualTo("old-quote go");
+    assertThat(calls).extracting(Call::operation).doesNotContain("approve");
+  }
+
+  /** Some were rewound by the release, and the others are rewound now. */
+  private void expectRewindsToRepeatNothing() {
+    for (var id : List.of("stale", "stale-checkpointed")) {
+      var raise = new Transaction().take("prices", id, Map.of(), 1);
+      client.transact("raise-" + id, raise.put("prices", id, Map.of("amount", 2), 1));
+    }
+    List.of("rewound", "rewound-checkpointed", "stale", "stale-checkpointed")
+        .forEach(this::approve);
+
+    assertThat(result("rewound")).isEqualTo("old-quote 0 old-pay old-yes yes at 2");
+    assertThat(result("rewound-checkpointed"))
+        .isEqualTo("old-quote 3123750 old-pay old-yes yes at 2");
+    assertThat(result("stale")).isEqualTo("old-quote 0 old-pay yes new at 2");
+    assertThat(result("stale-checkpointed")).isEqualTo("old-quote 3123750 old-pay yes new at 2");
+    assertThat(calls)
+        .filteredOn(call -> call.operation.equals("approve"))
+        .extracting(Call::workflow)
+        .containsExactlyInAnyOrder("stale", "stale-checkpointed");
+  }
+
+  private void expectAfterCommitCallsToBeDelivered() {
+    if (facts.at("/statuses/shipped/afterCommit/failed").asInt() > 0) {
+      assertThat(calls).extracting(Call::operation).doesNotContain("mail");
+      client.admin().resendCalls("shipped", null);
+    }
+    var ship = new Call("shipped", "ship", facts.get("shipKey").asText());
+    Await.require("the parcel, under its old key", () -> calls.contains(ship));
+    Await.require("the letter", () -> calls.stream().anyMatch(it -> it.operation.equals("mail")));
+  }
+
+  private void expectTheFeed() throws IOException {
+    var old = client.changes("stock", null, Duration.ZERO);
+    assertSameJson(old.changes(), facts.get("changes"));
+
+    client.transact("restock", new Transaction().put("stock", "i7", Map.of(), 1));
+    var last = old.changes().getLast().position();
+    assertThat(client.changes("stock", last, PATIENCE).changes())
+        .extracting(change -> change.workflow())
+        .containsExactly("restock");
+  }
+
+  private void expectTriggersToGoOn() {
+    assertThat(client.admin().triggers().toString()).contains("yearly", "jobs", "lapse");
+    var job =
+        facts
+            .get("tokens")
+            .propertyStream()
+            .map(Map.Entry::getKey)
+            .filter(id -> id.startsWith("jobs"));
+    job.forEach(this::approve);
+    var more = new Transaction().put("jobs", "all", Map.of("rounds", 2), 1);
+    client.transact("more", more.put("offers", "o", Map.of("until", "2020-01-01T00:00:00Z"), 1));
+
+    Await.require("both jobs", () -> client.read(Query.of("jobs")).count(0) == 0);
+    Await.require("the expiry", () -> client.read(Query.of("lapsed")).count(0) == 1);
+    assertThat(calls).filteredOn(call -> call.workflow.startsWith("jobs")).hasSize(1);
+  }
+
+  private void approve(String id) {
+    client.reply(facts.get("tokens").get(id).asText(), said("yes"));
+  }
+
+  private String result(String id) {
+    var status = settled(id);
+    assertThat(status.committed()).as("%s", status).isTrue();
+    return status.result().asText();
+  }
+
+  private Status settled(String id) {
+    Await.require(
+        id + " to end or pause",
+        () -> {
+          var status = client.await(id, Duration.ofMillis(200));
+          return !status.running() || status.paused() != null;
+        });
+    return client.status(id);
+  }
+
+  private void openShop(String release) throws IOException {
+    facts = JSON.readTree(FIXTURES.resolve(release).resolve("facts.json").toFile());
+    shop = HttpServer.create(new InetSocketAddress(facts.get("host").asText(), SHOP_PORT), 0);
+    shop.createContext("/shop/", this::serve);
+    shop.start();
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().readAllBytes();
+      var headers = exchange.getRequestHeaders();
+      var operation = exchange.getRequestURI().getPath().substring("/shop/".length());
+      calls.add(
+          new Call(
+              headers.getFirst("Fermata-Workflow"),
+              operation,
+              headers.getFirst("Idempotency-Key")));
+      var answer = "{\"text\": \"new\"}".getBytes(UTF_8);
+      exchange.sendResponseHeaders(200, answer.length);
+      exchange.getResponseBody().write(answer);
+    }
+  }
+
+  private static Map<String, String> said(String text) {
+    return Map.of("text", text);
+  }
+
+  private static void assertSameJson(Object value, JsonNode expected) throws IOException {
+    assertThat(JSON.readTree(JSON.writeValueAsString(value))).isEqualTo(expected);
+  }
+
+  private static String found(Restore restore, LocalCluster nodes) {
+    try (var admin = Client.of(nodes.urls())) {
+      return restore.bootstrap(admin, nodes.members().stream().map(Member::peer).toList(), 3);
+    }
+  }
+}
