@@ -283,3 +283,11 @@ See [answers-on-disk.md](answers-on-disk.md).
 ## Expiries of numbers that are no times
 
 Two tests of `TriggersTest` expire tuples by the numbers 0, 1 and 2, which [now need a unit](expiry.md). Their definitions name one. Nothing else in them changed.
+
+## Requests without a stamp
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `KnownLateRequestsTest` | `LateModeChangeTest`, with no mark | The same requests and assertions. |
+| `OpenApiIT`, `RepairIT`, `late_admin_requests.py`, the audit's client and the chaos fault `drain` changed things twice without a stamp | Each takes a stamp first, as the manual says | The same requests, faults and checks. The node used to take that stamp for them. The tries that are left in a frozen node still have none, and the script has two more of them. |
+| `DrainCommandTest` | The same | Its mock gives out stamps, as every node does. |

@@ -40,12 +40,27 @@ Remembered request ids lost: they know only requests that took effect, and not o
 
 Their tests are in `LateRequestsTest` and `ClientTest`.
 
+## Requests without a stamp (known issue 102)
+
+A plain HTTP request without a stamp still counted as new if the node read it before it heard that the client had gone, as behind a proxy. Nothing in it shows its age.
+
+| Option | Verdict |
+| --- | --- |
+| Prove that the client is still there, by an interim response or a ping | It proves only that the nearest proxy is. |
+| Redirect with 307 to the same URL with a stamp | Sound, since a client that has given up does not follow. But `curl` without `-L` exits with 0 and has changed nothing. |
+| Refuse every request without a stamp | Sound and the simplest. It was the first plan, but it breaks each script that sets something up once, which can undo nothing. |
+| Give it the lowest of all stamps | A wrong guess. A late request *with* a stamp would then undo it. |
+| **Check it as the oldest, and record it as the newest** | Chosen. |
+
+Such a request is *undated*. It may only be the first to change a thing, and gets 412 otherwise. One function, `Stamps.mayPrecede`, decides that in the same commit as the change,
+for the view, for triggers and for workflows. The console now takes stamps too, and the Java client no longer goes on without one.
+The repeat of an undated request that had taken effect gets 412 as well, whose text says so.
+
+The cases are in `LateRequestsTest`, `LateModeChangeTest` and `OpenApiIT`, and `late_admin_requests.py` holds such requests in a frozen node with their connections open.
+
 ## What is left
 
-The first two are known issue 102. `KnownLateRequestsTest` shows them.
-
-- Until format 8 is on there are no stamps. Only the check of the connection helps then.
-- A plain HTTP request without a stamp still counts as new if the node reads it before it hears that the client has gone. Nothing in it shows its age.
+- An undated migration cannot tell which deploy its sender meant. Like any, it moves a workflow only to the latest, and only if the journal replays there.
 - All tries have one stamp, so a node's refusal of one does not shut out another. A plain HTTP client must draw the same conclusion as the Java client.
 - Founding, adding shards, the steps of a restore and `unsafe-trust-disk` carry none. No later request takes any of them back, so a late one has nothing to undo.
 

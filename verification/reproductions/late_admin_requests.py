@@ -1,7 +1,8 @@
 """A frozen node carries out operators' requests that were long since given up, and undoes later ones.
 
 While n3 is frozen, requests to change and to delete triggers are left in its sockets. Some carry a
-stamp and stay connected, as behind a broken link. The others carry none, and hang up as curl does.
+stamp and stay connected, as behind a broken link. Others carry none, and hang up as curl does,
+or stay connected as a proxy does.
 The triggers are then changed at n1, and n3 thaws.
 
 What must happen: the later changes stand.
@@ -15,6 +16,7 @@ from rig import Cluster, expect, main, options, require, say, until
 
 os.environ["FERMATA_JIT_WARMUP"] = "false"
 NAMES = ["changed", "renewed", "changed-plainly", "renewed-plainly"]
+NAMES += ["changed-by-proxy", "renewed-by-proxy"]
 
 
 def expiry(field):
@@ -25,14 +27,19 @@ def reproduce():
     cluster = Cluster(cores=3, heap="1g").found(2)
     first, _, frozen = cluster.nodes
 
+    def new_stamp():
+        stamp = until(lambda: first.ask("POST", "/v1/stamps").body.get("stamp"), 60)
+        require(stamp, "n1 gave no stamp")
+        return stamp
+
     def define_all(field):
         for name in NAMES:
-            path = f"/v1/admin/triggers/{name}"
+            path = f"/v1/admin/triggers/{name}?stamp={new_stamp()}"
             done = until(lambda: first.ask("PUT", path, expiry(field), 20).status == 200, 60)
             require(done, f"{name} was not defined")
 
     define_all("first")
-    stamps = [first.ask("POST", "/v1/stamps").body.get("stamp") for _ in range(2)] + [None, None]
+    stamps = [new_stamp() for _ in range(2)] + [None] * 4
     frozen.freeze()
     connections = []
     for name, stamp in zip(NAMES, stamps):
@@ -45,7 +52,7 @@ def reproduce():
             connections[-1].close()
     define_all("last")
     frozen.thaw()
-    say(f"n3 answers {[it.getresponse().status for it in connections[:2]]}")
+    say(f"n3 answers {[it.getresponse().status for it in connections[:2] + connections[4:]]}")
     time.sleep(10)
 
     triggers = cluster.insist("GET", "/v1/triggers")["triggers"]

@@ -9,8 +9,18 @@ const loopbackAgent = new http.Agent({ keepAlive: true, localAddress: OUTSIDE })
 const networkAgent = new http.Agent({ keepAlive: true });
 const sessions = new Map();
 
+const STAMPED = /^\/v1\/admin\/(programs|drains|read-only|pauses|migrations|triggers|trigger-pauses|calls)\b/;
+
+/** Like `exchangeAsIs`, but an operator's change first gets its stamp, as the manual says. */
+export async function exchange(base, method, path, body, options) {
+  if (method === 'GET' || !STAMPED.test(path) || options?.unstamped) return exchangeAsIs(base, method, path, body, options);
+  const stamped = await exchangeAsIs(base, 'POST', '/v1/stamps', undefined, options);
+  if (stamped.status !== 200) return stamped;
+  return exchangeAsIs(base, method, `${path}${path.includes('?') ? '&' : '?'}stamp=${stamped.answer.stamp}`, body, options);
+}
+
 /** Never throws: a lost connection has the status 0. A string or a buffer is sent as it is. */
-export function exchange(base, method, path, body, { timeout = 12_000, headers = {}, version = 1 } = {}) {
+function exchangeAsIs(base, method, path, body, { timeout = 12_000, headers = {}, version = 1 } = {}) {
   const raw = typeof body === 'string' || Buffer.isBuffer(body);
   const head = {
     method,

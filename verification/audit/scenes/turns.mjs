@@ -346,7 +346,7 @@ export const THAWS = {
     thaws(stage, (frozen, near, words) => fermata(...words, '--cluster', `${frozen.http},${near.http}`)),
   'U1, U3, R5: nor an HTTP request whose connection was closed': (stage) =>
     thaws(stage, async (frozen, near, _, method, path, body, options) => {
-      await stage.send(frozen, method, path, body, { ...options, timeout: 3000 });
+      await stage.send(frozen, method, path, body, { ...options, timeout: 3000, unstamped: true });
       assert.equal((await stage.send(near, method, path, body, options)).status, 200, path);
     }),
 };

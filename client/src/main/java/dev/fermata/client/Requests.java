@@ -53,21 +53,13 @@ record Requests(Nodes nodes) {
     long beganNanos = System.nanoTime();
     var stamp = newStamp();
     var separator = path.endsWith("?") ? "" : path.contains("?") ? "&" : "?";
-    var target = stamp == null ? path : path + separator + "stamp=" + encode(stamp);
+    var target = path + separator + "stamp=" + encode(stamp);
     var request = new Request(method, target, type, body, timeout, null);
     return Futures.block(nodes.change(request, beganNanos));
   }
 
-  /** Null from a cluster that has not been upgraded to stamps. */
-  private @Nullable String newStamp() {
-    try {
-      return ask("POST", "/v1/stamps", null, TO_ANSWER, JsonNode.class).path("stamp").textValue();
-    } catch (RefusedException e) {
-      if (e.status() == 404) {
-        return null;
-      }
-      throw e;
-    }
+  private String newStamp() {
+    return ask("POST", "/v1/stamps", null, TO_ANSWER, JsonNode.class).required("stamp").asText();
   }
 
   byte[] send(String method, String path, String type, byte[] body, Duration timeout) {

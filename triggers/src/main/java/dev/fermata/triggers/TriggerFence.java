@@ -5,6 +5,7 @@ import dev.fermata.core.control.Stamps;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
  * the trigger's name, by storing its stamp in a tuple that outlives the trigger. Each of its
  * transactions then requires that tuple.
  */
-record TriggerFence(String name, Position stamp) {
+record TriggerFence(String name, Stamp stamp) {
   private static final ChannelId CHANNEL = Limits.channel(Definition.CHANNEL + ".stamps", "");
   private static final List<Query> ALL =
       List.of(Query.newBuilder().setPattern(Patterns.any(CHANNEL)).build());
@@ -43,10 +44,11 @@ record TriggerFence(String name, Position stamp) {
     var stored = new TreeMap<String, Position>();
     Runnable decide =
         () -> {
-          var last = stored.getOrDefault(name, stored.getOrDefault(FLOOR, Stamps.NONE));
-          if (SerialOrder.isBefore(stamp, last)) {
+          var last =
+              stored.getOrDefault(name, stored.getOrDefault(FLOOR, Position.getDefaultInstance()));
+          if (Stamps.mayPrecede(stamp, last)) {
             overtaken.run();
-          } else if (stamp.equals(stored.get(name))) {
+          } else if (stamp.getPosition().equals(stored.get(name))) {
             claimed.run();
           } else {
             session.transact(
@@ -87,7 +89,7 @@ record TriggerFence(String name, Position stamp) {
     } else {
       body.requireAbsent(CHANNEL, named(name)).requireAbsent(CHANNEL, named(FLOOR));
     }
-    return body.put(CHANNEL, tuple(name, stamp).json(), 1);
+    return body.put(CHANNEL, tuple(name, stamp.getPosition()).json(), 1);
   }
 
   private static void dropOldest(Map<String, Position> stored, TransactionBody body) {
@@ -112,15 +114,17 @@ record TriggerFence(String name, Position stamp) {
   /** Begins a transaction that commits only while this request has the name. */
   TransactionBody transaction() {
     var body = new TransactionBody();
-    return stamp.equals(Stamps.NONE) ? body : body.requirePresent(CHANNEL, tuple(name, stamp));
+    return stamp.equals(Stamps.NONE)
+        ? body
+        : body.requirePresent(CHANNEL, tuple(name, stamp.getPosition()));
   }
 
   /** Like {@link #transaction}, and notes that this request has deleted the trigger. */
   TransactionBody deletion() {
     var body = new TransactionBody();
     if (!stamp.equals(Stamps.NONE)) {
-      body.take(CHANNEL, tuple(name, stamp));
-      body.put(CHANNEL, tuple(name, stamp).with("deleted", true).json(), 1);
+      body.take(CHANNEL, tuple(name, stamp.getPosition()));
+      body.put(CHANNEL, tuple(name, stamp.getPosition()).with("deleted", true).json(), 1);
     }
     return body;
   }
@@ -131,7 +135,7 @@ record TriggerFence(String name, Position stamp) {
       then.accept(false);
       return;
     }
-    var noted = tuple(name, stamp).with("deleted", true).json().withScale();
+    var noted = tuple(name, stamp.getPosition()).with("deleted", true).json().withScale();
     var all = new ArrayList<ByteString>();
     session.scan(
         ALL, MAX_NAMES, row -> all.add(row.getTuple()), () -> then.accept(all.contains(noted)));

@@ -8,8 +8,8 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
@@ -80,7 +80,7 @@ public final class Triggers {
     define(name, spec, Stamps.NONE, then);
   }
 
-  public void define(String name, Json spec, Position stamp, Consumer<Outcome<Json>> then) {
+  public void define(String name, Json spec, Stamp stamp, Consumer<Outcome<Json>> then) {
     var fence = new TriggerFence(name, stamp);
     TriggerSpec parsed;
     try {
@@ -157,7 +157,7 @@ public final class Triggers {
     setPaused(name, paused, Stamps.NONE, then);
   }
 
-  public void setPaused(String name, boolean paused, Position stamp, Consumer<Outcome<Json>> then) {
+  public void setPaused(String name, boolean paused, Stamp stamp, Consumer<Outcome<Json>> then) {
     var fence = new TriggerFence(name, stamp);
     edit(
         fence,
@@ -183,7 +183,7 @@ public final class Triggers {
     delete(name, Stamps.NONE, then);
   }
 
-  public void delete(String name, Position stamp, Consumer<Outcome<Json>> then) {
+  public void delete(String name, Stamp stamp, Consumer<Outcome<Json>> then) {
     var fence = new TriggerFence(name, stamp);
     long deadline = loop.millis() + loop.timings().request().timeoutMillis;
     edit(

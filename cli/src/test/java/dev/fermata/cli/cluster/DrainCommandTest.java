@@ -53,6 +53,7 @@ class DrainCommandTest {
     answers.addAll(List.of(script));
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext("/v1/cluster", exchange -> send(exchange, OVERVIEW));
+    node.createContext("/v1/stamps", it -> send(it, new Answer(200, "{\"stamp\": \"1\"}")));
     node.createContext("/v1/admin/drains/n4", exchange -> send(exchange, answers.remove()));
     node.start();
     try {

@@ -25,6 +25,7 @@ import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Probe;
 import dev.fermata.core.schema.ReplicaReport;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves operators' requests on one node. Each request is safe to repeat, and has a deadline. */
@@ -82,11 +84,18 @@ public final class Admin {
     }
   }
 
-  /**
-   * Gives the stamp for a request that changes something: the one that it carries, or else a new
-   * one. See {@link Stamps}.
-   */
-  public void stamp(Position carried, Consumer<Outcome<Position>> then) {
+  /** Gives a client the stamp for a request that it has yet to send. See {@link Stamps}. */
+  public void newStamp(Consumer<Outcome<Stamp>> then) {
+    atNextPosition(now -> new Outcome.Done<>(Stamps.at(now)), then);
+  }
+
+  /** Gives the stamp of a request that has arrived: the one that it carries, or an undated one. */
+  public void stamp(Stamp carried, Consumer<Outcome<Stamp>> then) {
+    atNextPosition(now -> stampAt(now, carried), then);
+  }
+
+  private void atNextPosition(
+      Function<Position, Outcome<Stamp>> stamping, Consumer<Outcome<Stamp>> then) {
     if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
       return;
@@ -96,18 +105,19 @@ public final class Admin {
             jobs.router.timings().request().adminTimeoutMillis,
             () -> new Outcome.Unknown<>("the control group did not answer"),
             then);
-    var answer = new Callback<Position>(now -> job.end(stampAt(now, carried)));
+    var answer = new Callback<Position>(now -> job.end(stamping.apply(now)));
     job.atEnd(answer::cancel);
     positions.next(answer);
   }
 
-  private Outcome<Position> stampAt(Position now, Position carried) {
+  private Outcome<Stamp> stampAt(Position now, Stamp carried) {
     var view = jobs.router.view();
     if (carried.equals(Stamps.NONE)) {
-      return new Outcome.Done<>(now);
+      return new Outcome.Done<>(Stamps.at(now).toBuilder().setUndated(true).build());
     }
     // A stamp from the future would shut out every request until then.
-    if (SerialOrder.isBefore(now, carried) || RestoredPositions.isForeign(carried, now, view)) {
+    var began = carried.getPosition();
+    if (SerialOrder.isBefore(now, began) || RestoredPositions.isForeign(began, now, view)) {
       return invalid("this cluster did not give out that stamp");
     }
     return new Outcome.Done<>(carried);
@@ -128,7 +138,7 @@ public final class Admin {
       ByteString jar,
       ServiceSettings services,
       Set<String> replaced,
-      Position stamp,
+      Stamp stamp,
       Consumer<Outcome<Deployed>> then) {
     if (jar.size() > MAX_JAR_BYTES) {
       then.accept(invalid("a JAR may have up to " + MAX_JAR_BYTES + " bytes"));
@@ -192,7 +202,7 @@ public final class Admin {
     setReadOnly(readOnly, Stamps.NONE, then);
   }
 
-  public void setReadOnly(boolean readOnly, Position stamp, Consumer<Outcome<Boolean>> then) {
+  public void setReadOnly(boolean readOnly, Stamp stamp, Consumer<Outcome<Boolean>> then) {
     if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
     } else if (jobs.router.view().getRestoring()) {
@@ -212,8 +222,7 @@ public final class Admin {
     drain(node, draining, Stamps.NONE, then);
   }
 
-  public void drain(
-      String node, boolean draining, Position stamp, Consumer<Outcome<Integer>> then) {
+  public void drain(String node, boolean draining, Stamp stamp, Consumer<Outcome<Integer>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
     var job =
         jobs.begin(

@@ -16,7 +16,7 @@ import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Deploy;
-import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ final class Deployment {
   private final ByteString jar;
   private final ServiceSettings services;
   private final Takeovers takeovers;
-  private final Position stamp;
+  private final Stamp stamp;
   private final AdminJobs.Job<Outcome<Admin.Deployed>> job;
 
   Deployment(
@@ -44,7 +44,7 @@ final class Deployment {
       ByteString jar,
       ServiceSettings services,
       Set<String> replaced,
-      Position stamp,
+      Stamp stamp,
       Consumer<Outcome<Admin.Deployed>> then) {
     this.jobs = jobs;
     this.programLoader = programLoader;

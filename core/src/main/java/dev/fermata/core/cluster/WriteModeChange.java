@@ -7,8 +7,8 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.WriteMode;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,12 +23,11 @@ final class WriteModeChange {
 
   private final AdminJobs jobs;
   private final boolean readOnly;
-  private final Position stamp;
+  private final Stamp stamp;
   private final AdminJobs.Job<Outcome<Boolean>> job;
   private final Set<Integer> busyShards = new TreeSet<>();
 
-  WriteModeChange(
-      AdminJobs jobs, boolean readOnly, Position stamp, Consumer<Outcome<Boolean>> then) {
+  WriteModeChange(AdminJobs jobs, boolean readOnly, Stamp stamp, Consumer<Outcome<Boolean>> then) {
     this.jobs = jobs;
     this.readOnly = readOnly;
     this.stamp = stamp;

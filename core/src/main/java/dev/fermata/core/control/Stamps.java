@@ -3,6 +3,7 @@ package dev.fermata.core.control;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.ViewOrBuilder;
 import dev.fermata.core.tuple.SerialOrder;
@@ -17,12 +18,16 @@ import java.util.stream.Stream;
  * same commit, and refuses lower ones from then on. So a try that has waited somewhere, for however
  * long, cannot undo a request that began later.
  *
+ * <p>A request that brings no stamp is <i>undated</i>: it gets one from the node, but may have
+ * begun at any time before. So it may only be the first to change a thing, since it then undoes
+ * nothing.
+ *
  * <p>This class keeps the stamps of what is in the view. A workflow's is in its record, and a
  * trigger's in a tuple.
  */
 public final class Stamps {
   /** For a request that is not fenced, as all are before {@link Formats#STAMPS} is on. */
-  public static final Position NONE = Position.getDefaultInstance();
+  public static final Stamp NONE = Stamp.getDefaultInstance();
 
   /** Beyond this, the oldest becomes the floor, which stands for all that have none. */
   private static final int MAX_IN_VIEW = 256;
@@ -32,22 +37,41 @@ public final class Stamps {
   public static <T> Outcome<T> overtaken() {
     return new Outcome.Refused<>(
         Outcome.Why.OVERTAKEN,
-        "A request that began later has changed the same thing, so this one no longer counts. An"
-            + " earlier try of it may have taken effect. Look, and make a new request if need be.");
+        "Another request has changed the same thing, and this one began before it, or has no stamp"
+            + " that says otherwise. An earlier try of it may have taken effect. Look, and if need"
+            + " be make a new request, with ?stamp= from POST /v1/stamps.");
   }
 
-  public static ControlRequest.Builder on(ControlRequest.Builder request, Position stamp) {
-    return stamp.equals(NONE) ? request : request.setStamp(stamp);
+  public static Stamp at(Position position) {
+    return Stamp.newBuilder().setPosition(position).build();
+  }
+
+  /**
+   * Whether a request may have begun before the one that last changed the same thing.
+   *
+   * @param last the stamp that was recorded then, or the default instance if there was no change
+   */
+  public static boolean mayPrecede(Stamp stamp, Position last) {
+    return stamp.getUndated()
+        ? !last.equals(Position.getDefaultInstance()) && !last.equals(stamp.getPosition())
+        : SerialOrder.isBefore(stamp.getPosition(), last);
+  }
+
+  public static ControlRequest.Builder on(ControlRequest.Builder request, Stamp stamp) {
+    return stamp.equals(NONE)
+        ? request
+        : request.setStamp(stamp.getPosition()).setUndated(stamp.getUndated());
   }
 
   /** Whether a workflow type was deployed by a request that began after this stamp. */
-  public static boolean isDeployedAfter(View view, String type, Position stamp) {
-    return !stamp.equals(NONE) && SerialOrder.isBefore(stamp, last(view, "type " + type));
+  public static boolean isDeployedAfter(View view, String type, Stamp stamp) {
+    return !stamp.equals(NONE)
+        && SerialOrder.isBefore(stamp.getPosition(), last(view, "type " + type));
   }
 
   static boolean isOvertaken(ViewOrBuilder view, ControlRequest request) {
-    return subjectsOf(request).stream()
-        .anyMatch(subject -> SerialOrder.isBefore(request.getStamp(), last(view, subject)));
+    var stamp = at(request.getStamp()).toBuilder().setUndated(request.getUndated()).build();
+    return subjectsOf(request).stream().anyMatch(subject -> mayPrecede(stamp, last(view, subject)));
   }
 
   static boolean isRepeat(ViewOrBuilder view, ControlRequest request) {

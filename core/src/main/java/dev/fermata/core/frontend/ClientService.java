@@ -23,7 +23,6 @@ import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.ResolveCalls;
@@ -286,7 +285,7 @@ public final class ClientService {
     pause(id, Stamps.NONE, then);
   }
 
-  public void pause(String id, Position stamp, Consumer<Outcome<Status>> then) {
+  public void pause(String id, Stamp stamp, Consumer<Outcome<Status>> then) {
     var paused = Paused.newBuilder().setReason("operator").setDetail("It was paused by hand.");
     var pause = PauseWorkflow.newBuilder().setWorkflow(id).setPaused(paused);
     change(id, stamped(stamp).setPause(pause), then);
@@ -298,20 +297,18 @@ public final class ClientService {
   }
 
   /** With a reason, it leaves the workflow alone unless that is paused for this reason. */
-  public void resume(String id, String ifPausedAs, Position stamp, Consumer<Outcome<Status>> then) {
+  public void resume(String id, String ifPausedAs, Stamp stamp, Consumer<Outcome<Status>> then) {
     change(id, stamped(stamp).setResume(id).setIfPausedAs(ifPausedAs), then);
   }
 
   /** Like {@link #resume}, but a workflow in a conflict goes on without the deeds that it owes. */
-  public void waive(String id, String ifPausedAs, Position stamp, Consumer<Outcome<Status>> then) {
+  public void waive(String id, String ifPausedAs, Stamp stamp, Consumer<Outcome<Status>> then) {
     change(id, stamped(stamp).setResume(id).setIfPausedAs(ifPausedAs).setWaive(true), then);
   }
 
-  private static HomeRequest.Builder stamped(Position stamp) {
+  private static HomeRequest.Builder stamped(Stamp stamp) {
     var request = HomeRequest.newBuilder();
-    return stamp.equals(Stamps.NONE)
-        ? request
-        : request.setStamp(Stamp.newBuilder().setPosition(stamp));
+    return stamp.equals(Stamps.NONE) ? request : request.setStamp(stamp);
   }
 
   private void change(String id, HomeRequest.Builder request, Consumer<Outcome<Status>> then) {
@@ -329,7 +326,7 @@ public final class ClientService {
     resolveCalls(resolve, Stamps.NONE, then);
   }
 
-  public void resolveCalls(ResolveCalls resolve, Position stamp, Consumer<Outcome<Status>> then) {
+  public void resolveCalls(ResolveCalls resolve, Stamp stamp, Consumer<Outcome<Status>> then) {
     change(resolve.getWorkflow(), stamped(stamp).setResolveCalls(resolve), then);
   }
 

@@ -14,7 +14,6 @@ import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
-import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.workflow.Program;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -255,12 +254,14 @@ final class Migration {
       return;
     }
     if (!options.stamp().equals(Stamps.NONE)) {
-      request.setStamp(Stamp.newBuilder().setPosition(options.stamp()).setStep(true));
+      request.setStamp(options.stamp().toBuilder().setStep(true));
     }
     Consumer<HomeResponse> answered =
         response -> {
           if (response.getRefusal() == HomeResponse.Refusal.OVERTAKEN) {
-            end(Kind.UNKNOWN, "It was paused, resumed or refused after this request began.");
+            end(
+                Kind.UNKNOWN,
+                "It was paused, resumed or refused after this request began, or the request has no stamp.");
           } else {
             then.accept(response);
           }

@@ -10,7 +10,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
-import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Stamp;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +35,7 @@ public final class Migrator {
    * @param allowRepeats also moves a workflow whose calls the new code would make under other keys
    * @param stamp see {@link Stamps}
    */
-  public record Options(boolean dryRun, boolean allowRepeats, Position stamp) {
+  public record Options(boolean dryRun, boolean allowRepeats, Stamp stamp) {
     public Options(boolean dryRun, boolean allowRepeats) {
       this(dryRun, allowRepeats, Stamps.NONE);
     }

@@ -16,7 +16,7 @@ import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.BackupRequest;
-import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.transport.Address;
 import java.util.LinkedHashMap;
@@ -111,7 +111,7 @@ final class AdminRoutes {
    * "changeShared" names those that may be changed although other programs use them. "replace"
    * names the workflow types that it may take from unrelated programs.
    */
-  private void deploy(Exchange exchange, Position stamp) {
+  private void deploy(Exchange exchange, Stamp stamp) {
     var services = new LinkedHashMap<String, String>();
     for (var service : exchange.parameters("service")) {
       int equals = service.indexOf('=');
@@ -156,7 +156,7 @@ final class AdminRoutes {
     }
   }
 
-  private void drain(Exchange exchange, boolean draining, Position stamp) {
+  private void drain(Exchange exchange, boolean draining, Stamp stamp) {
     admin.drain(
         exchange.subject(), draining, stamp, answering(exchange, AdminRoutes::replicasLeft));
   }
@@ -169,7 +169,7 @@ final class AdminRoutes {
     return json -> json.writeNumberField("replicas", replicas);
   }
 
-  private void setReadOnly(Exchange exchange, boolean readOnly, Position stamp) {
+  private void setReadOnly(Exchange exchange, boolean readOnly, Stamp stamp) {
     admin.setReadOnly(
         readOnly,
         stamp,

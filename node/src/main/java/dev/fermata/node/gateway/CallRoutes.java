@@ -14,8 +14,8 @@ import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.ListCalls;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.schema.Stamp;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Base64;
@@ -83,7 +83,7 @@ final class CallRoutes {
     inspector.calls(list.build(), exchange.whenDone(page -> exchange.answer(200, json(page))));
   }
 
-  private void resolve(Exchange exchange, boolean discard, Position stamp) {
+  private void resolve(Exchange exchange, boolean discard, Stamp stamp) {
     var resolve =
         ResolveCalls.newBuilder()
             .setWorkflow(exchange.subject())

@@ -14,7 +14,7 @@ import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.sandbox.Usage;
-import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.worker.calls.ReplyToken;
 import java.util.List;
@@ -38,11 +38,11 @@ record RepairRoutes(
         new Route(ADMIN, POST, "/v1/admin/answers/{id}", this::answer));
   }
 
-  private void pause(Exchange exchange, Position stamp) {
+  private void pause(Exchange exchange, Stamp stamp) {
     clientService.pause(exchange.subject(), stamp, ClientRoutes.withStatus(exchange, 200));
   }
 
-  private void resume(Exchange exchange, Position stamp) {
+  private void resume(Exchange exchange, Stamp stamp) {
     var reason = Parameters.pauseReason(exchange.parameter("reason"));
     var then = ClientRoutes.withStatus(exchange, 200);
     if (Parameters.flag("waive", exchange.parameter("waive"))) {
@@ -52,7 +52,7 @@ record RepairRoutes(
     }
   }
 
-  private void migrate(Exchange exchange, Position stamp) {
+  private void migrate(Exchange exchange, Stamp stamp) {
     var form = JsonBody.ofBody(exchange.body(), List.of("ids", "dryRun", "allowRepeats"));
     migrator.migrate(
         form.items("ids").stream().map(id -> JsonBody.text("ids", id)).toList(),

@@ -2,7 +2,7 @@ package dev.fermata.node.gateway;
 
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
-import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.node.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
@@ -17,24 +17,24 @@ record Stamping(Admin admin) {
         Role.READ,
         HttpMethod.POST,
         "/v1/stamps",
-        exchange -> admin.stamp(Stamps.NONE, exchange.whenDone(it -> answer(exchange, it))));
+        exchange -> admin.newStamp(exchange.whenDone(it -> answer(exchange, it))));
   }
 
-  private static void answer(Exchange exchange, Position stamp) {
-    var text = stamp.equals(Stamps.NONE) ? null : SerialOrder.text(stamp);
+  private static void answer(Exchange exchange, Stamp stamp) {
+    var text = SerialOrder.text(stamp.getPosition());
     exchange.answer(200, Documents.object(json -> json.writeStringField("stamp", text)));
   }
 
   /**
-   * Runs the handler once the stamp is known. A request that carries none gets a new one, so it is
-   * dropped if its client has gone by then: that client may have made later requests since.
+   * Runs the handler once the stamp is known. A request that carries none gets a new one, and is
+   * marked as undated.
    */
-  Consumer<Exchange> of(BiConsumer<Exchange, Position> handler) {
+  Consumer<Exchange> of(BiConsumer<Exchange, Stamp> handler) {
     return exchange -> {
       var carried = exchange.parameter("stamp");
       var body = exchange.body();
       admin.stamp(
-          carried == null ? Stamps.NONE : SerialOrder.parse(carried),
+          carried == null ? Stamps.NONE : Stamps.at(SerialOrder.parse(carried)),
           exchange.whenDone(
               stamp -> {
                 if (exchange.isAbandoned()) {

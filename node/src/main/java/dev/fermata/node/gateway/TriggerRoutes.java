@@ -7,7 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import dev.fermata.core.rpc.Outcome;
-import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.triggers.Triggers;
 import java.util.List;
@@ -39,15 +39,15 @@ final class TriggerRoutes {
             stamping.of((it, stamp) -> setPaused(it, false, stamp))));
   }
 
-  private void define(Exchange exchange, Position stamp) {
+  private void define(Exchange exchange, Stamp stamp) {
     triggers.define(exchange.subject(), Json.parse(exchange.body()), stamp, answer(exchange));
   }
 
-  private void delete(Exchange exchange, Position stamp) {
+  private void delete(Exchange exchange, Stamp stamp) {
     triggers.delete(exchange.subject(), stamp, answer(exchange));
   }
 
-  private void setPaused(Exchange exchange, boolean paused, Position stamp) {
+  private void setPaused(Exchange exchange, boolean paused, Stamp stamp) {
     triggers.setPaused(exchange.subject(), paused, stamp, answer(exchange));
   }
 

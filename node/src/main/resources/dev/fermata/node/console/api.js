@@ -28,6 +28,12 @@ export async function ask(method, path, body) {
   return answer;
 }
 
+/** An operator's change. Its stamp lets the cluster refuse it if it arrives after a later one. */
+export async function change(method, path, body) {
+  const { stamp } = await ask('POST', '/v1/stamps');
+  return ask(method, `${path}${path.includes('?') ? '&' : '?'}${new URLSearchParams({ stamp })}`, body);
+}
+
 export const get = (path) => ask('GET', path);
 
 /** Like JSON.parse, but a number that is too large or too precise for a double is written again as it came. */

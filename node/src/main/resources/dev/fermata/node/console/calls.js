@@ -1,6 +1,6 @@
 // Outside calls with their attempts: those of one workflow, and all that are not delivered.
 
-import { ask, get } from './api.js';
+import { change, get } from './api.js';
 import { address, badge, card, code, div, field, form, h, link, note, silence, span, table, time, view } from './dom.js';
 
 const REFRESH_MILLIS = 2000;
@@ -46,7 +46,7 @@ export function callTable(calls, refresh, withWorkflow = false) {
 }
 
 function actions({ workflow, key, kind, state, service }, refresh) {
-  const send = (method) => ask(method, `/v1/admin/calls/${encodeURIComponent(workflow)}?${new URLSearchParams({ key })}`)
+  const send = (method) => change(method, `/v1/admin/calls/${encodeURIComponent(workflow)}?${new URLSearchParams({ key })}`)
     .then(refresh).catch((failure) => alert(failure.message));
   const discard = () => confirm(`Discard this call? ${service} will never get it.`) && send('DELETE');
   const isOwed = ['after-commit', 'cancellation'].includes(kind) && ['waiting', 'sending', 'failed'].includes(state);

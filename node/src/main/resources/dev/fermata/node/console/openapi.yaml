@@ -453,14 +453,14 @@ paths:
       summary: Get a stamp for one operator's request, before its first try
       responses:
         '200':
-          description: The stamp is null until the cluster writes format 8.
+          description: A stamp that no other request has.
           content:
             application/json:
               schema:
                 type: object
                 required: [stamp]
                 properties:
-                  stamp: { type: [string, 'null'] }
+                  stamp: { type: string }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/founding:
@@ -817,7 +817,7 @@ components:
       description: |
         From /v1/stamps, and the same for all tries of one request. A try is refused with 412 once a
         request with a later stamp has changed the same thing; an earlier try may have taken effect.
-        Without it, the node takes a stamp when it reads the request.
+        A request without one could be of any age, so it gets 412 unless it is the first to change that thing.
       schema: { type: string }
     Id:
       name: id

@@ -1,6 +1,6 @@
 // Schedules, standing consumers and expiries, with a way to pause and resume each.
 
-import { ask, get } from './api.js';
+import { change, get } from './api.js';
 import { badge, card, code, div, h, link, note, span, table, view } from './dom.js';
 
 const REFRESH_MILLIS = 2000;
@@ -21,7 +21,7 @@ export function triggersPage() {
 
 function row(trigger, refresh) {
   const { name, paused } = trigger;
-  const toggle = () => ask(paused ? 'DELETE' : 'PUT', `/v1/admin/trigger-pauses/${encodeURIComponent(name)}`)
+  const toggle = () => change(paused ? 'DELETE' : 'PUT', `/v1/admin/trigger-pauses/${encodeURIComponent(name)}`)
     .then(refresh).catch((failure) => alert(failure.message));
   return [
     name,

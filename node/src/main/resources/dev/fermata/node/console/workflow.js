@@ -1,6 +1,6 @@
 // One workflow: its branches, what they wait for, what it has staged, and its journal.
 
-import { ask, get } from './api.js';
+import { ask, change, get } from './api.js';
 import { callTable } from './calls.js';
 import { badge, card, code, count, div, h, link, note, span, table, time, view } from './dom.js';
 
@@ -23,12 +23,12 @@ export function workflowPage({ id = '' }) {
   }
 
   function resume({ reason }) {
-    ask('DELETE', `/v1/admin/pauses/${encodeURIComponent(id)}?reason=${encodeURIComponent(reason)}`).then(refresh).catch((failure) => alert(failure.message));
+    change('DELETE', `/v1/admin/pauses/${encodeURIComponent(id)}?reason=${encodeURIComponent(reason)}`).then(refresh).catch((failure) => alert(failure.message));
   }
 
   function migrate() {
     if (!confirm(`Move ${id} to the latest deploy, if that follows its journal?`)) return;
-    ask('POST', '/v1/admin/migrations', { ids: [id] })
+    change('POST', '/v1/admin/migrations', { ids: [id] })
       .then(({ results: [{ outcome, detail }] }) => {
         if (outcome === 'current') alert('It runs the latest deploy already.');
         else if (outcome !== 'migrated') alert(`Not migrated: ${detail ?? outcome}`);

@@ -6,16 +6,15 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AfterCommit;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Input;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
 import java.util.ArrayList;
 import java.util.Map;
@@ -92,7 +91,7 @@ class AfterCommitTest {
     cluster.pass(ofMinutes(2));
 
     for (boolean discard : new boolean[] {false, true}) {
-      Position stamp = cluster.done(then -> cluster.lane().admin().stamp(Stamps.NONE, then));
+      Stamp stamp = cluster.done(then -> cluster.lane().admin().newStamp(then));
       var resolve = ResolveCalls.newBuilder().setWorkflow("o").setDiscard(discard).build();
       for (int tries = 0; tries < 2; tries++) {
         cluster.<Status>done(
@@ -107,7 +106,7 @@ class AfterCommitTest {
   @Test
   void aDiscardThatFoundNoCallDoesNotMeetLaterOnes() {
     cluster.deploy(SHIPPER).service = _ -> status(400);
-    Position stamp = cluster.done(then -> cluster.lane().admin().stamp(Stamps.NONE, then));
+    Stamp stamp = cluster.done(then -> cluster.lane().admin().newStamp(then));
     var discard = ResolveCalls.newBuilder().setWorkflow("o").setDiscard(true).build();
     var client = cluster.lane().clientService();
     cluster.start("o", "orderLater", 0);

@@ -9,7 +9,7 @@ import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
-import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.Program;
@@ -111,7 +111,10 @@ class LateRequestsTest {
   void manyTriggersCanBeDefinedAtOnce() {
     var outcomes = new ArrayList<Outcome<Json>>();
     for (var stamp : IntStream.range(0, 50).mapToObj(_ -> stamp()).toList().reversed()) {
-      cluster.lane().triggers().define("t" + stamp.getCounter(), expiry("f"), stamp, outcomes::add);
+      cluster
+          .lane()
+          .triggers()
+          .define("t" + stamp.getPosition().getCounter(), expiry("f"), stamp, outcomes::add);
     }
     cluster.scheduler().runFor(30_000);
     assertThat(outcomes).hasSize(50).allSatisfy(LateRequestsTest::assertDone);
@@ -129,12 +132,15 @@ class LateRequestsTest {
     var outcomes = new ArrayList<Outcome<Json>>();
     var stamps = IntStream.range(0, 100).mapToObj(_ -> stamp()).toList();
     for (var stamp : stamps) {
-      cluster.lane().triggers().delete(prefix + stamp.getCounter(), stamp, outcomes::add);
+      cluster
+          .lane()
+          .triggers()
+          .delete(prefix + stamp.getPosition().getCounter(), stamp, outcomes::add);
     }
-    long before = stamps.getLast().getCounter();
+    long before = stamps.getLast().getPosition().getCounter();
     cluster.scheduler().runFor(30_000);
     assertThat(outcomes).hasSize(100).allSatisfy(LateRequestsTest::assertDone);
-    return stamp().getCounter() - before;
+    return stamp().getPosition().getCounter() - before;
   }
 
   @Test
@@ -204,9 +210,47 @@ class LateRequestsTest {
   }
 
   @Test
+  void aRequestWithoutAStampMakesOnlyTheFirstChangeOfATypeOrATrigger() {
+    assertDone(deploy(FIRST, undated()));
+    assertDone(deploy(Program.pack(List.of(OtherJobs.class)), undated()));
+    assertDone(deploy(SECOND, stamp()));
+    assertOvertaken(deploy(FIRST, undated()));
+
+    assertDone(define("t", "new", undated()));
+    assertOvertaken(define("t", "old", undated()));
+    assertOvertaken(delete("t", undated()));
+    assertThat(triggers()).contains("new");
+    assertDone(delete("t", stamp()));
+    assertOvertaken(define("t", "old", undated()));
+  }
+
+  @Test
+  void orOfAWorkflow() {
+    assertDone(deploy(FIRST, stamp()));
+    var input = ByteString.copyFromUtf8("{\"name\":\"j\",\"seconds\":9999}");
+    var client = cluster.lane().clientService();
+    cluster.<Status>done(then -> client.start("w", "work", input, "", then));
+    var pause = undated();
+    cluster.<Status>done(then -> client.pause("w", pause, then));
+    assertDone(deploy(SECOND, stamp()));
+
+    var resume = undated();
+    assertOvertaken(cluster.<Outcome<Status>>await(then -> client.resume("w", "", resume, then)));
+    assertThat(migrate(undated())).isEqualTo(MigrationResult.Kind.UNKNOWN);
+    assertThat(cluster.<Status>done(then -> client.status("w", 0, then)).hasPaused()).isTrue();
+  }
+
+  @Test
+  void whatItHasChangedIsNotUndoneByAnEarlierRequestWithAStamp() {
+    var late = stamp();
+    assertDone(setReadOnly(false, undated()));
+    assertOvertaken(setReadOnly(true, late));
+  }
+
+  @Test
   void aStampFromTheFutureIsRefused() {
-    var future = stamp().toBuilder().setTerm(Long.MAX_VALUE).build();
-    assertThat(cluster.<Outcome<Position>>await(then -> admin().stamp(future, then)))
+    var future = Stamps.at(stamp().getPosition().toBuilder().setTerm(Long.MAX_VALUE).build());
+    assertThat(cluster.<Outcome<Stamp>>await(then -> admin().stamp(future, then)))
         .isInstanceOf(Outcome.Refused.class);
   }
 
@@ -214,24 +258,28 @@ class LateRequestsTest {
     return cluster.lane().admin();
   }
 
-  private Position stamp() {
+  private Stamp undated() {
     return cluster.done(then -> admin().stamp(Stamps.NONE, then));
   }
 
-  private Outcome<Admin.Deployed> deploy(ByteString jar, Position stamp) {
+  private Stamp stamp() {
+    return cluster.done(then -> admin().newStamp(then));
+  }
+
+  private Outcome<Admin.Deployed> deploy(ByteString jar, Stamp stamp) {
     return cluster.await(
         then -> admin().deploy(jar, ServiceSettings.of(Map.of()), Set.of(), stamp, then));
   }
 
-  private Outcome<Boolean> setReadOnly(boolean readOnly, Position stamp) {
+  private Outcome<Boolean> setReadOnly(boolean readOnly, Stamp stamp) {
     return cluster.await(then -> admin().setReadOnly(readOnly, stamp, then));
   }
 
-  private MigrationResult.Kind migrate(Position stamp) {
+  private MigrationResult.Kind migrate(Stamp stamp) {
     return migrate(stamp, false);
   }
 
-  private MigrationResult.Kind migrate(Position stamp, boolean allowRepeats) {
+  private MigrationResult.Kind migrate(Stamp stamp, boolean allowRepeats) {
     var options = new Migrator.Options(false, allowRepeats, stamp);
     List<MigrationResult> results =
         cluster.done(then -> cluster.lane().migrator().migrate(List.of("w"), options, then));
@@ -243,12 +291,12 @@ class LateRequestsTest {
     return Json.parse(ByteString.copyFromUtf8(spec));
   }
 
-  private Outcome<Json> define(String name, String field, Position stamp) {
+  private Outcome<Json> define(String name, String field, Stamp stamp) {
     return cluster.await(
         then -> cluster.lane().triggers().define(name, expiry(field), stamp, then));
   }
 
-  private Outcome<Json> delete(String name, Position stamp) {
+  private Outcome<Json> delete(String name, Stamp stamp) {
     return cluster.await(then -> cluster.lane().triggers().delete(name, stamp, then));
   }
 

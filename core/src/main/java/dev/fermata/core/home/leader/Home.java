@@ -2,6 +2,7 @@ package dev.fermata.core.home.leader;
 
 import dev.fermata.core.commit.Attempts;
 import dev.fermata.core.commit.Coordinator;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.home.state.Retention;
 import dev.fermata.core.home.state.WorkflowState;
@@ -28,7 +29,6 @@ import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.tuple.Digests;
-import dev.fermata.core.tuple.SerialOrder;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -235,12 +235,12 @@ public final class Home {
     if (!command.hasStamp()) {
       return change(id, change);
     }
-    var stamp = command.getStamp().getPosition();
+    var stamp = command.getStamp();
     var digest = Digests.sha256(command.toByteString()).substring(0, Long.BYTES);
     return change(
         id,
         workflow -> {
-          if (SerialOrder.isBefore(stamp, workflow.stamp())) {
+          if (Stamps.mayPrecede(stamp, workflow.stamp())) {
             return refusal(Refusal.OVERTAKEN);
           }
           if (workflow.isStampedBy(digest)) {
@@ -254,7 +254,7 @@ public final class Home {
           boolean records = !command.getStamp().getStep() && !workflow.isFinished();
           var response = change.apply(workflow);
           if (records || response.getMigrated()) {
-            workflow.setStamp(stamp, digest, response.hasRefusal());
+            workflow.setStamp(stamp.getPosition(), digest, response.hasRefusal());
           }
           return response;
         });

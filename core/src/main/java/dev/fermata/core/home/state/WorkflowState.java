@@ -25,6 +25,7 @@ import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Segment;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
@@ -590,9 +591,10 @@ public final class WorkflowState {
     return true;
   }
 
-  public boolean isMigrationRefused(Position stamp) {
+  public boolean isMigrationRefused(Stamp stamp) {
     return record.hasMigrationRefused()
-        && !SerialOrder.isBefore(record.getMigrationRefused(), stamp);
+        && (stamp.getUndated()
+            || !SerialOrder.isBefore(record.getMigrationRefused(), stamp.getPosition()));
   }
 
   public void childrenStarted() {
