@@ -126,7 +126,7 @@ class RoughTrial extends Faults {
       cluster.reboot(node);
     }
     await Promise.all(cluster.nodes.map(this.untilLive));
-    const words = ['restore', file, ...target, '--peers', cluster.nodes.map(({ peer }) => peer).join()];
+    const words = ['restore', file, '--last-state', ...target, '--peers', cluster.nodes.map(({ peer }) => peer).join()];
     const layout = () => cluster.layout(this.dice.pick(cluster.nodes));
     const first = spawn(cluster.newCommand, words, { stdio: 'ignore' });
     await until(now() + PATIENCE_MILLIS, async () => (await layout())?.shards?.some(({ leader }) => leader));

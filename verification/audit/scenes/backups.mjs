@@ -55,7 +55,7 @@ export const BACKUPS = {
       await stage.kill(...cluster.nodes);
       await fermata('backup', '--verify', file);
       cluster.dir = `${cluster.dir.replace(/-restored\d$/, '')}-restored${index}`;
-      await fermata('restore', file, '--dir', cluster.dir, '--port', 28000);
+      await fermata('restore', file, '--dir', cluster.dir, '--port', 28000, '--last-state');
       cluster.reload();
       const owed = ended.filter(({ outcome, at }) => at < began || (outcome.position && outcome.position < position));
       assert.ok(owed.some(({ at }) => at > began), 'the scene had no workflow that ended during a backup');

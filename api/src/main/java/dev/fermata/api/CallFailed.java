@@ -11,7 +11,7 @@ public final class CallFailed extends RuntimeException {
 
   /** Why there is no usable answer. */
   public enum Kind {
-    /** The service answered with an error {@link #status}. */
+    /** The service, or a proxy before it, answered with an error {@link #status}. */
     REFUSED,
     /** The service's answer does not fit the record that was expected. */
     UNREADABLE,
@@ -25,6 +25,7 @@ public final class CallFailed extends RuntimeException {
   private final int status;
   private final TreeMap<String, String> headers;
   private final String body;
+  private final boolean afterUnknownOutcome;
 
   /** A failure without headers or a body. */
   public CallFailed(Kind kind, int status, String message) {
@@ -34,7 +35,19 @@ public final class CallFailed extends RuntimeException {
   /** {@code headers} have their names in lower case. */
   public CallFailed(
       Kind kind, int status, String message, Map<String, String> headers, String body) {
+    this(kind, status, message, headers, body, false);
+  }
+
+  /** {@code afterUnknownOutcome} says that the service may have acted on an earlier attempt. */
+  public CallFailed(
+      Kind kind,
+      int status,
+      String message,
+      Map<String, String> headers,
+      String body,
+      boolean afterUnknownOutcome) {
     super(message, null, false, false);
+    this.afterUnknownOutcome = afterUnknownOutcome;
     this.headers = new TreeMap<>(headers);
     this.body = body;
     this.kind = kind;
@@ -44,6 +57,15 @@ public final class CallFailed extends RuntimeException {
   /** Why there is no usable answer. */
   public Kind kind() {
     return kind;
+  }
+
+  /**
+   * Whether the service may have carried out the call in spite of this failure. That is ruled out
+   * only by a refusal below 500 or with 501, and only if no earlier attempt was lost or got another
+   * status from 500 up. A proxy reports a lost answer as 502, 503 or 504.
+   */
+  public boolean mayHaveActed() {
+    return kind != Kind.REFUSED || afterUnknownOutcome || (status >= 500 && status != 501);
   }
 
   /** The HTTP status of a refusal, or else 0. */
@@ -63,7 +85,7 @@ public final class CallFailed extends RuntimeException {
 
   /**
    * The body of a refusal or of an unreadable answer, as text, or else empty. Of a status that was
-   * retried it is the first 16 KiB.
+   * retried, and of a 409 to a keyed call, it is the first 16 KiB.
    */
   public String body() {
     return body;

@@ -1,6 +1,8 @@
 package dev.fermata.api;
 
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Something that an outside service does: {@code POST BASE_URL/name}, where the deploy gives the
@@ -28,23 +30,42 @@ public record Operation<Q extends Record, A extends Record>(
    * @param onCancel empty for none
    */
   public record Options(
-      String method, Retry retry, String onCancel, boolean acceptedIsAnswer, Effect effect) {
+      String method,
+      Retry retry,
+      String onCancel,
+      boolean acceptedIsAnswer,
+      Effect effect,
+      Keys keys) {
     private static final Options STANDARD = new Options("POST", Retry.standard(), "", false);
 
     /** Leaves the effect to the method. Stored checkpoints are read with this constructor too. */
     public Options(String method, Retry retry, String onCancel, boolean acceptedIsAnswer) {
-      this(method, retry, onCancel, acceptedIsAnswer, Effect.BY_METHOD);
+      this(method, retry, onCancel, acceptedIsAnswer, Effect.BY_METHOD, Keys.STANDARD);
     }
 
-    /** Leaves out the effect, whose hash code differs between JVMs. */
+    /** Leaves out the effect and the keys, whose hash codes differ between JVMs. */
     @Override
     public int hashCode() {
       return 31 * method.hashCode() + onCancel.hashCode();
     }
 
     private Options with(Effect changed) {
-      return new Options(method, retry, onCancel, acceptedIsAnswer, changed);
+      return new Options(method, retry, onCancel, acceptedIsAnswer, changed, keys);
     }
+
+    private Options with(Keys changed) {
+      return new Options(method, retry, onCancel, acceptedIsAnswer, effect, changed);
+    }
+  }
+
+  /**
+   * How an operation's calls get their {@code Idempotency-Key}, and how long that protects them.
+   *
+   * @param business finds the business key in a request, if the operation has one
+   */
+  public record Keys(Optional<Function<Record, ?>> business, Duration lifetime) {
+    /** A key for each call, which its service remembers for a day. */
+    public static final Keys STANDARD = new Keys(Optional.empty(), Duration.ofDays(1));
   }
 
   /** Whether an operation's calls are questions or deeds. */
@@ -103,6 +124,32 @@ public record Operation<Q extends Record, A extends Record>(
     return new Operation<>(service, name, answer, true, timeout, options);
   }
 
+  /**
+   * Makes it {@link #keyed}, with a key that follows from a part of the request, such as {@code
+   * keyedBy(Order::id)}. All calls of this operation with an equal part have one {@code
+   * Idempotency-Key}, in any workflow and any cluster. So a service makes the deed once, even if a
+   * workflow is submitted again under another id.
+   *
+   * @param key returns text, a number or a record, and never null or empty text. It must not wait
+   */
+  @SuppressWarnings("unchecked") // It is given only requests of this operation.
+  public <R extends Q> Operation<R, A> keyedBy(Function<R, ?> key) {
+    var keys = new Keys(Optional.of((Function<Record, ?>) key), options.keys.lifetime);
+    return new Operation<>(service, name, answer, true, timeout, options.with(keys));
+  }
+
+  /**
+   * Says for how long the service remembers a key, in place of a day. A deed that may have arrived
+   * longer ago is not sent again until an operator says so: its workflow is paused as {@code
+   * key-expired}, and an after-commit call is kept as failed.
+   */
+  public <R extends Q> Operation<R, A> keyLifetime(Duration lifetime) {
+    if (lifetime.isNegative() || lifetime.isZero()) {
+      throw new IllegalArgumentException("A lifetime must be positive, but is " + lifetime + ".");
+    }
+    return with(options.with(new Keys(options.keys.business, lifetime)));
+  }
+
   /** Fails as {@link CallFailed.Kind#TIMED_OUT} unless some attempt is answered in this time. */
   public <R extends Q> Operation<R, A> within(Duration timeout) {
     if (timeout.isNegative() || timeout.isZero()) {
@@ -120,7 +167,12 @@ public record Operation<Q extends Record, A extends Record>(
     }
     return with(
         new Options(
-            options.method, retry, options.onCancel, options.acceptedIsAnswer, options.effect));
+            options.method,
+            retry,
+            options.onCancel,
+            options.acceptedIsAnswer,
+            options.effect,
+            options.keys));
   }
 
   /**
@@ -135,7 +187,12 @@ public record Operation<Q extends Record, A extends Record>(
     }
     return with(
         new Options(
-            options.method, options.retry, operation, options.acceptedIsAnswer, options.effect));
+            options.method,
+            options.retry,
+            operation,
+            options.acceptedIsAnswer,
+            options.effect,
+            options.keys));
   }
 
   /**
@@ -148,7 +205,12 @@ public record Operation<Q extends Record, A extends Record>(
     }
     return with(
         new Options(
-            method, options.retry, options.onCancel, options.acceptedIsAnswer, options.effect));
+            method,
+            options.retry,
+            options.onCancel,
+            options.acceptedIsAnswer,
+            options.effect,
+            options.keys));
   }
 
   /**
@@ -156,7 +218,9 @@ public record Operation<Q extends Record, A extends Record>(
    * for a service that knows nothing of reply tokens, and names a job to poll.
    */
   public <R extends Q> Operation<R, A> acceptedIsAnswer() {
-    return with(new Options(options.method, options.retry, options.onCancel, true, options.effect));
+    return with(
+        new Options(
+            options.method, options.retry, options.onCancel, true, options.effect, options.keys));
   }
 
   /** Leaves out the class, whose hash code differs between JVMs. */

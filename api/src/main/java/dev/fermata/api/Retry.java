@@ -14,7 +14,8 @@ import java.util.List;
  * }</pre>
  *
  * @param attempts how many responses with a retried status end the call, the last being its
- *     failure. A broken connection does not count, and an after-commit call has no such limit
+ *     failure. A broken connection does not count, nor does a 409 that follows an unknown outcome.
+ *     An after-commit call has no such limit
  * @param statuses those that are retried; empty for 408, 429 and 5xx
  */
 public record Retry(

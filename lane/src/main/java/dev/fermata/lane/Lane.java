@@ -121,7 +121,12 @@ public final class Lane implements Network.Receiver {
             logs,
             positions,
             jobs,
-            new ListedRuns(snapshots));
+            new ListedRuns(snapshots),
+            (start, type, answer, then) ->
+                programLoader.load(
+                    start.getProgram(),
+                    program ->
+                        then.accept(supervisor.problemWithAnswer(program, start, type, answer))));
     this.worker =
         new Worker(
             router,

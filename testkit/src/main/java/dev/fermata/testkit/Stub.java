@@ -66,7 +66,7 @@ public final class Stub<Q extends Record, A extends Record> {
       return reply(status, "");
     }
 
-    /** For an answer that no record of the program could spell. */
+    /** Posts any body. A success that the program could not read is refused, and the call waits. */
     public boolean reply(int status, String body) {
       var bytes = ByteString.copyFromUtf8(body);
       Outcome<Receipt> outcome =

@@ -32,6 +32,7 @@ final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
   private final Definition definition;
+  private final String origin;
   private final AgreedClock clock;
   private final Loop loop;
   private final WorkflowTimings timings;
@@ -49,7 +50,9 @@ final class Controller {
   private int conflicts;
   private String lastTrouble = "";
 
-  Controller(Definition definition, AgreedClock clock, ClientService client, Loop loop) {
+  Controller(
+      Definition definition, String origin, AgreedClock clock, ClientService client, Loop loop) {
+    this.origin = origin;
     this.clock = clock;
     this.definition = definition;
     this.loop = loop;
@@ -112,6 +115,7 @@ final class Controller {
             failedMoves,
             conflicts,
             now.getAsLong(),
+            origin,
             session,
             watcher,
             this::onFinished);

@@ -1,5 +1,6 @@
 package dev.fermata.triggers;
 
+import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.AgreedClock;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
@@ -78,6 +79,12 @@ public final class ControllerHost {
     controllers.keySet().retainAll(wanted.keySet());
     wanted.forEach(
         (key, it) ->
-            controllers.computeIfAbsent(key, _ -> new Controller(it, clock, client, loop)));
+            controllers.computeIfAbsent(
+                key, _ -> new Controller(it, origin(), clock, client, loop)));
+  }
+
+  /** The backup that this cluster was restored from, or empty. */
+  private String origin() {
+    return router.view().hasOrigin() ? Backups.text(router.view().getOrigin()) : "";
   }
 }

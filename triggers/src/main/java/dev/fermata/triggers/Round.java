@@ -43,6 +43,9 @@ final class Round {
   /** The wall time that a majority of clocks has reached. */
   final long nowMillis;
 
+  /** The backup that this cluster was restored from, or empty. */
+  final String origin;
+
   /** How many rounds in a row have ended in a conflict before this one. */
   final int conflicts;
 
@@ -66,6 +69,7 @@ final class Round {
       FailedMoves failedMoves,
       int conflicts,
       long nowMillis,
+      String origin,
       Session session,
       RunWatcher watcher,
       LongConsumer finished) {
@@ -74,6 +78,7 @@ final class Round {
     this.setAside = setAside;
     this.failedMoves = failedMoves;
     this.conflicts = conflicts;
+    this.origin = origin;
 
     this.session = session;
     this.watcher = watcher;
@@ -202,7 +207,18 @@ final class Round {
 
   /** Visits rows for as long as the visitor returns true, and then finishes the round. */
   void scan(List<Query> queries, int pageRows, Predicate<Row> visitor) {
-    session.scan(queries, pageRows, visitor, () -> finish(pauseAfter(elapsedMillis())));
+    scan(queries, pageRows, visitor, () -> {});
+  }
+
+  void scan(List<Query> queries, int pageRows, Predicate<Row> visitor, Runnable scanned) {
+    session.scan(
+        queries,
+        pageRows,
+        visitor,
+        () -> {
+          scanned.run();
+          finish(pauseAfter(elapsedMillis()));
+        });
   }
 
   void readPage(

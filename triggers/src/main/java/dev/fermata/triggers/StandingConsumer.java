@@ -125,7 +125,21 @@ record StandingConsumer(
             start(round, row, null);
           }
           return hasRoom.getAsBoolean();
+        },
+        () -> {
+          if (hasRoom.getAsBoolean()) {
+            round.state.caughtUpWith = round.origin;
+          }
         });
+  }
+
+  /**
+   * After a restore, a tuple may come from the backup until the consumer has once caught up. Its
+   * run then counts as due before the restore, so it pauses before its first deed.
+   */
+  private static long dueMillis(Round round) {
+    boolean caughtUp = round.state.caughtUpWith.equals(round.origin);
+    return caughtUp ? round.nowMillis : round.definition.sinceMillis();
   }
 
   private void start(Round round, Row row, @Nullable Run earlier) {
@@ -138,7 +152,7 @@ record StandingConsumer(
             TupleSource.digest(row),
             first ? random : earlier.series(),
             earlier == null ? 0 : earlier.failures(),
-            first ? round.nowMillis : earlier.scheduledMillis(),
+            first ? dueMillis(round) : earlier.scheduledMillis(),
             0);
     round.state.runs.add(run);
     var input =

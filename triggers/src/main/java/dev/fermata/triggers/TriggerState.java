@@ -23,7 +23,8 @@ final class TriggerState {
    * @param id the workflow's; empty while the tuple awaits a retry
    * @param digest of a consumer's tuple and its key; empty for a schedule
    * @param series the same in all of a consumer's attempts at one tuple; empty for a schedule
-   * @param scheduledMillis a schedule's time, or when a consumer first chose the tuple
+   * @param scheduledMillis a schedule's time, or the earliest at which a consumer's tuple may have
+   *     come, as far as a restore must know
    * @param notBeforeMillis when the retry is due; for a schedule, when the run was recorded
    */
   record Run(
@@ -87,6 +88,9 @@ final class TriggerState {
   /** That of the definition from whose time a schedule has last gone on. */
   String revision = "";
 
+  /** The latest backup after whose restore a consumer has had a run for each of its tuples. */
+  String caughtUpWith = "";
+
   final List<Run> runs = new ArrayList<>();
 
   /** How many {@link SetAsideRuns} there are, and a random text that is new with each change. */
@@ -118,6 +122,7 @@ final class TriggerState {
     var state = new TriggerState();
     state.version = json.text("version");
     state.revision = json.text("revision");
+    state.caughtUpWith = json.has("caughtUpWith") ? json.text("caughtUpWith") : "";
     state.handledMillis = json.number("handled");
     if (json.has("handledTimes")) {
       state.handledTimes.read(json.items("handledTimes"));
@@ -200,6 +205,7 @@ final class TriggerState {
         handledTimes.isEmpty() ? counts() : counts().with("handledTimes", handledTimes.json());
     return json.with("version", version)
         .with("revision", revision)
+        .with("caughtUpWith", caughtUpWith)
         .with("setAsideVersion", setAsideVersion)
         .with("handled", handledMillis)
         .with("runs", new Json.Items(items))

@@ -43,8 +43,12 @@ public record Restore(Path file, Manifest manifest) {
     return client.admin().foundFrom(origin, peers, manifest.getShards(), replicas);
   }
 
-  /** Loads the pieces, a few at a time, and at most one of each shard. */
-  public void load(Client client, LongConsumer progress) throws IOException {
+  /**
+   * Loads the pieces, a few at a time, and at most one of each shard.
+   *
+   * @param lastState whether the old cluster did nothing after the backup
+   */
+  public void load(Client client, boolean lastState, LongConsumer progress) throws IOException {
     int format = client.cluster().path("format").asInt();
     if (format < manifest.getFormat()) {
       throw new IOException(
@@ -68,7 +72,8 @@ public record Restore(Path file, Manifest manifest) {
                               loading.getOrDefault(
                                   shard, CompletableFuture.completedFuture(shard)));
                           permits.acquireUninterruptibly();
-                          var step = Steps.begin(() -> steps.take(Steps.on(shard).setLoad(piece)));
+                          var load = piece.toBuilder().setLastState(lastState && piece.getLast());
+                          var step = Steps.begin(() -> steps.take(Steps.on(shard).setLoad(load)));
                           loading.put(shard, step.whenComplete((_, _) -> permits.release()));
                           progress.accept(piece.getSerializedSize());
                         }));

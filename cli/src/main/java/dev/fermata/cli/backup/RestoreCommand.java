@@ -33,7 +33,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Creates a cluster from a backup, on running nodes with empty disks or on this machine.",
       "The cluster serves only once all is loaded. If the command is interrupted, run it again.",
-      "Then its workflows go on and CALL THEIR SERVICES, so for a drill name others with --service."
+      "Then its workflows go on, and each pauses as 'restored' before its next deed.",
+      "Their other calls ARE SENT, so for a drill name other services with --service."
     },
     footer = {
       "%nExamples:",
@@ -80,6 +81,11 @@ public final class RestoreCommand implements Callable<Integer> {
       showDefaultValue = Visibility.NEVER,
       description = "Another address for a service than the backup has.")
   private Map<String, String> services = new LinkedHashMap<>();
+
+  @Option(
+      names = "--last-state",
+      description = "The old cluster did nothing after this backup, so no workflow needs to pause.")
+  private boolean lastState;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
 
@@ -140,7 +146,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     var id = restore.bootstrap(client, nodes, copies);
     var meter = new Meter();
-    restore.load(client, meter);
+    restore.load(client, lastState, meter);
     Output.tell("Loaded %s.", meter);
     restore.finish(client, services);
     if (shards != null) {
@@ -148,6 +154,12 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     var origin = Backups.text(restore.manifest().getOrigin());
     System.out.printf("Cluster %s is restored from %s, and serves.%n", id, origin);
+    if (!lastState) {
+      Output.tell(
+          "Its workflows pause before their next deed, which the old cluster may have made. See them"
+              + " with 'fermata list --reason restored', and let them go on with"
+              + " 'fermata resume --all --reason restored'.");
+    }
   }
 
   private static List<String> peersOf(LocalCluster local) {

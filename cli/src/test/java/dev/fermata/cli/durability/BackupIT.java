@@ -61,12 +61,13 @@ class BackupIT {
     client = Client.of(restored.urls());
     var services = restoredHistory.openServices(restored.urls());
 
-    assertThatThrownBy(() -> restore.load(client, BackupIT::interrupt)).hasMessage("interrupted");
+    assertThatThrownBy(() -> restore.load(client, true, BackupIT::interrupt))
+        .hasMessage("interrupted");
     assertServesNobody();
     restored.kill("n1");
     restored.restart("n1");
     found(restore, restored);
-    restore.load(client, _ -> {});
+    restore.load(client, true, _ -> {});
     assertServesNobody();
     restore.finish(client, services);
     merged = restoredHistory.seeThrough(client);

@@ -50,7 +50,7 @@ class OldBackupIT {
     var restore = Restore.of(FOLDER.resolve("cluster.backup"));
     cluster = LocalCluster.up(Plan.of(scratch.resolve("new")).port(0), it -> found(restore, it));
     client = Client.of(cluster.urls());
-    restore.load(client, _ -> {});
+    restore.load(client, true, _ -> {});
     var names = restore.manifest().getServicesMap().keySet();
     restore.finish(client, names.stream().collect(toMap(name -> name, services::url)));
   }

@@ -70,7 +70,7 @@ class OldReleasesIT {
     var restore = Restore.of(FIXTURES.resolve(release).resolve("cluster.backup"));
     cluster = LocalCluster.up(Plan.of(dir).port(0), nodes -> found(restore, nodes));
     client = Client.of(cluster.urls());
-    restore.load(client, _ -> {});
+    restore.load(client, true, _ -> {});
     restore.finish(client, Map.of());
 
     expectEverything(release);

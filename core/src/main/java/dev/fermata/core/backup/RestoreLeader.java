@@ -22,6 +22,7 @@ public final class RestoreLeader implements Server {
 
   private final RestoreProgress progress;
   private final Log<Command, Object> log;
+  private final Loop loop;
   private final Loop.Timer ticker;
   private boolean closed;
 
@@ -30,6 +31,7 @@ public final class RestoreLeader implements Server {
       RestoreProgress progress, Log<Command, Object> log, Router router, Loop loop, Runnable open) {
     this.progress = progress;
     this.log = log;
+    this.loop = loop;
     this.ticker =
         loop.every(
             loop.timings().shard().restorePollMillis,
@@ -86,9 +88,11 @@ public final class RestoreLeader implements Server {
       // A deposed leader has not seen the pieces that its successor took.
       log.confirm(() -> reply.accept(Backups.refusal("it waits for piece " + loaded)));
     } else {
-      log.propose(
-          Command.newBuilder().setRestore(piece).build(),
-          _ -> reply.accept(BackupResponse.getDefaultInstance()));
+      var command = Command.newBuilder().setRestore(piece);
+      if (piece.getLast() && !piece.getLastState()) {
+        command.getRestoreBuilder().setRestoredWallMillis(Math.max(1, loop.wallMillis()));
+      }
+      log.propose(command.build(), _ -> reply.accept(BackupResponse.getDefaultInstance()));
     }
   }
 }

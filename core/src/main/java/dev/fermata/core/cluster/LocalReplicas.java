@@ -11,6 +11,7 @@ import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.GroupReconciler;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.Views;
+import dev.fermata.core.home.leader.ReplyCheck;
 import dev.fermata.core.home.leader.TriggerRuns;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
@@ -56,6 +57,7 @@ public final class LocalReplicas {
   private final Positions positions;
   private final AdminJobs jobs;
   private final TriggerRuns triggerRuns;
+  private final ReplyCheck replyCheck;
   private final Map<Integer, LocalReplica> localReplicas = new TreeMap<>();
   private final Map<Integer, Integer> leaderlessTicks = new TreeMap<>();
   private final Map<Integer, LoneVoterCheck> loneVoterChecks = new TreeMap<>();
@@ -87,7 +89,8 @@ public final class LocalReplicas {
       Logs logs,
       Positions positions,
       AdminJobs jobs,
-      TriggerRuns triggerRuns) {
+      TriggerRuns triggerRuns,
+      ReplyCheck replyCheck) {
     this.nodeState = nodeState;
     this.lane = lane;
     this.loop = loop;
@@ -98,6 +101,7 @@ public final class LocalReplicas {
     this.positions = positions;
     this.jobs = jobs;
     this.triggerRuns = triggerRuns;
+    this.replyCheck = replyCheck;
   }
 
   public void follow(View view) {
@@ -234,6 +238,7 @@ public final class LocalReplicas {
         scheduler,
         positions,
         triggerRuns,
+        replyCheck,
         nodeState.settings().shard());
   }
 

@@ -568,6 +568,11 @@ public final class ClientService {
       clientRequest.deferForReadOnly();
       return;
     }
+    if (response.hasUnreadable()) {
+      var why = "The program could not read this answer, so it is not recorded: ";
+      clientRequest.refuse(Why.INVALID, why + response.getUnreadable() + ".");
+      return;
+    }
     var receipt = response.getSameAnswer() ? Receipt.RECORDED : response.getReceipt();
     switch (receipt) {
       case RECORDED, REPEATED -> clientRequest.done(receipt);

@@ -2,6 +2,7 @@ package dev.fermata.core.sandbox;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.StartOrBuilder;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,10 +88,20 @@ public final class Supervisor {
    * workflow's worker.
    */
   public Optional<String> problemWith(Program program, StartOrBuilder start) {
+    return program.jar().isEmpty()
+        ? program.problemWith(start)
+        : check(start, "input", () -> program.problemWith(start));
+  }
+
+  /** The same for a reply, with {@link Program#problemWithAnswer}. */
+  public Optional<String> problemWithAnswer(
+      Program program, StartOrBuilder start, String answerType, Answer answer) {
+    return check(start, "reply", () -> program.problemWithAnswer(answerType, answer));
+  }
+
+  private Optional<String> check(
+      StartOrBuilder start, String what, Supplier<Optional<String>> check) {
     var type = start.getType();
-    if (program.jar().isEmpty()) {
-      return program.problemWith(start);
-    }
     if (strikesOf(type) == MAX_STRIKES || suspects.contains(start.getWorkflow())) {
       return Optional.empty();
     }
@@ -99,14 +111,14 @@ public final class Supervisor {
           .call(
               new Usage(start.getWorkflow()),
               new Guard.Limits(cpuLimit(type), isolation.maxBytes()),
-              () -> program.problemWith(start));
+              check);
     } catch (Overrun overrun) {
-      LOG.warn("{}: its input is not checked. {}.", start.getWorkflow(), overrun.getMessage());
+      LOG.warn("{}: its {} is not checked. {}.", start.getWorkflow(), what, overrun.getMessage());
       addStrike(type);
       return Optional.empty();
     } catch (RuntimeException bug) {
-      LOG.error("{}: the check of its input failed", start.getWorkflow(), bug);
-      return Optional.of("A bug in Fermata stopped the check of this input: " + bug);
+      LOG.error("{}: the check of its {} failed", start.getWorkflow(), what, bug);
+      return Optional.of("A bug in Fermata stopped the check of this " + what + ": " + bug);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.fermata.core.service;
 
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 
+import dev.fermata.api.Operation;
 import dev.fermata.api.Retry;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Intent;
@@ -16,7 +17,36 @@ public final class Retries {
   private static final Retry DEFAULT = Retry.standard();
   private static final long MAX_DELAY_MILLIS = Duration.ofDays(3_650).toMillis();
 
+  private static final long KEY_LIFETIME_MILLIS = Operation.Keys.STANDARD.lifetime().toMillis();
+  private static final long MAX_IN_PROGRESS_MILLIS = Duration.ofMinutes(10).toMillis();
+  private static final int CONFLICT = 409;
+  private static final int NOT_IMPLEMENTED = 501;
+
   private Retries() {}
+
+  /**
+   * Whether the service may have acted on a request that got this status. A proxy reports a lost
+   * answer as 502, 503 or 504, and a service can fail with 500 after its work is done.
+   */
+  public static boolean leavesOutcomeUnknown(int status) {
+    return status >= 500 && status != NOT_IMPLEMENTED;
+  }
+
+  /** Whether this is how a service says that an earlier attempt at the call is still under way. */
+  public static boolean mayMeanInProgress(Intent intent, int status) {
+    return status == CONFLICT && intent.getKind() == Intent.Kind.KEYED;
+  }
+
+  /** Whether a call still waits for an attempt that has been in progress for this long. */
+  public static boolean outwaits(Intent intent, long inProgressMillis) {
+    boolean endsByItself = intent.getTimeoutMillis() > 0 && !intent.getDetached();
+    return endsByItself || inProgressMillis < MAX_IN_PROGRESS_MILLIS;
+  }
+
+  /** For how long the service is taken to remember the call's key. */
+  public static long keyLifetimeMillis(Intent intent) {
+    return intent.getKeyLifetimeMillis() > 0 ? intent.getKeyLifetimeMillis() : KEY_LIFETIME_MILLIS;
+  }
 
   public static boolean isSuccess(int status) {
     return status >= 200 && status < 300;

@@ -9,6 +9,7 @@ import dev.fermata.core.backup.RestoreLeader;
 import dev.fermata.core.backup.RestoreProgress;
 import dev.fermata.core.home.leader.Home;
 import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.leader.ReplyCheck;
 import dev.fermata.core.home.leader.TriggerRuns;
 import dev.fermata.core.home.state.ImageConverter;
 import dev.fermata.core.port.Log;
@@ -77,6 +78,7 @@ public final class Shard implements StateMachine<Command, Object> {
   final LaneScheduler scheduler;
   final Sequencer positions;
   final TriggerRuns triggerRuns;
+  final ReplyCheck replyCheck;
   final Settings settings;
   final ShardClock clock;
   final JarStore jarStore;
@@ -110,6 +112,7 @@ public final class Shard implements StateMachine<Command, Object> {
       LaneScheduler scheduler,
       Sequencer positions,
       TriggerRuns triggerRuns,
+      ReplyCheck replyCheck,
       Settings settings) {
     this.number = number;
     this.log = log;
@@ -118,6 +121,7 @@ public final class Shard implements StateMachine<Command, Object> {
     this.scheduler = scheduler;
     this.positions = positions;
     this.triggerRuns = triggerRuns;
+    this.replyCheck = replyCheck;
     this.settings = settings;
     this.clock = new ShardClock(store, loop);
     this.store = new ObservedStore(store);
@@ -260,6 +264,9 @@ public final class Shard implements StateMachine<Command, Object> {
     if (piece.getLast()) {
       space.dropAttempts();
       home.dropAttempts();
+      if (piece.getRestoredWallMillis() != 0) {
+        home.markRestored(piece.getRestoredWallMillis());
+      }
     }
   }
 

@@ -50,7 +50,8 @@ final class ShardLeader implements Server {
             shard.scheduler,
             shard.settings.monitor(),
             shard.positions,
-            shard.triggerRuns);
+            shard.triggerRuns,
+            shard.replyCheck);
     backup =
         new BackupLeader(
             shard.number, shard.images, new BackupHost(shard, term, space), shard.loop);

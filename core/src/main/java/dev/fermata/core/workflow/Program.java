@@ -14,9 +14,11 @@ import dev.fermata.continuations.loader.ProgramRefusedException;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Thrown;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.core.workflow.binding.TypeMismatch;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -77,6 +79,7 @@ public final class Program {
   private final @Nullable Suspendable code;
   private final SortedMap<String, Entry> workflows;
   private final Map<Class<?>, Entry> tasks = new HashMap<>();
+  private final Map<String, Class<?>> records = new HashMap<>();
   private final Set<String> readOnlyTypes = new HashSet<>();
   private final boolean resumesAtEveryWait;
 
@@ -99,6 +102,7 @@ public final class Program {
           }
         });
     if (code != null) {
+      code.classes().stream().filter(Class::isRecord).forEach(it -> records.put(it.getName(), it));
       for (var kind : List.of(Fork.Task.class, Fork.Action.class, Fork.Each.class)) {
         tasks.put(kind, code.entry(kind.getMethods()[0]));
       }
@@ -224,6 +228,20 @@ public final class Program {
     } catch (IllegalArgumentException | Halt | LinkageError e) {
       Thrown.admit(e);
       return Optional.of(Stop.clip(Thrown.messageOf(e), Stop.MAX_DETAIL_CHARS));
+    }
+  }
+
+  /** Returns why a success cannot be read as the program's record of this name, or empty. */
+  public Optional<String> problemWithAnswer(String record, Answer answer) {
+    var type = records.get(record);
+    try {
+      var _ = type == null ? null : HttpAnswers.decode(answer, type);
+      return Optional.empty();
+    } catch (TypeMismatch mismatch) {
+      return Optional.of(Stop.clip(mismatch.describe("answer"), Stop.MAX_DETAIL_CHARS));
+    } catch (IllegalArgumentException | Halt | LinkageError | StackOverflowError e) {
+      Thrown.admit(e);
+      return Optional.empty(); // The fault is the program's, and its worker will report it.
     }
   }
 

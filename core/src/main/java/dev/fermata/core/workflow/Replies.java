@@ -63,7 +63,14 @@ final class Replies {
     answer
         .getHeadersList()
         .forEach(it -> headers.merge(it.getName(), it.getValue(), (a, b) -> a + ", " + b));
-    var failed = new CallFailed(kind, status, message, headers, HttpAnswers.text(answer));
+    var failed =
+        new CallFailed(
+            kind,
+            status,
+            message,
+            headers,
+            HttpAnswers.text(answer),
+            answer.getAfterUnknownOutcome());
     return new Reply.Failure(failed, where.toString());
   }
 

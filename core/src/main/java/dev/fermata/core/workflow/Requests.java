@@ -13,6 +13,8 @@ import dev.fermata.core.schema.IntentOrBuilder;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.RetryPolicy;
+import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
@@ -83,9 +85,28 @@ final class Requests {
     if (!options.onCancel().isEmpty()) {
       intent.setOnCancel(name(options.onCancel()));
     }
+    if (!options.keys().lifetime().equals(Operation.Keys.STANDARD.lifetime())) {
+      intent.setKeyLifetimeMillis(millis(options.keys().lifetime()));
+    }
+    options
+        .keys()
+        .business()
+        .ifPresent(key -> intent.setIdempotencyKey(businessKey(operation, key.apply(request))));
     return options.retry().equals(Retry.standard())
         ? intent
         : intent.setRetry(policy(options.retry()));
+  }
+
+  /** Services remember what this returns, so it must never change. */
+  private static String businessKey(Operation<?, ?> operation, @Nullable Object key) {
+    var json = key == null ? Json.Literal.NULL : Json.parse(encoded(key));
+    if (json == Json.Literal.NULL || json.equals(new Json.Text(""))) {
+      throw new IllegalArgumentException(
+          "The business key of a call of %s/%s is null or empty."
+              .formatted(operation.service(), operation.name()));
+    }
+    var scope = operation.service() + " " + operation.options().method() + " " + operation.name();
+    return IdempotencyKeys.of(ByteString.copyFromUtf8(scope + " ").concat(json.canonical()));
   }
 
   /** Returns what identifies a call besides its body. Keys hash this, so it must never change. */

@@ -19,6 +19,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.ListCalls;
+import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.core.workflow.Program;
@@ -48,7 +49,7 @@ final class ScriptedCluster {
 
   record Arrival(long millis, CallTransport.Post post) {}
 
-  final Scheduler scheduler = new Scheduler(1);
+  final Scheduler scheduler;
   final List<Arrival> arrivals = new ArrayList<>();
   Function<CallTransport.Post, CallTransport.Result> service = _ -> status(200);
   long latencyMillis = 1;
@@ -75,6 +76,13 @@ final class ScriptedCluster {
   }
 
   ScriptedCluster(int shards, Budgets budgets, Isolation isolation) {
+    this(shards, budgets, isolation, null);
+  }
+
+  /** With an origin, it waits for that backup to be loaded. */
+  ScriptedCluster(int shards, Budgets budgets, Isolation isolation, @Nullable Origin origin) {
+    // With the same seed, its process would pass for the one that the backup's calls name.
+    scheduler = new Scheduler(origin == null ? 1 : origin.getCluster().hashCode());
     var self = MemoryNode.info("n1");
     node =
         new MemoryNode(
@@ -87,7 +95,8 @@ final class ScriptedCluster {
             loop -> counted(new SoloLogs(self.getId(), new LogLoop(loop))),
             _ -> this::receive,
             _ -> isolation);
-    this.<String>done(then -> lane().admin().bootstrap(List.of(self.getPeer()), shards, 1, then));
+    this.<String>done(
+        then -> lane().admin().bootstrap(List.of(self.getPeer()), shards, 1, origin, then));
   }
 
   static CallTransport.Result status(int status) {

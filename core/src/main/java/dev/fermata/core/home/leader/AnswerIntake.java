@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Input;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -22,6 +23,7 @@ final class AnswerIntake {
   private final WorkflowTable workflows;
   private final HomeLog homeLog;
   private final WorkflowScheduler scheduler;
+  private final ReplyCheck replyCheck;
 
   /**
    * The workflows for which an append (a worker's report of progress) that cancels calls has been
@@ -29,8 +31,14 @@ final class AnswerIntake {
    */
   private final Set<String> cancelling = new HashSet<>();
 
-  AnswerIntake(WorkflowTable workflows, HomeLog homeLog, WorkflowScheduler scheduler) {
+  private boolean closed;
 
+  AnswerIntake(
+      WorkflowTable workflows,
+      HomeLog homeLog,
+      WorkflowScheduler scheduler,
+      ReplyCheck replyCheck) {
+    this.replyCheck = replyCheck;
     this.workflows = workflows;
     this.homeLog = homeLog;
     this.scheduler = scheduler;
@@ -53,13 +61,13 @@ final class AnswerIntake {
    */
   void serve(Input input, Consumer<HomeResponse> reply) {
     if (namesKnownCall(input)) {
-      record(input, reply);
+      recordIfReadable(input, reply);
       return;
     }
     homeLog.confirm(
         () -> {
           if (namesKnownCall(input)) {
-            record(input, reply);
+            recordIfReadable(input, reply);
           } else {
             reply.accept(Home.responseToUnknownCall(workflows.find(input.getWorkflow()), input));
           }
@@ -71,6 +79,40 @@ final class AnswerIntake {
     return workflow != null
         && input.getAnswersCount() > 0
         && workflow.calls().has(input.getAnswers(0).getCall());
+  }
+
+  /**
+   * Only the first answer counts, so a posted one that the program could not read is refused, and
+   * its service can correct it. A response cannot be refused, so the program is told of that.
+   */
+  private void recordIfReadable(Input input, Consumer<HomeResponse> reply) {
+    var workflow = Objects.requireNonNull(workflows.find(input.getWorkflow()));
+    var answer = input.getAnswers(0);
+    boolean checked = input.getPosted() && answer.getKind() == Answer.Kind.VALUE;
+    var type = checked ? workflow.calls().answerType(answer.getCall()) : "";
+    if (type.isEmpty()) {
+      record(input, reply);
+      return;
+    }
+    replyCheck.check(
+        workflow.start(),
+        type,
+        answer,
+        problem -> {
+          if (closed) {
+            return; // The request goes on to the next leader.
+          }
+          if (problem.isEmpty()) {
+            record(input, reply);
+          } else {
+            var refusal = HomeResponse.newBuilder().setUnreadable(problem.get()).build();
+            homeLog.confirm(() -> reply.accept(refusal));
+          }
+        });
+  }
+
+  void close() {
+    closed = true;
   }
 
   private void record(Input input, Consumer<HomeResponse> reply) {
@@ -101,8 +143,7 @@ final class AnswerIntake {
       for (var answer : input.getAnswersList()) {
         if (answer.getKind() != Answer.Kind.ACCEPTED
             && !answer.hasAttempt()
-            && workflow.calls().isOpen(answer.getCall())
-            && workflow.calls().hasRoomFor(answer)) {
+            && workflow.calls().takesAsItIs(answer)) {
           likely.add(answer);
         }
       }

@@ -355,6 +355,16 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   @Override
+  public void withheld(CallReport call) {
+    LOG.warn(
+        "{}: the call of {}/{} waits for an operator: {}",
+        call.getWorkflow(),
+        call.getService(),
+        call.getOperation(),
+        call.getLastError());
+  }
+
+  @Override
   public void discarded(CallReport call) {
     LOG.warn(
         "{}: an operator has discarded the call of {}/{} with the key {}",

@@ -55,6 +55,7 @@ final class ChildStarter implements LeaderTask {
   private record Starts(
       String parent,
       String type,
+      boolean restored,
       long bytes,
       Iterator<Start> unsent,
       Map<String, PendingRequest> open) {}
@@ -145,7 +146,9 @@ final class ChildStarter implements LeaderTask {
     }
     var children = List.copyOf(parent.children());
     long bytes = children.stream().mapToLong(it -> START_BYTES + it.getSerializedSize()).sum();
-    var starts = new Starts(parent.id(), type, bytes, children.iterator(), new LinkedHashMap<>());
+    boolean restored = workflows.restores().marks(parent);
+    var starts =
+        new Starts(parent.id(), type, restored, bytes, children.iterator(), new LinkedHashMap<>());
     bytesByType.merge(type, bytes, Long::sum);
     starting.put(parent.id(), starts);
     sendMore(starts);
@@ -165,7 +168,11 @@ final class ChildStarter implements LeaderTask {
   private void send(Starts starts, Start child) {
     var id = child.getWorkflow();
     var request = HomeRequest.newBuilder().setChild(child);
-    request.getChildBuilder().getStarterBuilder().setParent(starts.parent);
+    request
+        .getChildBuilder()
+        .setRestored(starts.restored)
+        .getStarterBuilder()
+        .setParent(starts.parent);
     starts.open.put(
         id,
         router.askHome(

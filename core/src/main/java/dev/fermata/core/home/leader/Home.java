@@ -22,6 +22,7 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
@@ -171,6 +172,11 @@ public final class Home {
     attempts.forgetAll();
   }
 
+  /** Has each of its workflows wait for an operator before its next deed. */
+  public void markRestored(long wallMillis) {
+    workflows.restores().add(wallMillis);
+  }
+
   static HomeResponse statusOf(WorkflowState workflow) {
     return HomeResponse.newBuilder().setStatus(workflow.status()).build();
   }
@@ -278,6 +284,7 @@ public final class Home {
     var waitedFor = workflow.blocked();
     long revision = workflow.revision();
     var response = change.apply(workflow);
+    workflow.pauseIfWithheld();
     noteWait(workflow, waitedFor, revision);
     if (!wasPaused && workflow.isPaused()) {
       listener.paused(workflow);
@@ -313,7 +320,11 @@ public final class Home {
 
   private HomeResponse append(WorkflowState workflow, Append append) {
     var appended = Appended.newBuilder().setAccepted(workflow.isRepeat(append));
-    if (workflow.accepts(append) && !fence.stops(append, workflow)) {
+    boolean fits = workflow.accepts(append) && !fence.stops(append, workflow);
+    var paused = fits ? workflows.restores().pauseInsteadOf(append, workflow) : null;
+    if (paused != null) {
+      workflow.pause(PauseWorkflow.newBuilder().setPaused(paused).build());
+    } else if (fits) {
       appended.setAccepted(true);
       workflow.append(append, time);
       if (append.hasAttempt()) {
@@ -352,7 +363,7 @@ public final class Home {
     var sends =
         Sends.newBuilder()
             .setTrace(workflow.start().getTrace())
-            .addAllIntents(workflow.reclaim(reclaim, time));
+            .addAllIntents(workflow.reclaim(reclaim, time, workflows.restores().marks(workflow)));
     return HomeResponse.newBuilder().setSends(sends).build();
   }
 
@@ -376,9 +387,10 @@ public final class Home {
     return HomeResponse.newBuilder().setMigrated(migrated).build();
   }
 
-  private static void resume(WorkflowState workflow, HomeCommand command) {
+  private void resume(WorkflowState workflow, HomeCommand command) {
     if (isMeant(workflow, command)) {
-      workflow.resume(command.getWaive());
+      workflows.restores().clear(workflow);
+      workflow.resume(command.getWaive(), time);
     }
   }
 

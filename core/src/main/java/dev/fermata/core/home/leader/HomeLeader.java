@@ -70,7 +70,8 @@ public final class HomeLeader implements Home.Listener {
       LaneScheduler lane,
       Monitor monitor,
       Sequencer positions,
-      TriggerRuns triggerRuns) {
+      TriggerRuns triggerRuns,
+      ReplyCheck replyCheck) {
     this.home = home;
     this.homeLog = homeLog;
     this.policy = policy;
@@ -105,7 +106,7 @@ public final class HomeLeader implements Home.Listener {
     longPolls = new LongPolls(home.workflows, homeLog, loop);
     homeMetrics = new HomeMetrics(loop, monitor);
 
-    answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler);
+    answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler, replyCheck);
     var callQueue = home.workflows.callQueue();
     dispatcher =
         new CallDispatcher(
@@ -137,6 +138,7 @@ public final class HomeLeader implements Home.Listener {
     home.listener = Home.Listener.NONE;
     home.workflows.expectNone();
     slices.close();
+    answerIntake.close();
     coordinator.close();
     tasks.forEach(LeaderTask::close);
   }

@@ -50,6 +50,9 @@ public final class Answers {
     crc.update(answer.getBody().toByteArray());
     answer.getHeadersList().forEach(header -> crc.update(header.toByteArray()));
     crc.update(answer.getCharsetBytes().toByteArray());
+    if (answer.getAfterUnknownOutcome()) {
+      crc.update(1);
+    }
     if (answer.getTimeoutMillis() > 0) {
       crc.update(ByteBuffer.allocate(Long.BYTES).putLong(answer.getTimeoutMillis()).array());
     }

@@ -78,6 +78,9 @@ public final class CallQueue {
      */
     default void failed(CallReport call, boolean unavailable) {}
 
+    /** A deed is not sent, since that could make it twice. It waits for an operator. */
+    default void withheld(CallReport call) {}
+
     default void discarded(CallReport call) {}
   }
 

@@ -14,6 +14,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.OpenCall;
 import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
@@ -324,6 +325,7 @@ public final class CallTable {
     }
     verdict.getFactsList().forEach(this::setFacts);
     verdict.getDroppedCallsList().forEach(call -> drop(call, time));
+    adopt(verdict.getAwaitedList());
     for (var terms : verdict.getNewTermsList()) {
       var entry = entries.get(terms.getCall());
       if (entry != null && entry.delivery != null && isOpen(entry.call)) {
@@ -446,7 +448,7 @@ public final class CallTable {
       if (delivery != null && held.contains(intent.getCall())) {
         delivery.waitUntil(time);
       } else if (delivery != null) {
-        delivery.send(append.getWorker(), append.getNonce());
+        delivery.send(Grant.of(append, time));
       }
     }
     progress.getFactsList().forEach(this::setFacts);
@@ -554,7 +556,7 @@ public final class CallTable {
     } else if (verdict != null && entry.isDetached()) {
       var _ = delivery.close(verdict, time);
     } else if (verdict != null && hasRoomFor(verdict)) {
-      close(entry, verdict, time);
+      close(entry, delivery.qualify(verdict), time);
     } else if (verdict != null) {
       close(entry, Answers.of(entry.call, Answer.Kind.OVER_LIMIT), time);
       return Receipt.TOO_LATE;
@@ -577,11 +579,62 @@ public final class CallTable {
         if (resolve.getDiscard()) {
           delivery.discard();
         } else if (delivery.stage() == Stage.FAILED) {
-          delivery.waitUntil(time);
+          delivery.resend(time);
         }
       }
     }
     return found;
+  }
+
+  /** Why the workflow must pause, if one of its deeds waits for an operator. */
+  @Nullable Paused pause() {
+    for (var entry : open) {
+      var pause = entry.delivery == null ? null : entry.delivery.pause();
+      if (pause != null) {
+        return pause;
+      }
+    }
+    return null;
+  }
+
+  /** Sends the deeds that wait for an operator for this reason. */
+  void resume(String reason, long time) {
+    for (var entry : open) {
+      var pause = entry.delivery == null ? null : entry.delivery.pause();
+      if (pause != null && pause.getReason().equals(reason)) {
+        entry.delivery().resend(time);
+        changed(entry);
+      }
+    }
+  }
+
+  /** Whether this answer to an open call would be recorded as it is. */
+  public boolean takesAsItIs(Answer answer) {
+    var entry = entries.get(answer.getCall());
+    return entry != null
+        && isOpen(entry.call)
+        && hasRoomFor(answer)
+        && (entry.delivery == null || entry.delivery.qualify(answer).equals(answer));
+  }
+
+  /** The name of the class that an open call's answer is read as, or empty. */
+  public String answerType(ByteString call) {
+    var entry = entries.get(call);
+    return entry == null || entry.delivery == null || !isOpen(call)
+        ? ""
+        : entry.delivery.answerType();
+  }
+
+  /** Gives the open calls those terms of a new program which change nothing that was sent. */
+  private void adopt(List<Intent> awaited) {
+    var byCall = new HashMap<ByteString, Intent>();
+    awaited.forEach(call -> byCall.put(call.getCall(), call));
+    for (var entry : open) {
+      if (entry.delivery != null && entry.delivery.hasIntent()) {
+        entry.delivery.adopt(byCall.get(entry.call));
+        changed(entry);
+      }
+    }
   }
 
   boolean isRecorded(Answer answer) {
@@ -676,15 +729,15 @@ public final class CallTable {
   /**
    * Reassigns the keyed calls of a lost sender to the new one, and answers its once calls as lost.
    */
-  void handOver(Reclaim reclaim, long time) {
+  void handOver(Reclaim reclaim, Grant grant) {
     long room = roomOf(reclaim);
     for (var entry : List.copyOf(unanswered())) {
       if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
         if (room > 0 || entry.kind == Intent.Kind.ONCE) {
           room -= entry.kind == Intent.Kind.ONCE ? 0 : entry.delivery.intent().getSerializedSize();
-          handOver(entry, reclaim, time);
+          handOver(entry, grant);
         } else {
-          entry.delivery.waitUntil(time);
+          entry.delivery.waitAfterLoss(grant.time());
           changed(entry);
         }
       }
@@ -703,20 +756,20 @@ public final class CallTable {
   /**
    * Applies the report of a broken connection. Only the logs of older backups have such commands.
    */
-  void handBack(Reclaim reclaim, long time) {
+  void handBack(Reclaim reclaim, Grant grant) {
     var entry = entries.get(reclaim.getCall());
     if (entry != null
         && entry.delivery != null
         && reclaim.getNewOwner().equals(entry.delivery.owner())) {
-      handOver(entry, reclaim, time);
+      handOver(entry, grant);
     }
   }
 
-  private void handOver(Entry entry, Reclaim reclaim, long time) {
-    var lost = entry.delivery().handOver(reclaim.getNewOwner(), reclaim.getNonce());
+  private void handOver(Entry entry, Grant grant) {
+    var lost = entry.delivery().handOver(grant);
     changed(entry);
     if (lost != null) {
-      close(entry, lost, time);
+      close(entry, lost, grant.time());
     }
   }
 
@@ -724,14 +777,14 @@ public final class CallTable {
    * Assigns those of the named calls that still wait to the new sender. Returns whether there were
    * any.
    */
-  boolean claim(Reclaim reclaim) {
+  boolean claim(Reclaim reclaim, Grant grant) {
     boolean claimed = false;
     long room = roomOf(reclaim);
     for (var due : reclaim.getDueList()) {
       var entry = entries.get(due.getCall());
       if (room > 0 && entry != null && entry.delivery != null && entry.delivery.isWaitingAs(due)) {
         room -= entry.delivery.intent().getSerializedSize();
-        entry.delivery.send(reclaim.getNewOwner(), reclaim.getNonce());
+        entry.delivery.send(grant);
         changed(entry);
         claimed = true;
       }
@@ -878,7 +931,9 @@ public final class CallTable {
     entry.deadline = deadline(intent, time);
     addInOrder(open, entry);
     if (entry.kind != Intent.Kind.TIMER) {
+      var earlier = entry.delivery;
       entry.delivery = new Delivery(queue, workflow, intent.toBuilder().clearReopen().build());
+      entry.delivery.follow(earlier);
       entry.delivery.startAtGeneration(entry.answeredAs * GENERATIONS_APART);
     }
     return entry.delivery;

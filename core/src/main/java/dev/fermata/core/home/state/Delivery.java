@@ -8,14 +8,15 @@ import dev.fermata.core.schema.Call;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState;
 import dev.fermata.core.schema.DeliveryState.Stage;
-import dev.fermata.core.schema.FailedAttempt;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.MigrationCheck;
+import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The delivery state of one call. Each transition also updates the home's {@link CallQueue}.
  *
  * <p>The stages are WAITING, SENDING, ACCEPTED and CLOSED, in that order, and a failed attempt
- * leads from SENDING back to WAITING. A detached call may also become FAILED, and an operator can
- * make it WAITING again.
+ * leads from SENDING back to WAITING. A detached call that is refused becomes FAILED, and so does a
+ * deed that must not be sent unasked. An operator can make it WAITING again.
  *
  * <p>Invariant: a call has one owner at a time, and goes back to WAITING only on that owner's
  * report of that very attempt. A once call goes back only if the report says that nothing was sent.
@@ -37,6 +38,8 @@ final class Delivery {
    * retry budget.
    */
   private static final int EARLY_ATTEMPTS = Retry.standard().attempts();
+
+  private static final String KEY_EXPIRED = "key-expired";
 
   private static final ByteString EMPTY_OBJECT = ByteString.copyFromUtf8("{}");
 
@@ -61,6 +64,16 @@ final class Delivery {
   private int failedStatuses;
   private boolean earlyRetry;
   private boolean tokenRejected;
+
+  /** Whether the service may have acted on an attempt that has failed. */
+  private boolean outcomeUnknown;
+
+  /** When the service first said that such an attempt is in progress, in shard time, or 0. */
+  private long inProgressSince;
+
+  /** When the service may first have seen the key, or 0. The key's lifetime runs from then. */
+  private long firstSentWallMillis;
+
   private String lastError = "";
   private @Nullable Owner owner;
   private long nonce;
@@ -81,10 +94,11 @@ final class Delivery {
   static @Nullable Delivery read(CallQueue queue, String workflow, Call stored, boolean ended) {
     boolean sendable =
         stored.getKind() == Intent.Kind.ONCE || stored.getKind() == Intent.Kind.KEYED;
-    if (!sendable || (stored.hasAnswer() && !stored.hasDelivery())) {
+    boolean closed = stored.hasAnswer() && !stored.hasDelivery();
+    if (!sendable || (closed && stored.getFirstSentWallMillis() == 0)) {
       return null;
     }
-    var state = stored.hasDelivery() ? stored.getDelivery() : beforeQueues(stored, ended);
+    var state = stored.hasDelivery() || closed ? stored.getDelivery() : beforeQueues(stored, ended);
     var intent = stored.getIntent().toBuilder().setCall(stored.getCall()).setKind(stored.getKind());
     var delivery = new Delivery(queue, workflow, intent.setDetached(state.getDetached()).build());
     if (!stored.hasIntent()) {
@@ -97,6 +111,10 @@ final class Delivery {
     delivery.failedStatuses = state.getFailedStatuses();
     delivery.earlyRetry = state.getEarlyRetry();
     delivery.tokenRejected = state.getTokenRejected();
+    delivery.inProgressSince = state.getInProgressSince();
+    delivery.firstSentWallMillis = stored.getFirstSentWallMillis();
+    delivery.outcomeUnknown =
+        state.hasOutcomeUnknown() ? state.getOutcomeUnknown() : state.getFailedAttempts() > 0;
     delivery.lastError = state.getLastError();
     delivery.owner = state.getStage() == Stage.SENDING ? stored.getOwner() : null;
     delivery.nonce = stored.getNonce();
@@ -110,6 +128,7 @@ final class Delivery {
   }
 
   void write(Call.Builder stored) {
+    stored.setFirstSentWallMillis(firstSentWallMillis);
     if (hasIntent()) {
       stored.setIntent(intent.toBuilder().clearCall()).setSeparateRequest(storedRequest != null);
     }
@@ -127,6 +146,8 @@ final class Delivery {
           .setEarlyRetry(earlyRetry)
           .setTokenRejected(tokenRejected)
           .setLastError(lastError)
+          .setInProgressSince(inProgressSince)
+          .setOutcomeUnknown(outcomeUnknown)
           .setDetached(detached);
     }
   }
@@ -155,6 +176,17 @@ final class Delivery {
 
   Intent terms() {
     return MigrationCheck.termsOf(intent);
+  }
+
+  String answerType() {
+    return intent.getAnswerType();
+  }
+
+  /** If the new program is not known to wait for the call, its replies are no longer checked. */
+  void adopt(@Nullable Intent awaited) {
+    var changed = intent.toBuilder().clearAnswerType();
+    intent =
+        (awaited == null ? changed : changed.clearKeyLifetimeMillis().mergeFrom(awaited)).build();
   }
 
   void setTerms(Intent terms) {
@@ -228,13 +260,102 @@ final class Delivery {
     return stage == Stage.WAITING && generation == queued.getGeneration();
   }
 
-  /** Assigns the call to a sender. {@code request} is the nonce of the request that does so. */
-  void send(Owner sender, long request) {
+  /** Assigns the call to a sender, unless it is a deed that must wait for an operator. */
+  void send(Grant grant) {
+    if (mustWithhold(grant)) {
+      withhold(grant.time());
+      return;
+    }
     leaveQueue();
     enter(Stage.SENDING, due);
-    owner = sender;
-    nonce = request;
+    assign(grant);
+  }
+
+  private void assign(Grant grant) {
+    owner = grant.sender();
+    nonce = grant.nonce();
+    if (intent.getKind() == Intent.Kind.KEYED && (!outcomeUnknown || firstSentWallMillis == 0)) {
+      firstSentWallMillis = grant.wallMillis();
+    }
     queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
+  }
+
+  /** Whether this send could make a deed for the second time. A notice is harmless to repeat. */
+  private boolean mustWithhold(Grant grant) {
+    if (intent.getQuestion() || !intent.getCancelledCall().isEmpty()) {
+      return false;
+    }
+    if (!reliesOnItsKey()) {
+      return grant.restored() && !detached;
+    }
+    return isInDoubt()
+        && grant.wallMillis() - firstSentWallMillis >= Retries.keyLifetimeMillis(intent);
+  }
+
+  private boolean reliesOnItsKey() {
+    return outcomeUnknown && intent.getKind() == Intent.Kind.KEYED;
+  }
+
+  /**
+   * Whether the service may have acted on an earlier attempt. The logs of earlier releases have no
+   * wall times, and must lead to the answers that they led to then.
+   */
+  private boolean isInDoubt() {
+    return outcomeUnknown && firstSentWallMillis != 0;
+  }
+
+  private void withhold(long time) {
+    leaveQueue();
+    lastError =
+        reliesOnItsKey()
+            ? "it may have arrived at %s, and its service may have forgotten its key since"
+                .formatted(Instant.ofEpochMilli(firstSentWallMillis))
+            : "the cluster that was backed up may have sent it";
+    enter(Stage.FAILED, time);
+    queue.listener.withheld(report());
+  }
+
+  /** Why its workflow must pause, or null. */
+  @Nullable Paused pause() {
+    if (stage != Stage.FAILED || detached) {
+      return null;
+    } else if (!reliesOnItsKey()) {
+      return Restores.pauseBefore(intent);
+    }
+    var detail =
+        ("The deed %s/%s, with the key %s, is not sent again: %s. If the service has acted, answer"
+                + " the call by hand. Then resume the workflow, which sends the call if it is still"
+                + " open.")
+            .formatted(intent.getService(), intent.getOperation(), idempotencyKey(), lastError);
+    return Paused.newBuilder().setReason(KEY_EXPIRED).setDetail(detail).build();
+  }
+
+  /** An operator wants this FAILED call sent. Its key's lifetime begins anew. */
+  void resend(long time) {
+    firstSentWallMillis = 0;
+    inProgressSince = 0;
+    waitUntil(time);
+  }
+
+  /** Goes on from a delivery of the same call that was given up, and so may have arrived. */
+  void follow(@Nullable Delivery givenUp) {
+    outcomeUnknown = true;
+    firstSentWallMillis = givenUp == null ? 0 : givenUp.firstSentWallMillis;
+  }
+
+  /** Its sender is lost, and no other has room for it now. */
+  void waitAfterLoss(long time) {
+    outcomeUnknown = true;
+    waitUntil(time);
+  }
+
+  /**
+   * The answer as its program gets it: a refusal says if an earlier attempt may have had effect.
+   */
+  Answer qualify(Answer answer) {
+    return isInDoubt() && answer.getKind() == Answer.Kind.FAILED
+        ? answer.toBuilder().setAfterUnknownOutcome(true).build()
+        : answer;
   }
 
   void waitUntil(long time) {
@@ -253,7 +374,8 @@ final class Delivery {
       return null;
     }
     boolean responded = report.getKind() == Answer.Kind.FAILED;
-    if (isFinal(attempt, responded)) {
+    boolean inProgress = responded && isInProgress(report.getStatus(), time);
+    if (!inProgress && isFinal(report)) {
       lastError = attempt.getError();
       return report.toBuilder().clearAttempt().build();
     }
@@ -266,7 +388,10 @@ final class Delivery {
     }
     leaveQueue();
     failedAttempts++;
-    failedStatuses += responded && !attempt.getTokenRejected() ? 1 : 0;
+    failedStatuses += responded && !inProgress && !attempt.getTokenRejected() ? 1 : 0;
+    outcomeUnknown |=
+        responded ? Retries.leavesOutcomeUnknown(report.getStatus()) : !attempt.getUnsent();
+    inProgressSince = inProgress && inProgressSince == 0 ? time : inProgressSince;
     tokenRejected = responded ? attempt.getTokenRejected() : tokenRejected;
     earlyRetry = attempt.getEarlyRetries() && !detached && failedAttempts < EARLY_ATTEMPTS;
     lastError = responded ? describe(report) : attempt.getError();
@@ -281,28 +406,43 @@ final class Delivery {
     return null;
   }
 
-  private boolean isFinal(FailedAttempt attempt, boolean responded) {
+  /** Whether the status says that an earlier attempt is still under way, and is waited for. */
+  private boolean isInProgress(int status, long time) {
+    return isInDoubt()
+        && Retries.mayMeanInProgress(intent, status)
+        && Retries.outwaits(intent, inProgressSince == 0 ? 0 : time - inProgressSince);
+  }
+
+  private boolean isFinal(Answer report) {
+    var attempt = report.getAttempt();
     if (intent.getKind() == Intent.Kind.ONCE) {
       return !attempt.getUnsent();
     } else if (attempt.getTokenRejected()) {
       return tokenRejected;
     }
-    return responded && Retries.isUsedUp(intent, failedStatuses + 1);
+    int status = report.getStatus();
+    boolean plainConflict =
+        Retries.mayMeanInProgress(intent, status) && !Retries.retries(intent, status);
+    return report.getKind() == Answer.Kind.FAILED
+        && (plainConflict || Retries.isUsedUp(intent, failedStatuses + 1));
   }
 
   /**
    * Handles the loss of the call's sender. A once call gets the answer LOST, which is returned. A
    * keyed call is assigned to the new sender.
    */
-  @Nullable Answer handOver(Owner newOwner, long request) {
+  @Nullable Answer handOver(Grant grant) {
     if (intent.getKind() == Intent.Kind.ONCE) {
       // Nobody can tell whether the request arrived, so only a keyed call may be sent again.
       lastError = "its sender was lost";
       return Answers.of(call, Answer.Kind.LOST);
     }
-    owner = newOwner;
-    nonce = request;
-    queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
+    outcomeUnknown = true;
+    if (mustWithhold(grant)) {
+      withhold(grant.time());
+    } else {
+      assign(grant);
+    }
     return null;
   }
 
@@ -347,6 +487,8 @@ final class Delivery {
         answer.getKind() == Answer.Kind.CANCELLED || answer.getKind() == Answer.Kind.TIMED_OUT;
     var notice = abandoned && before == Stage.ACCEPTED ? takeNotice() : null;
     if (stage == Stage.CLOSED) {
+      // Only a deed that was given up can be wanted again.
+      firstSentWallMillis = abandoned && !intent.getQuestion() ? firstSentWallMillis : 0;
       forgetIntent(abandoned && before == Stage.SENDING);
     }
     return notice;
@@ -457,7 +599,7 @@ final class Delivery {
     return switch (stage) {
       case WAITING -> waitingSection();
       case SENDING -> detached ? Section.DETACHED_SENDING : Section.SENDING;
-      case FAILED -> Section.DETACHED_FAILED;
+      case FAILED -> detached ? Section.DETACHED_FAILED : null;
       case CLOSED, ACCEPTED, UNRECOGNIZED -> null;
     };
   }

@@ -23,7 +23,8 @@ enum Table {
   HISTORIES(0x5a),
   BATCHES(0x5b),
   PINS(0x62),
-  BACKUP_FENCE(0x6e);
+  BACKUP_FENCE(0x6e),
+  RESTORE(0x6d);
 
   private final byte prefix;
 

@@ -367,12 +367,29 @@ public final class WorkflowState {
     }
   }
 
+  /** Pauses the workflow if one of its deeds waits for an operator. */
+  public void pauseIfWithheld() {
+    var paused = isOpen() ? calls.pause() : null;
+    if (paused != null) {
+      pause(PauseWorkflow.newBuilder().setPaused(paused).build());
+    }
+  }
+
+  long knownRestore() {
+    return record.getKnownRestore();
+  }
+
+  void knowRestore(long restore) {
+    record.setKnownRestore(restore);
+  }
+
   /**
    * @param waive whether a workflow in a conflict may go on without the deeds that it owes
    */
-  public void resume(boolean waive) {
+  public void resume(boolean waive, long time) {
     if (isPaused()) {
       calls.endConflict(waive);
+      calls.resume(status.getPaused().getReason(), time);
       status.clearPaused();
       record.setRevision(revision() + 1).clearAnsweredWallMillis();
     }
@@ -544,17 +561,18 @@ public final class WorkflowState {
   }
 
   /** Applies a reclaim, and returns the calls that the new sender must send. */
-  public List<Intent> reclaim(Reclaim reclaim, long time) {
+  public List<Intent> reclaim(Reclaim reclaim, long time, boolean restored) {
+    var grant = Grant.of(reclaim, time, restored);
     if (reclaim.getDueCount() > 0) {
-      if (calls.claim(reclaim)) {
+      if (calls.claim(reclaim, grant)) {
         // The new sender is alive, so invalidate any reclaim that reported it as lost before this.
         record.setHandovers(handovers() + 1);
       }
     } else if (!reclaim.getCall().isEmpty()) {
-      calls.handBack(reclaim, time);
+      calls.handBack(reclaim, grant);
     } else if (reclaim.getHandovers() == handovers()) {
       record.setHandovers(handovers() + 1);
-      calls.handOver(reclaim, time);
+      calls.handOver(reclaim, grant);
     }
     return calls.givenBy(reclaim.getNonce());
   }

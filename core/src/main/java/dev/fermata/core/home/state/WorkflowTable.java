@@ -66,6 +66,7 @@ public final class WorkflowTable {
   private final UnindexedWorkflows unindexed;
   private final CallQueue callQueue;
   private final Pins pins;
+  private final Restores restores;
   private final Map<String, WorkflowState> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<WorkflowState> changed = new LinkedHashSet<>();
 
@@ -101,6 +102,7 @@ public final class WorkflowTable {
     this.unindexed = new UnindexedWorkflows(store);
     this.callQueue = new CallQueue(store, isOwn);
     this.pins = new Pins(store);
+    this.restores = new Restores(store);
   }
 
   /** Bounds the cache in bytes. What is cached has no effect on what a save leaves in the store. */
@@ -110,6 +112,10 @@ public final class WorkflowTable {
 
   public Pins pins() {
     return pins;
+  }
+
+  public Restores restores() {
+    return restores;
   }
 
   public CallQueue callQueue() {
@@ -223,6 +229,7 @@ public final class WorkflowTable {
 
   public WorkflowState create(Start start, long time) {
     var workflow = WorkflowState.started(store, callQueue, start, time);
+    workflow.knowRestore(restores.knownTo(start));
     workflow.usedAt = saves;
     expected.remove(workflow.id());
     inMemory.put(workflow.id(), workflow);

@@ -150,9 +150,13 @@ public final class Caller {
 
   /** Takes an append to its home, and sends the calls that the home gives to this process. */
   public void appendAndSend(Append append, String trace, Consumer<Appended> then) {
+    var request = HomeRequest.newBuilder().setAppend(append);
+    if (append.getProgress().getIntentsCount() > 0) {
+      request.getAppendBuilder().setWallMillis(loop.wallMillis());
+    }
     askForCalls(
         append.getWorkflow(),
-        HomeRequest.newBuilder().setAppend(append),
+        request,
         (response, stale) -> {
           // Send the calls even if their run has stopped, since nobody else will.
           var given = new HashSet<>(response.getAppended().getCallsList());
@@ -181,9 +185,10 @@ public final class Caller {
   private void reclaim(Reclaim.Builder reclaim) {
     var workflow = reclaim.getWorkflow();
     long nonce = loop.random().nextLong() | 1;
+    reclaim.setNewOwner(router.self()).setNonce(nonce).setWallMillis(loop.wallMillis());
     askForCalls(
         workflow,
-        HomeRequest.newBuilder().setReclaim(reclaim.setNewOwner(router.self()).setNonce(nonce)),
+        HomeRequest.newBuilder().setReclaim(reclaim),
         (response, stale) -> {
           var sends = response.getSends();
           for (var intent : sends.getIntentsList()) {
@@ -387,7 +392,7 @@ public final class Caller {
     boolean retried = Retries.retries(grant.intent, status);
     boolean tokenRejected =
         response.tokenRejected() && !retried && grant.intent.getKind() == Intent.Kind.KEYED;
-    if (retried || tokenRejected) {
+    if (retried || tokenRejected || Retries.mayMeanInProgress(grant.intent, status)) {
       long retryAfter = Retries.retryAfterMillis(response.headers(), loop.wallMillis());
       answer.setAttempt(
           attemptOf(grant).setRetryAfterMillis(retryAfter).setTokenRejected(tokenRejected));

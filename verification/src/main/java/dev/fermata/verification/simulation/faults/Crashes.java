@@ -107,6 +107,7 @@ final class Crashes {
   /** The clock stays wrong. */
   static boolean jumpClock(ActiveFault active) {
     long millis = active.random.scale(10, YEAR_MILLIS);
+    active.fleet.world.noteClockJump(millis);
     active.victim.jumpWallClock(active.random.chance(0.5) ? millis : -millis);
     return true;
   }

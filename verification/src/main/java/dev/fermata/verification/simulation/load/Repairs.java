@@ -19,11 +19,13 @@ import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * An operator who pauses, resumes and migrates workflows at awkward times, and who deploys a fix
@@ -41,6 +43,7 @@ final class Repairs {
 
   private final World world;
   private final Clients clients;
+  private final BooleanSupplier isRestored;
   private final SeededRandom random;
   private final double interventionRate;
 
@@ -58,7 +61,8 @@ final class Repairs {
   private boolean firstVersionIsReplaced;
   private boolean fixIsWanted = true;
 
-  Repairs(World world, Clients clients) {
+  Repairs(World world, Clients clients, BooleanSupplier isRestored) {
+    this.isRestored = isRestored;
     this.world = world;
     this.clients = clients;
     random = SeededRandom.of(world);
@@ -110,11 +114,21 @@ final class Repairs {
         replace(FIXED);
       }
       migrate(order);
-    } else if (!List.of("operator", "migrating").contains(paused.getReason())) {
+    } else if (!isExpected(paused.getReason())) {
       world.fail(Check.HONEST_ANSWERS, "%s was paused: %s".formatted(order.id, paused.getDetail()));
     } else if (!held.contains(order)) {
       clients.<Status>ask((lane, then) -> lane.clientService().resume(order.id, then), _ -> {});
     }
+  }
+
+  /** A key seems to expire within a run only if clocks have jumped by most of its lifetime. */
+  private boolean isExpected(String reason) {
+    return switch (reason) {
+      case "operator", "migrating" -> true;
+      case "restored" -> isRestored.getAsBoolean();
+      case "key-expired" -> world.clockJumpsMillis() > Duration.ofHours(23).toMillis();
+      default -> false;
+    };
   }
 
   void onEnded(Submission order) {

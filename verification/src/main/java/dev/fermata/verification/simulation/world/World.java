@@ -27,6 +27,7 @@ public final class World {
   private final List<String> failures = new ArrayList<>();
   private History history = new History();
   private long digest;
+  private long clockJumpsMillis;
 
   /**
    * @param trace receives a line for every fault, request, command and event, if given. It changes
@@ -35,6 +36,15 @@ public final class World {
   public World(long seed, @Nullable Consumer<String> trace) {
     this.scheduler = new Scheduler(seed);
     this.trace = trace;
+  }
+
+  public void noteClockJump(long millis) {
+    clockJumpsMillis += Math.abs(millis);
+  }
+
+  /** A bound on how far apart any two readings of wall clocks are, beyond the time between them. */
+  public long clockJumpsMillis() {
+    return clockJumpsMillis;
   }
 
   public long micros() {

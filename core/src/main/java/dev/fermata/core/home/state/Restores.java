@@ -1,0 +1,78 @@
+package dev.fermata.core.home.state;
+
+import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Start;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which workflows come from a backup whose cluster may have gone on with them. The home keeps
+ * the time of its latest such restore, and each workflow the latest one that it knows of. So a
+ * restore marks them all with one write.
+ *
+ * <p>Invariant: no deed of a marked workflow is sent for what the backup takes as the first time,
+ * until an operator has resumed it. After-commit calls are exempt, since they keep their keys.
+ */
+public final class Restores {
+  static final String REASON = "restored";
+
+  private final Store store;
+
+  /** A wall time, or 0 if there has been no such restore. */
+  private long latest;
+
+  Restores(Store store) {
+    this.store = store;
+    var stored = store.get(Table.RESTORE.first());
+    latest = stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
+  }
+
+  /** Marks all workflows that the home has now. */
+  public void add(long wallMillis) {
+    latest = Math.max(latest + 1, wallMillis);
+    store.put(Table.RESTORE.first(), ByteBuffer.allocate(Long.BYTES).putLong(latest).array());
+  }
+
+  public boolean marks(WorkflowState workflow) {
+    return workflow.knownRestore() < latest;
+  }
+
+  /** Takes the mark from a workflow that is being resumed, if it is paused because of it. */
+  public void clear(WorkflowState workflow) {
+    if (workflow.status().getPaused().getReason().equals(REASON)) {
+      workflow.knowRestore(latest);
+    }
+  }
+
+  /** The pause that takes the place of this append, or null if it may be applied. */
+  public @Nullable Paused pauseInsteadOf(Append append, WorkflowState workflow) {
+    if (marks(workflow)) {
+      for (var intent : append.getProgress().getIntentsList()) {
+        boolean call =
+            intent.getKind() == Intent.Kind.ONCE || intent.getKind() == Intent.Kind.KEYED;
+        if (call && !intent.getQuestion() && !workflow.calls().isOpen(intent.getCall())) {
+          return pauseBefore(intent);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A new workflow is marked if the backup had it as still to start. */
+  long knownTo(Start start) {
+    boolean owed =
+        start.getRestored() || (start.hasRun() && start.getRun().getDueWallMillis() <= latest);
+    return owed ? 0 : latest;
+  }
+
+  static Paused pauseBefore(Intent deed) {
+    var detail =
+        ("It comes from a backup, and the cluster that was backed up may have made its next deed,"
+                + " %s/%s. Resume it to make that deed and all later ones, or cancel it.")
+            .formatted(deed.getService(), deed.getOperation());
+    return Paused.newBuilder().setReason(REASON).setDetail(detail).build();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.fermata.testkit.calls;
+
+import static dev.fermata.testkit.calls.Bank.LOST;
+import static dev.fermata.testkit.calls.Bank.UNSENT;
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.inspect.Page;
+import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.Status;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster that was backed up may have gone on, so a restored one makes no deed unasked. */
+class RestoredDeedsTest {
+  private Bank bank = new Bank();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"once", "keyed"})
+  void aWorkflowAsksItsQuestionsAndPausesOnceBeforeItsNextDeed(String how) {
+    bank.start("w", "payLater", "o1", how);
+    restoreAfter(ofMinutes(1));
+    bank.cluster.failOver();
+    bank.cluster.pass(ofMinutes(1));
+    assertThat(pausedAsRestored()).containsExactly("w");
+    assertThat(bank.cluster.status("w").getPaused().getDetail()).contains("bank/pay");
+    assertThat(bank.cluster.arrivals).as("the question").hasSize(1);
+
+    bank.resume("w");
+    assertThat(bank.cluster.result("w")).isEqualTo("paid paid");
+    assertThat(bank.cluster.arrivals).hasSize(3);
+  }
+
+  @Test
+  void theTimeoutOfThatDeedBeginsWithTheResume() {
+    bank.start("w", "payLater", "o1", "hurried");
+    restoreAfter(ofMinutes(1));
+    bank.cluster.pass(ofMinutes(3));
+    bank.resume("w");
+
+    assertThat(bank.cluster.result("w")).isEqualTo("paid paid");
+  }
+
+  @Test
+  void nothingPausesIfTheBackupIsTheLastState() {
+    bank.start("w", "payLater", "o1", "once");
+    bank = bank.restoredAfter(ofMinutes(1), true);
+
+    assertThat(bank.cluster.result("w")).isEqualTo("paid paid");
+  }
+
+  @Test
+  void aNewWorkflowDoesNotPause() {
+    restoreAfter(Duration.ZERO);
+    bank.start("w", "pay", "o1", "once");
+
+    assertThat(bank.cluster.result("w")).isEqualTo("paid");
+  }
+
+  @Test
+  void neitherAnotherResumeNorAPlannedMoveTakesTheMarkAway() {
+    bank.start("w", "payLater", "o1", "once");
+    restoreAfter(ofMinutes(1));
+    bank.cluster.<Status>done(then -> bank.cluster.lane().clientService().pause("w", then));
+    bank.resume("w");
+    bank = bank.restoredAfter(ofMinutes(1), true);
+    bank.cluster.pass(ofMinutes(1));
+
+    assertThat(pausedAsRestored()).containsExactly("w");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"once", "keyed"})
+  void aDeedThatWasRecordedButHadNotLeftIsWithheld(String how) {
+    bank.respond(UNSENT);
+    bank.start("w", "pay", "o1", how);
+    bank.cluster.pass(ofSeconds(3));
+    restoreAfter(ofMinutes(1));
+    assertThat(pausedAsRestored()).containsExactly("w");
+    assertThat(bank.cluster.arrivals).isEmpty();
+
+    bank.resume("w");
+    assertThat(bank.cluster.result("w")).isEqualTo("paid");
+    assertThat(bank.cluster.arrivals).hasSize(1);
+  }
+
+  @Test
+  void aDeedThatHadLeftIsLostOrRepeatedUnderItsKey() {
+    bank.cluster.latencyMillis = 600_000;
+    bank.start("keyed", "pay", "o1", "keyed");
+    bank.cluster.pass(ofSeconds(1));
+    bank.start("once", "pay", "o2", "once");
+    bank.cluster.pass(ofSeconds(1));
+    var key = bank.keys().getFirst();
+    bank = bank.restoredAfter(ofMinutes(1), false);
+
+    assertThat(bank.cluster.result("once")).isEqualTo("LOST 0 maybe");
+    assertThat(bank.cluster.result("keyed")).isEqualTo("paid");
+    assertThat(bank.keys()).containsExactly(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyAgesWhileItIsOnlyInABackup(boolean lastState) {
+    bank.cluster.latencyMillis = 600_000;
+    bank.start("w", "pay", "o1", "keyed");
+    bank.cluster.pass(ofSeconds(1));
+    bank = bank.restoredAfter(ofDays(2), lastState);
+    bank.cluster.pass(ofSeconds(15));
+
+    assertThat(bank.cluster.status("w").getPaused().getReason()).isEqualTo("key-expired");
+    assertThat(bank.cluster.arrivals).isEmpty();
+  }
+
+  @Test
+  void anAfterCommitCallKeepsItsKeyAndGoesOn() {
+    bank.respond(LOST, UNSENT);
+    bank.start("sent", "payAfterCommit", "o1", "keyed");
+    bank.cluster.pass(ofSeconds(1));
+    bank.start("unsent", "payAfterCommit", "o2", "keyed");
+    bank.cluster.pass(ofSeconds(1));
+    var keys = bank.keys().stream().distinct().toList();
+    restoreAfter(ofMinutes(1));
+
+    assertThat(bank.keys()).hasSize(2).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(bank.cluster.undelivered()).isEmpty();
+  }
+
+  @Test
+  void theChildOfARestoredWorkflowPausesToo() {
+    bank.start("w", "delegate", "o1", "once");
+    restoreAfter(ofMinutes(1));
+    var child = bank.cluster.result("w");
+    bank.cluster.pass(ofSeconds(5));
+
+    assertThat(pausedAsRestored()).containsExactly(child);
+    assertThat(bank.cluster.arrivals).isEmpty();
+  }
+
+  @Test
+  void soDoesTheRunOfEachTupleThatAConsumerHadYetToTakeAndOfNoLaterOne() {
+    bank.cluster.latencyMillis = 600_000;
+    bank.define("c", "{'kind': 'consumer', 'type': 'payLater', 'channel': 'jobs', 'limit': 2}");
+    bank.put("backlog", "jobs", "{'id': 'o1', 'how': 'once'}", 5);
+    bank.cluster.pass(ofSeconds(2));
+    restoreAfter(ofMinutes(1));
+    bank.cluster.pass(ofMinutes(5));
+    assertThat(pausedAsRestored()).hasSize(5);
+    assertThat(bank.cluster.arrivals).as("the questions").hasSize(5);
+
+    bank.put("later", "jobs", "{'id': 'o2', 'how': 'once'}", 1);
+    bank.cluster.pass(ofMinutes(1));
+    assertThat(bank.cluster.arrivals).hasSize(5 + 3);
+    assertThat(pausedAsRestored()).hasSize(5);
+  }
+
+  @Test
+  void soDoesTheRunOfEachTimeThatAScheduleHasMissedAndOfNoLaterOne() {
+    bank.define(
+        "s",
+        "{'kind': 'schedule', 'type': 'pay', 'cron': '* * * * *', 'overlap': 'allow',"
+            + " 'missed': 'all', 'input': {'id': 'o1', 'how': 'once'}}");
+    restoreAfter(ofMinutes(3).plusSeconds(10));
+    assertThat(pausedAsRestored()).hasSize(3);
+    assertThat(bank.cluster.arrivals).isEmpty();
+
+    bank.cluster.pass(ofMinutes(1));
+    assertThat(bank.cluster.arrivals).hasSize(1);
+  }
+
+  private void restoreAfter(Duration time) {
+    bank = bank.restoredAfter(time, false);
+    bank.cluster.pass(ofSeconds(15));
+  }
+
+  private List<String> pausedAsRestored() {
+    var all = Browse.newBuilder().setLimit(100).build();
+    Page page = bank.cluster.done(then -> bank.cluster.lane().inspector().list(all, then));
+    return page.workflows().stream()
+        .filter(status -> status.getPaused().getReason().equals("restored"))
+        .map(Status::getWorkflow)
+        .toList();
+  }
+}
