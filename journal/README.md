@@ -99,6 +99,7 @@ that was busy with other work; the pages say which.
 | --- | --- |
 | [Looking inside](looking-inside.md) | The console, and replay |
 | [Pausing and migrating](migration.md) | Giving a fix to a workflow that waits, without repeating a call; malformed tuples; lists |
+| [Conflicts before production](conflicts-before-production.md) | The test kit changes each match; a consumer sets paused runs aside; a failed branch is shown |
 | [Values and JSON](values-and-json.md) | Decimals, sets, encodings with versions, and fields that an old program does not know |
 | [Locking the doors](locking-the-doors.md) | TLS, tokens and fuzzing |
 | [Tracing and audit](tracing-and-audit.md) | Span ids without storing them; the audit log; reloading certificates |

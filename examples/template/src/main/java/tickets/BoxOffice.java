@@ -23,14 +23,17 @@ public final class BoxOffice {
 
   @Workflow
   public static Ticket book(Flow flow, Wish wish) {
-    var seat = flow.fork(branch -> branch.take(SEATS.at(wish.show())));
-    var payment = flow.fork(branch -> branch.take(PAYMENTS.at(wish.guest()), Duration.ofDays(1)));
-
-    var paid = payment.join(); // Up to a day, on no thread and on no machine in particular.
-    if (paid.isEmpty()) {
+    // A take reserves nothing. If another guest commits first, this runs again from here.
+    var seat = flow.tryTake(SEATS.at(wish.show()));
+    if (seat.isEmpty()) {
+      throw flow.abort("sold-out");
+    }
+    // Waits up to a day, on no thread and on no machine in particular.
+    var payment = flow.take(PAYMENTS.at(wish.guest()), Duration.ofDays(1));
+    if (payment.isEmpty()) {
       throw flow.abort("unpaid");
     }
-    var ticket = new Ticket(wish.guest(), seat.join(), paid.get());
+    var ticket = new Ticket(wish.guest(), seat.get(), payment.get());
     flow.put(TICKETS.at(wish.show()), ticket);
     return ticket; // Commits: the seat, the payment and the ticket, all at once.
   }

@@ -13,7 +13,10 @@ import tickets.BoxOffice.Ticket;
 import tickets.BoxOffice.Wish;
 
 class BoxOfficeTest {
-  private final TestCluster cluster = TestCluster.resumingAtEveryWait(BoxOffice.class);
+  // Both modes find what would otherwise show only in production: state that cannot be saved at a
+  // wait, and an outside call that would no longer fit once a rival has changed a tuple.
+  private final TestCluster cluster =
+      TestCluster.resumingAtEveryWait(BoxOffice.class).changingEachMatch();
 
   @Test
   void aGuestWhoPaysGetsTheSeat() {
@@ -25,6 +28,19 @@ class BoxOfficeTest {
 
     assertEquals(new Seat(1, 7), booking.result(Ticket.class).seat());
     assertEquals(0, cluster.count(SEATS.at("tosca")));
+  }
+
+  @Test
+  void theLastSeatGoesToWhoeverPaysFirstAndTheOtherKeepsTheMoney() {
+    cluster.put(SEATS.at("tosca"), new Seat(1, 7));
+    var ann = cluster.start("book", new Wish("tosca", "ann"));
+    var bob = cluster.start("book", new Wish("tosca", "bob"));
+    cluster.put(PAYMENTS.at("bob"), new Payment("p1"));
+    bob.committed();
+    cluster.put(PAYMENTS.at("ann"), new Payment("p2"));
+
+    assertEquals("sold-out", ann.abortReason());
+    assertEquals(1, cluster.count(PAYMENTS.at("ann")));
   }
 
   @Test

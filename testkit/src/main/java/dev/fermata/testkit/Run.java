@@ -27,8 +27,11 @@ public final class Run {
   private final String id;
   private final SoloCluster cluster;
   private final SkippedTime time;
+  private final Runnable conflictCheck;
+  private boolean isChecked;
 
-  Run(String id, SoloCluster cluster, SkippedTime time) {
+  Run(String id, SoloCluster cluster, SkippedTime time, Runnable conflictCheck) {
+    this.conflictCheck = conflictCheck;
     this.id = id;
     this.cluster = cluster;
     this.time = time;
@@ -95,6 +98,10 @@ public final class Run {
       var paused = status.getPaused();
       throw new AssertionError(
           id + " is paused: " + paused.getReason() + ". " + paused.getDetail());
+    }
+    if (!isChecked) {
+      conflictCheck.run();
+      isChecked = true;
     }
     return status.getEnding();
   }

@@ -27,10 +27,9 @@ final class SkippedTime {
 
   SkippedTime(SoloCluster cluster) {
     this.scheduler = cluster.scheduler();
-    cluster.onProposal(this::noteTimers);
   }
 
-  private void noteTimers(Object proposed) {
+  void noteTimers(Object proposed) {
     if (proposed instanceof Command command) {
       for (var intent : command.getHome().getAppend().getProgress().getIntentsList()) {
         if (intent.getTimeoutMillis() > 0) {

@@ -1,5 +1,7 @@
 package dev.fermata.testkit;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
@@ -7,6 +9,8 @@ import dev.fermata.api.Copies;
 import dev.fermata.api.Operation;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Status;
@@ -19,9 +23,12 @@ import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of one node, with a program deployed. Make a new one for each test; there is nothing to
@@ -48,11 +55,18 @@ public final class TestCluster {
   private final Services services = new Services();
   private final SoloCluster cluster = new SoloCluster(SEED, SHARDS, _ -> services);
   private final SkippedTime time = new SkippedTime(cluster);
+  private final Proposals proposals = new Proposals();
+
+  /** The programs by their JARs, as a real cluster would run them. */
+  private final Map<ByteString, Program> programs = new HashMap<>();
+
+  private @Nullable ConflictCheck conflictCheck;
   private int deployedServices = -1;
   private int ids;
 
   private TestCluster(List<Class<?>> classes, Function<Program, Program> mode) {
     this.mode = mode;
+    cluster.onProposal(this::note);
     jar = load(classes);
   }
 
@@ -64,6 +78,7 @@ public final class TestCluster {
         throw new AssertionError(
             "The program is refused.\n" + String.join("\n", program.objections()));
       }
+      programs.put(jar, program);
       cluster.node().programs().keep(mode.apply(program));
       return jar;
     } catch (Program.Refused refused) {
@@ -82,6 +97,23 @@ public final class TestCluster {
    */
   public static TestCluster resumingAtEveryWait(Class<?>... workflows) {
     return new TestCluster(List.of(workflows), Program::resumingAtEveryWait);
+  }
+
+  /**
+   * Also fails the test if contention could pause a workflow as {@code conflict}. When the test
+   * asks how a workflow has ended, a copy of it is rewound for each of its matches, as if a rival
+   * had just taken, replaced or added a tuple there. The test's stubs and tuples see nothing of
+   * that.
+   *
+   * @param exceptOn channels that no rival changes, such as those of replies to one workflow
+   */
+  public TestCluster changingEachMatch(Channels<?>... exceptOn) {
+    if (ids > 0 || deployedServices >= 0) {
+      throw new IllegalStateException("Call changingEachMatch before the first put or start.");
+    }
+    var names = Stream.of(exceptOn).map(Channels::name).collect(toSet());
+    conflictCheck = new ConflictCheck(proposals, names);
+    return this;
   }
 
   /** Deploys another version. Running workflows stay on theirs until they {@link Run#migrate}. */
@@ -114,7 +146,7 @@ public final class TestCluster {
 
   /** A workflow by its id, such as one that another has started. */
   public Run find(String id) {
-    return new Run(id, cluster, time);
+    return new Run(id, cluster, time, () -> checkConflicts(id));
   }
 
   /** Commits one tuple, as another client might. */
@@ -199,6 +231,22 @@ public final class TestCluster {
     var id = verb + "-" + ++ids;
     cluster.<Status>done(then -> cluster.lane().clientService().transact(id, body, then));
     find(id).committed();
+  }
+
+  private void note(Object proposed) {
+    time.noteTimers(proposed);
+    if (conflictCheck != null) {
+      proposals.note(proposed);
+    }
+  }
+
+  private void checkConflicts(String id) {
+    if (conflictCheck != null
+        && cluster.<Outcome<Export>>await(then -> cluster.lane().inspector().export(id, then))
+            instanceof Outcome.Done<Export>(var export)
+        && programs.get(export.getJar()) instanceof Program program) {
+      conflictCheck.check(export, program);
+    }
   }
 
   private void deploy() {

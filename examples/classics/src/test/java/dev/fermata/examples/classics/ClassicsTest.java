@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class ClassicsTest {
   private final TestCluster cluster =
-      TestCluster.resumingAtEveryWait(BagOfTasks.class, Philosophers.class, Pipeline.class);
+      TestCluster.resumingAtEveryWait(BagOfTasks.class, Philosophers.class, Pipeline.class)
+          .changingEachMatch();
 
   @Test
   void workersShareTheBag() {

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 class RecipesTest {
   private final TestCluster cluster =
-      TestCluster.resumingAtEveryWait(Catalog.class, Signature.class, Export.class, Payment.class);
+      TestCluster.resumingAtEveryWait(Catalog.class, Signature.class, Export.class, Payment.class)
+          .changingEachMatch();
 
   @Test
   void aPaymentIsMadeOnceDespiteTrouble() {

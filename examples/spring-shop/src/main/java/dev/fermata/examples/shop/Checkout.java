@@ -31,7 +31,8 @@ public final class Checkout {
   static final Channels<Unit> STOCK = Channels.named("stock", Unit.class);
   static final Channels<Order> ORDERS = Channels.named("orders", Order.class);
 
-  static final Operation<Cart, Quote> QUOTE = Operation.of("shop", "quote", Quote.class).keyed();
+  static final Operation<Cart, Quote> QUOTE =
+      Operation.of("shop", "quote", Quote.class).keyed().question();
   static final Operation<Quote, Verdict> APPROVE =
       Operation.of("shop", "approve", Verdict.class).keyed();
   static final Operation<Order, Done> INVOICE = Operation.of("shop", "invoice", Done.class);

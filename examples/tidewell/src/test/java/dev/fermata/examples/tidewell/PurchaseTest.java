@@ -49,7 +49,9 @@ class PurchaseTest {
 
   PurchaseTest(boolean resuming) {
     cluster =
-        resuming ? TestCluster.resumingAtEveryWait(Purchase.class) : TestCluster.of(Purchase.class);
+        resuming
+            ? TestCluster.resumingAtEveryWait(Purchase.class)
+            : TestCluster.of(Purchase.class).changingEachMatch();
     suppliers = cluster.stub(Partners.QUOTE, Enquiry.class);
     bureau = cluster.stub(Partners.CHECK_CREDIT, Summary.class).answer(_ -> new Rating("c", true));
     approver = cluster.stub(Partners.APPROVE, Summary.class);

@@ -17,8 +17,9 @@ public final class Survey {
 
   public static final Channels<Gauge> GAUGES = Channels.named("gauges", Gauge.class);
 
+  /** A question, since it holds a sum of readings, and a rewind may report another. */
   public static final Operation<Report, Noted> REPORT =
-      Operation.<Report, Noted>of("auditor", "report", Noted.class).keyed();
+      Operation.of("auditor", "report", Noted.class).keyed().question();
 
   private Survey() {}
 

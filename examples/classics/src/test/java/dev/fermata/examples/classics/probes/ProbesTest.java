@@ -32,7 +32,10 @@ class ProbesTest {
   private final Stub<Gate.Knock, Gate.Pass> gate;
 
   ProbesTest(boolean resuming) {
-    cluster = resuming ? TestCluster.resumingAtEveryWait(PROGRAM) : TestCluster.of(PROGRAM);
+    cluster =
+        resuming
+            ? TestCluster.resumingAtEveryWait(PROGRAM)
+            : TestCluster.of(PROGRAM).changingEachMatch();
     gate = cluster.stub(Gate.APPROVE, Gate.Knock.class);
   }
 
