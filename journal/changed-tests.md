@@ -291,3 +291,32 @@ Two tests of `TriggersTest` expire tuples by the numbers 0, 1 and 2, which [now 
 | `KnownLateRequestsTest` | `LateModeChangeTest`, with no mark | The same requests and assertions. |
 | `OpenApiIT`, `RepairIT`, `late_admin_requests.py`, the audit's client and the chaos fault `drain` changed things twice without a stamp | Each takes a stamp first, as the manual says | The same requests, faults and checks. The node used to take that stamp for them. The tries that are left in a frozen node still have none, and the script has two more of them. |
 | `DrainCommandTest` | The same | Its mock gives out stamps, as every node does. |
+
+## Tests of rewinds, under the rule of deeds
+
+The old tests demanded the guesses that the rule replaces. Their programs stay. Quotes, checks, approvals and the gates at which a test holds a workflow
+are now questions; payments and verdicts stay deeds. Each new expectation was worked out from the rule before its code existed: 499 of 502 cases then passed
+at their first run, and the other three were slips in the tests. "Conflict" below always means: paused as `conflict`, the status names the owed deed, and no second deed has left.
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `RewindsTest`: `oneMoreFork…`, `itemsThatMoveInAList…`, `aBranchThatIsGiven…`, `anotherWay…`, `itemsOfOtherShapes…`, `branchesThatWereCutOff…` | The same with payments that hold no time, and `aPaymentThatHoldsATimeFromAfterTheMatchIsAConflict` with the old payments | Both demand the old number of payments. An item that was paid and is gone is now a conflict, which a plain resume does not end and a waiver does. |
+| `branchesThatAskTheSameStayApart…`, `aNewBranchLeavesAnAnswer…` | The first with the new item last; `ifTheyMoveAndSoSwapTheirAnswersThatIsAConflict` | Nothing says whose an equal question is. No third payment may leave. |
+| `aNewWaitTakesItsWholeTime`, `theSameSleepIsNotSleptTwice` | `aWaitAfterAChangedMatchTakesItsWholeTime` | The same hour, now for all five. The old ones demanded the second seat's payment; it now leaves only after a waiver. |
+| `aCancelledKeyedCallIsSentAgain…` | The same for questions and for an untold deed; `aCancelledDeedWhoseServiceKnowsIsLost` | A deed gets no second key. |
+| `aTakeThatLostARace…`, `aWinnerThatReadsALot…` | The same winner, or a conflict | The rule leaves the winner open. The bank still hears of exactly one. The loser may be sent again, but only under its key. |
+| `aTimerThatHasWon…`, `aWinnerThatMustFirstMakeANewCall…`, `aRaceIsOpenAgain…` | Conflicts | The bank hears of one winner, also in the last, which used to tell it of two. |
+| `aLoserGoesOnIfItsWinnerFails`, `itemsThatDifferOnlyFarInsideAreToldApart` | Dropped | Nothing holds a loser back or looks into an item any more. |
+| `ChangedOrdersTest`: `itemsThatKeepOnlyTheirIds…`, `anItemInThePlaceOfAnother…`, `aReadingAtAnotherLine…` | Random numbers and children's ids stay; a time or another item is a conflict | One payment in each. The second used to demand two. |
+| `aNewItemTakesItsWholeSleep`, `soDoesOneInTheMiddleOfALoop` | They wait as long or longer, and then conflict. A new case pays an item at the end | No payment is early, or repeated. |
+| `aTimerThatHadWon…`, `aNewBranchGivesNoSecondChance…`, `anApprovalThatCameTooLate…` | Conflicts | The bank has the same single verdict. |
+| `butNotOneThatCameAfterItsEndAndBeforeTheRewind` | It commits or aborts | A run may abort. It now also checks the payments. |
+| `ReplacedItemsTest` | A replaced item sleeps its hour and conflicts. A changed one sleeps again and commits. A lost one conflicts, and so does a race that flips | The same times, and fewer payments. "Does not sleep again" was the cause of early timers. |
+| `ChangedTimeoutsTest` | An open call gets the whole new timeout. One that timed out too soon is sent again if keyed or a question, and is `LOST` if a once deed. A changed verdict is a conflict | Each end is still checked to the minute, and no deed has two keys. |
+| `LatecomersTest`, `RefundsTest` | Conflicts where a late answer now wins | The bank still has only the refund. In `aNewCallGetsItsTime…` either line may be first, since the old one is asked again; "none" still fails. |
+| `ShiftedDrawsTest`, `ReceiptsTest` | Every way of drawing, with an item that moves down and one that moves up, is a conflict. Items that keep their places commit | No invoice is paid twice. Four old cases accepted a second payment if its request had changed. The limits of the search are gone with it. |
+| `GeneratedRewindsTest.noOnceRequestIsRepeated` | The same programs and seeds, once with deeds and once with questions | Deeds: none twice, and a commit exactly if a model says that the last run makes all that left. Questions: no conflict, and none asked twice. |
+| `KnownOrderBugsTest`, `KnownRaceBugsTest`, `KnownRewindBugsTest`, `KnownDrawBugsTest`, `KnownLineBugsTest` (bugs 1, 9, 24, 105, 106, 107) | `OrdersTest`, `RacesTest`, `InvoicesTest`, `CodesTest`, `LinesTest` in `testkit/conflicts`, with no mark | Each keeps its assertion on what was paid or told, and adds the ending. "Not yet told" became "still waits after 58 minutes". Those that expected a second verdict get it after a waiver. `LinesTest` changes only quantities, and has the replaced line as a conflict. |
+| `aWorkflowWithNotesOfFormat7GivesANewItemItsOwnSleep` | Dropped | There are no notes. |
+| Seven scripts on real nodes, for bugs 1, 8, 9, 24 and 25, with one operation for questions and deeds | `BookingsTest` | The same programs. One charge, one verdict, the whole wait, and the loser's key. The close race sweeps 50 ms around the deadline, and demands that both sides win. |
+| The audit's `rough`, `programs` and `turns` | The old programs must conflict where the rule says so. New variants (a clock read first, a race forked first, sorted items) must commit as the old ones did | All old checks on repeats stay. The new rule `rough-conflicts` fails a conflict that is missing, needless or names another deed. A keyed deed that lost a race may no longer get a second key. |

@@ -2,6 +2,8 @@ package dev.fermata.testkit.rewinds;
 
 import static dev.fermata.testkit.rewinds.Orders.HOUR;
 import static dev.fermata.testkit.rewinds.Orders.OPEN;
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
+import static dev.fermata.testkit.rewinds.Outcomes.assertWaits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.Run;
@@ -16,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** After a rewind, an old time, timer or answer goes to what it was for, and to nothing else. */
+/** What a rewind keeps of times, timers, random numbers and answers, and what it begins anew. */
 @ParameterizedClass(name = "with checkpoints: {0}")
 @ValueSource(booleans = {false, true})
 class ChangedOrdersTest {
@@ -36,8 +38,8 @@ class ChangedOrdersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"random", "now", "child"})
-  void itemsThatKeepOnlyTheirIdsKeepTheirReferences(String way) {
+  @ValueSource(strings = {"random", "child"})
+  void itemsThatKeepTheirPlacesKeepTheirRandomNumbers(String way) {
     put("a", "b", "c");
     Runnable change =
         () -> {
@@ -51,19 +53,25 @@ class ChangedOrdersTest {
   }
 
   @Test
-  void anItemInThePlaceOfAnotherGetsItsOwnReference() {
+  void butNotTheirReadingsOfTheClock() {
+    put("a", "b", "c");
+    var run = rewind(cluster.start("paysWithReferences", new Way("now")), () -> revise("b"));
+
+    assertConflict(run, "bank/pay");
+    assertThat(bank.requests()).hasSize(1);
+  }
+
+  @Test
+  void anItemInThePlaceOfOneThatWasPaidIsAConflict() {
     put("a");
     Runnable change =
         () -> {
           take("a");
-          cluster.put(OPEN, new Order("b", "new", "Tuesday", 2));
+          put("b");
         };
-    rewind(cluster.start("paysWithReferences", new Way("random")), change).committed();
 
-    assertThat(bank.requests())
-        .extracting(it -> it.text().split(" ")[1])
-        .hasSize(2)
-        .doesNotHaveDuplicates();
+    assertConflict(rewind(cluster.start("paysWithReferences", new Way("random")), change), "[a ");
+    assertThat(bank.requests()).hasSize(1);
   }
 
   @Test
@@ -85,22 +93,32 @@ class ChangedOrdersTest {
         };
     var run = rewind(cluster.start("sleepsAndPays", new Way(way)), change);
     cluster.skip(HOUR.minus(MINUTE.multipliedBy(5)));
-    assertThat(bank.requests()).containsExactly(new Ask("b"), new Ask("d"));
+    assertWaits(run);
 
-    run.committed();
-    assertThat(bank.requests()).containsExactly(new Ask("b"), new Ask("d"), new Ask("a"));
+    assertConflict(run, "\"b\"");
+    assertThat(bank.requests()).containsExactly(new Ask("b"), new Ask("d"));
   }
 
   @Test
-  void soDoesOneInTheMiddleOfALoop() {
+  void soDoesOneInTheMiddleOfALoopAndSoDoThoseBeforeIt() {
     put("b", "d");
     var run = rewind(cluster.start("sleepsAndPays", new Way("loop")), () -> put("c"));
-    cluster.skip(HOUR.minus(MINUTE.multipliedBy(5)));
-    assertThat(bank.requests()).hasSize(2);
 
-    cluster.skip(MINUTE.multipliedBy(10));
-    assertThat(bank.requests()).hasSize(3);
+    cluster.skip(MINUTE.multipliedBy(115));
+    assertWaits(run);
+    assertConflict(run, "\"d\"");
+    assertThat(bank.requests()).hasSize(2);
+  }
+
+  @Test
+  void oneAtTheEndOfTheLoopIsPaidOnceTheOthersHaveBeenMadeAgain() {
+    put("b", "d");
+    var run = rewind(cluster.start("sleepsAndPays", new Way("loop")), () -> put("e"));
+
+    cluster.skip(MINUTE.multipliedBy(175));
+    assertThat(bank.requests()).hasSize(2);
     run.committed();
+    assertThat(bank.requests()).containsExactly(new Ask("b"), new Ask("d"), new Ask("e"));
   }
 
   @ParameterizedTest
@@ -137,17 +155,19 @@ class ChangedOrdersTest {
   }
 
   @Test
-  void butNotOneThatCameAfterItsEndAndBeforeTheRewind() {
+  void oneThatCameBeforeTheRewindMayAbortItButRepeatsNoPayment() {
     put("a");
     Runnable change =
         () -> {
           take("a");
           cluster.put(Orders.WITHDRAWN, new Ask("withdrawn"));
         };
-    var run = rewind(cluster.start("watches", new Way("")), change);
-    shop.next().answer(new Ask(""));
+    shop.answer(ask -> ask);
+    var ending = rewind(cluster.start("watches", new Way("")), change).ending();
 
-    assertThat(run.result(String.class)).isEqualTo("shipped");
+    assertThat(ending.getReason() + ending.getResult().toStringUtf8())
+        .isIn("withdrawn", "\"shipped\"");
+    assertThat(bank.requests()).containsExactly(new Ask("deposit"), new Ask("fee"));
   }
 
   @Test
@@ -159,7 +179,7 @@ class ChangedOrdersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"call", "take", "timeout"})
-  void aTimerThatHadWonStaysAheadOfWhatCameAfterIt(String way) {
+  void aTimerThatStartsAgainAndLosesToWhatCameAfterItIsAConflict(String way) {
     put("a");
     gate.answer(ask -> ask);
     var run = cluster.start("fallsBack", new Way(way));
@@ -177,7 +197,7 @@ class ChangedOrdersTest {
     cluster.skip(MINUTE);
     cluster.failOver();
 
-    assertThat(run.result(String.class)).isEqualTo("fallback");
+    assertConflict(run, "fallback");
     assertThat(run.status().getRewinds()).isPositive();
     assertThat(bank.requests()).containsExactly(new Ask("fallback"));
   }
@@ -210,7 +230,7 @@ class ChangedOrdersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"cancel", "leave"})
-  void aNewBranchGivesNoSecondChanceToAnOfferThatCameTooLate(String way) {
+  void aNewBranchsDeedBeforeAnOldOneIsAConflict(String way) {
     var run = cluster.start("auditsOnTheSide", new Way(way));
     var late = shop.next();
     cluster.skip(HOUR.plus(MINUTE));
@@ -218,21 +238,21 @@ class ChangedOrdersTest {
       late.answer(late.request());
     }
     shop.answer(ask -> ask);
-    rewind(run, () -> put("a")).committed();
+    assertConflict(rewind(run, () -> put("a")), "fallback");
 
-    assertThat(bank.requests()).containsExactly(new Ask("fallback"), new Ask("audit"));
+    assertThat(bank.requests()).containsExactly(new Ask("fallback"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"first", "in forks"})
-  void anApprovalThatCameTooLateIsStillTooLateAfterANewCheck(String way) {
+  void anApprovalThatCameTooLateShipsNothingThatWasRefunded(String way) {
     cluster.stub(Orders.CHECK, Ask.class).answer(ask -> ask);
     put("a");
     var run = cluster.start("awaitsApproval", new Way(way));
     var late = shop.next();
     cluster.skip(HOUR.plus(MINUTE));
     late.answer(late.request());
-    rewind(run, () -> put("b")).committed();
+    assertConflict(rewind(run, () -> put("b")), "refund");
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }
@@ -254,8 +274,8 @@ class ChangedOrdersTest {
   }
 
   @Test
-  void aReadingAtAnotherLineIsTheOldOneIfThatSavesACallFarAhead() {
-    rewind(cluster.start("paysWithACode", new Way("")), () -> put("a")).committed();
+  void aNewReadingInAPaymentFarAheadIsAConflict() {
+    assertConflict(rewind(cluster.start("paysWithACode", new Way("")), () -> put("a")), "bank/pay");
 
     assertThat(bank.requests()).hasSize(1);
   }

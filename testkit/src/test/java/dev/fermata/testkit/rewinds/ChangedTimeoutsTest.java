@@ -1,5 +1,6 @@
 package dev.fermata.testkit.rewinds;
 
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
 import static dev.fermata.testkit.rewinds.Patience.LIMIT;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +17,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A call whose timeout a rewind has changed gets the new one, and is not repeated for that. */
+/**
+ * A call whose timeout a rewind has changed gets all of the new one. No deed is repeated for that.
+ */
 @ParameterizedClass(name = "with checkpoints and failovers: {0}")
 @ValueSource(booleans = {false, true})
 class ChangedTimeoutsTest {
@@ -38,10 +41,9 @@ class ChangedTimeoutsTest {
     rival = cluster.stub(Patience.OFFER, Ask.class);
   }
 
-  /** A call that had no timeout gets all of its new one from the rewind on. */
   @ParameterizedTest
-  @CsvSource({"20, 60, 60", "60, 20, 20", "0, 20, 30"})
-  void anOpenCallTimesOutWhenTheProgramNowAsks(int before, int after, int endsAt) {
+  @CsvSource({"20, 60, 70", "60, 20, 30", "0, 20, 30"})
+  void anOpenCallGetsTheWholeOfItsNewTimeout(int before, int after, int endsAt) {
     var run = rewoundAfterTenMinutes(before, after);
     skip(endsAt - 11);
     assertThat(run.isRunning()).isTrue();
@@ -62,25 +64,35 @@ class ChangedTimeoutsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"once, 60", "keyed, 60", "once, 0"})
-  void aCallThatTimedOutTooSoonStillGetsItsReply(String way, int after) {
+  @CsvSource({"keyed, 60, 1", "keyed, 0, 1", "once question, 60, 2", "once question, 0, 2"})
+  void aCallThatTimedOutTooSoonIsSentAgainIfThatIsSafe(String way, int after, int keys) {
     var run = start("asks", way, 5);
-    var held = shop.next();
+    var _ = shop.next();
     setLimit(after);
     skip(50);
 
-    assertThat(held.answer(YES)).isTrue();
+    assertThat(shop.next().answer(YES)).isTrue();
     assertThat(run.result(String.class)).isEqualTo("yes");
+    assertThat(shop.keys().stream().distinct()).hasSize(keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 0})
+  void aOnceDeedThatTimedOutTooSoonIsLost(int after) {
+    var run = start("asks", "once", 5);
+    setLimit(after);
+
+    assertThat(run.result(String.class)).isEqualTo("LOST");
     assertThat(shop.requests()).hasSize(1);
   }
 
   @Test
   void withoutAReplyItTimesOutAfterEachLongerTimeout() {
-    var run = start("asks", "once", 5);
+    var run = start("asks", "keyed", 5);
     setLimit(20);
     skip(10);
     setLimit(60);
-    skip(49);
+    skip(74);
     assertThat(run.isRunning()).isTrue();
     skip(2);
 
@@ -113,13 +125,32 @@ class ChangedTimeoutsTest {
     skip(1);
     assertThat(held.answer(YES)).isFalse();
 
+    assertConflict(run, "TIMED_OUT");
+    assertThat(gate.requests()).hasSize(1);
+
+    run.waive();
     assertThat(run.result(String.class)).isEqualTo("LOST");
     assertThat(shop.requests()).hasSize(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 6})
-  void aTimeoutThatHasPassedEitherWayStillWinsItsRace(int after) {
+  @Test
+  void aTimeoutThatIsNowShorterStillWinsItsRace() {
+    var run = offeredAfterTheTimeout(4);
+
+    assertThat(run.result(String.class)).isEqualTo("TIMED_OUT");
+    assertThat(gate.requests()).hasSize(1);
+    assertThat(shop.requests()).hasSize(1);
+  }
+
+  @Test
+  void oneThatIsNowLongerLosesItWhichIsAConflict() {
+    assertConflict(offeredAfterTheTimeout(6), "TIMED_OUT");
+
+    assertThat(gate.requests()).hasSize(1);
+    assertThat(shop.keys().stream().distinct()).hasSize(1);
+  }
+
+  private Run offeredAfterTheTimeout(int after) {
     var run = start("races", "keyed", 5);
     var signature = gate.next();
     skip(10);
@@ -127,11 +158,8 @@ class ChangedTimeoutsTest {
     setLimit(after);
     signature.answer(YES);
     skip(1);
-
-    assertThat(run.result(String.class)).isEqualTo("TIMED_OUT");
     assertThat(run.status().getRewinds()).isPositive();
-    assertThat(gate.requests()).hasSize(1);
-    assertThat(shop.requests()).hasSize(1);
+    return run;
   }
 
   private Run rewoundAfterTenMinutes(int before, int after) {

@@ -37,14 +37,17 @@ final class Generated {
 
   /**
    * @param subject what a single run asks only once, or "common"
-   * @param detail what a rewind must not change
+   * @param detail what a rewind may change
    */
   record Ask(String subject, String detail) {}
 
   static final Channels<Item> ITEMS = Channels.named("items", Item.class);
   static final Operation<Ask, Ask> ASK = Operation.of("oracle", "ask", Ask.class);
   static final Operation<Ask, Ask> RACER = Operation.of("oracle", "race", Ask.class);
-  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
+  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class).question();
+
+  /** All calls of a workflow with this id are questions. */
+  static final String QUESTIONS = "questions";
 
   private Generated() {}
 
@@ -71,9 +74,9 @@ final class Generated {
       case MOVE -> {
         var ask = new Ask(name, "");
         if (items.contains(step.item())) {
-          flow.call(ASK, ask);
+          ask(flow, ASK, ask);
         } else {
-          flow.fork(branch -> branch.call(ASK, ask)).join();
+          flow.fork(branch -> ask(branch, ASK, ask)).join();
         }
       }
       case FORK_EACH ->
@@ -92,13 +95,12 @@ final class Generated {
       }
       case RACE -> race(flow, name);
       case SLEEP -> flow.sleep(Duration.ofSeconds(1 + step.item()));
-      case COMMON_CALL -> flow.call(ASK, new Ask("common", ""));
+      case COMMON_CALL -> ask(flow, ASK, new Ask("common", ""));
       case CALL -> flow.forkEach(List.of(name), Generated::draw).join();
     }
     return true;
   }
 
-  /** Two of its forks are always there. A lone one with another item would count as the same. */
   private static boolean loop(Flow flow, List<Integer> items, String name) {
     var all = new ArrayList<>(items);
     all.addAll(List.of(-1, -2));
@@ -119,8 +121,12 @@ final class Generated {
     return true;
   }
 
+  private static Ask ask(Flow flow, Operation<Ask, Ask> operation, Ask ask) {
+    return flow.call(flow.id().equals(QUESTIONS) ? operation.question() : operation, ask);
+  }
+
   private static boolean draw(Flow flow, String name) {
-    flow.call(ASK, new Ask(name, flow.now() + " " + flow.random(Long.MAX_VALUE)));
+    ask(flow, ASK, new Ask(name, flow.now() + " " + flow.random(Long.MAX_VALUE)));
     return true;
   }
 
@@ -132,10 +138,10 @@ final class Generated {
               if (verdict.endsWith("late")) {
                 branch.sleep(Duration.ofSeconds(2));
               } else {
-                branch.call(RACER, new Ask(name, ""));
+                ask(branch, RACER, new Ask(name, ""));
               }
               return verdict;
             });
-    flow.call(ASK, new Ask(name, racers.first(1).getFirst()));
+    ask(flow, ASK, new Ask(name, racers.first(1).getFirst()));
   }
 }

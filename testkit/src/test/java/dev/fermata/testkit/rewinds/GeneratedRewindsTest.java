@@ -4,8 +4,12 @@ import static dev.fermata.testkit.rewinds.Generated.ASK;
 import static dev.fermata.testkit.rewinds.Generated.GATE;
 import static dev.fermata.testkit.rewinds.Generated.ITEMS;
 import static dev.fermata.testkit.rewinds.Generated.RACER;
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.workflow.binding.Encoder;
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.rewinds.Generated.Ask;
 import dev.fermata.testkit.rewinds.Generated.Item;
@@ -13,18 +17,19 @@ import dev.fermata.testkit.rewinds.Generated.Kind;
 import dev.fermata.testkit.rewinds.Generated.Step;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Rewinds generated programs again and again. No service may see a once request more often than a
- * single run has made it. Run more seeds with {@code -Dseeds=1000}.
- */
+/** Rewinds generated programs again and again. Run more seeds with {@code -Dseeds=1000}. */
 class GeneratedRewindsTest {
   private static final int ITEM_COUNT = 4;
   private static final int RUNS = 4;
@@ -35,45 +40,108 @@ class GeneratedRewindsTest {
     return LongStream.range(0, Long.getLong("seeds", 30));
   }
 
+  /** It commits only if its last run makes every deed that has ever left. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void noOnceRequestIsRepeated(long seed) {
-    var random = new Random(seed * 0x9e3779b97f4a7c15L);
-    var cluster =
-        random.nextBoolean()
-            ? TestCluster.of(Generated.class)
-            : TestCluster.resumingAtEveryWait(Generated.class);
-    var oracle = cluster.stub(ASK, Ask.class).answer(ask -> ask);
-    var racer = cluster.stub(RACER, Ask.class);
-    var gate = cluster.stub(GATE, Ask.class);
-    if (random.nextBoolean()) {
-      racer.answer(ask -> ask);
-    }
-    var root = step(Kind.SEQUENCE, random, 3);
-    var items = new TreeSet<Integer>();
-    var asked = new HashSet<Set<Integer>>();
-    change(cluster, items, asked, random);
-    var run = cluster.start("generated", root);
-    int mostCommonCalls = 0;
+  void allDeedsThatLeaveBelongToOneRun(long seed) {
+    var trial = new Trial(seed);
+    var run = trial.start("deeds");
     for (int runs = 1; runs <= RUNS; runs++) {
+      boolean isAtGate = trial.runsToGate(run, runs);
+      assertThat(trial.subjects().stream().filter(it -> !it.equals("common")))
+          .doesNotHaveDuplicates();
+      assertThat(trial.racer.requests()).doesNotHaveDuplicates();
+      if (!isAtGate) {
+        assertConflict(run, "oracle/");
+        return;
+      }
+      trial.openGate(runs < RUNS);
+    }
+    var expected = new ArrayList<String>();
+    addSubjects(trial.root, trial.items, "", expected);
+    if (trial.subjects().size() == expected.size()) {
+      run.committed();
+      assertThat(trial.subjects()).containsExactlyInAnyOrderElementsOf(expected);
+    } else {
+      assertConflict(run, "oracle/");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void questionsNeverConflictAndAnEqualOneGetsItsAnswer(long seed) {
+    var trial = new Trial(seed);
+    var run = trial.start(Generated.QUESTIONS);
+    long mostCommonCalls = 0;
+    for (int runs = 1; runs <= RUNS; runs++) {
+      assertThat(trial.runsToGate(run, runs)).isTrue();
+      var made = new ArrayList<String>();
+      addSubjects(trial.root, trial.items, "", made);
+      assertThat(trial.subjects()).containsAll(made);
+      mostCommonCalls = Math.max(mostCommonCalls, Collections.frequency(made, "common"));
+      trial.openGate(runs < RUNS);
+    }
+
+    assertThat(run.result(String.class)).isEqualTo(trial.items.toString());
+    assertThat(trial.oracle.requests().stream().filter(it -> !it.subject().equals("common")))
+        .doesNotHaveDuplicates();
+    assertThat(Collections.frequency(trial.subjects(), "common")).isEqualTo(mostCommonCalls);
+  }
+
+  private final class Trial {
+    final Random random;
+    final TestCluster cluster;
+    final Stub<Ask, Ask> oracle;
+    final Stub<Ask, Ask> racer;
+    final Stub<Ask, Ask> gate;
+    final Step root;
+    final Set<Integer> items = new TreeSet<>();
+    final Set<Set<Integer>> seen = new HashSet<>();
+
+    Trial(long seed) {
+      random = new Random(seed * 0x9e3779b97f4a7c15L);
+      cluster =
+          random.nextBoolean()
+              ? TestCluster.of(Generated.class)
+              : TestCluster.resumingAtEveryWait(Generated.class);
+      oracle = cluster.stub(ASK, Ask.class).answer(ask -> ask);
+      racer = cluster.stub(RACER, Ask.class);
+      gate = cluster.stub(GATE, Ask.class);
+      if (random.nextBoolean()) {
+        racer.answer(ask -> ask);
+      }
+      root = step(Kind.SEQUENCE, random, 3);
+      change(cluster, items, seen, random);
+    }
+
+    Run start(String id) {
+      return cluster.start(id, "generated", Encoder.encode(root).toStringUtf8());
+    }
+
+    /** False if the workflow is paused before this many runs have got to the gate. */
+    boolean runsToGate(Run run, int runs) {
       for (int i = random.nextInt(3); i > 0; i--) {
         cluster.skip(Duration.ofMillis(500 + random.nextInt(3_000)));
         cluster.failOver();
       }
+      while (gate.requests().size() < runs && run.isRunning() && !run.status().hasPaused()) {
+        cluster.skip(Duration.ofSeconds(1));
+      }
+      return gate.requests().size() == runs;
+    }
+
+    void openGate(boolean afterAChange) {
       var held = gate.next();
       assertThat(held.request().subject()).isEqualTo(items.toString());
-      mostCommonCalls = Math.max(mostCommonCalls, commonCalls(root, items));
-      if (runs < RUNS) {
-        change(cluster, items, asked, random);
+      if (afterAChange) {
+        change(cluster, items, seen, random);
       }
       held.answer(held.request());
     }
 
-    assertThat(run.result(String.class)).isEqualTo(items.toString());
-    var subjects = oracle.requests().stream().map(Ask::subject).toList();
-    assertThat(subjects.stream().filter(it -> !it.equals("common"))).doesNotHaveDuplicates();
-    assertThat(subjects.stream().filter("common"::equals)).hasSize(mostCommonCalls);
-    assertThat(racer.requests()).doesNotHaveDuplicates();
+    List<String> subjects() {
+      return oracle.requests().stream().map(Ask::subject).toList();
+    }
   }
 
   /** Puts and takes items, until there is a set that the workflow has not seen. */
@@ -99,13 +167,23 @@ class GeneratedRewindsTest {
     return new Step(++ids, kind, random.nextInt(ITEM_COUNT), steps);
   }
 
-  private static int commonCalls(Step step, Set<Integer> items) {
-    int below = step.steps().stream().mapToInt(each -> commonCalls(each, items)).sum();
-    return switch (step.kind()) {
-      case COMMON_CALL -> 1;
-      case IF -> items.contains(step.item()) ? below : 0;
-      case FORK_EACH -> items.size() * below;
-      default -> below;
-    };
+  /** What one run for these items asks the oracle about. */
+  private static void addSubjects(Step step, Set<Integer> items, String within, List<String> all) {
+    var name = within + "/" + step.id();
+    Consumer<String> below = it -> step.steps().forEach(each -> addSubjects(each, items, it, all));
+    switch (step.kind()) {
+      case SEQUENCE, FORKS -> below.accept(name);
+      case IF -> {
+        if (items.contains(step.item())) {
+          below.accept(name);
+        }
+      }
+      case FORK_EACH -> items.forEach(item -> below.accept(name + "#" + item));
+      case FORK_LOOP ->
+          Stream.concat(items.stream(), Stream.of(-1, -2)).forEach(it -> all.add(name + "#" + it));
+      case MOVE, RACE, CALL -> all.add(name);
+      case COMMON_CALL -> all.add("common");
+      case SLEEP -> {}
+    }
   }
 }

@@ -25,8 +25,10 @@ final class Invoices {
 
   static final Channel<Invoice> DUE = Channels.named("invoices", Invoice.class).at("due");
   static final Operation<Payment, Payment> PAY = Operation.of("bank", "pay", Payment.class);
-  static final Operation<Payment, Payment> CHECK = Operation.of("bank", "check", Payment.class);
-  static final Operation<Payment, Payment> SIGN = Operation.of("boss", "sign", Payment.class);
+  static final Operation<Payment, Payment> CHECK =
+      Operation.of("bank", "check", Payment.class).question();
+  static final Operation<Payment, Payment> SIGN =
+      Operation.of("boss", "sign", Payment.class).question();
 
   private Invoices() {}
 

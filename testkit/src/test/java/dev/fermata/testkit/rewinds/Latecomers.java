@@ -14,10 +14,11 @@ final class Latecomers {
 
   static final Channel<Ask> LINE = Channels.named("line", Ask.class).at("");
   static final Channel<Ask> APPROVALS = Channels.named("approvals", Ask.class).at("");
-  static final Operation<Ask, Ask> SLOW = Operation.of("shop", "approve", Ask.class).keyed();
-  static final Operation<Ask, Ask> CHECK = Operation.of("clerk", "check", Ask.class);
+  static final Operation<Ask, Ask> SLOW =
+      Operation.of("shop", "approve", Ask.class).keyed().question();
+  static final Operation<Ask, Ask> CHECK = Operation.of("clerk", "check", Ask.class).question();
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
-  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
+  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class).question();
   static final Duration HOUR = Duration.ofHours(1);
 
   private static final Ask SHIP = new Ask("ship");

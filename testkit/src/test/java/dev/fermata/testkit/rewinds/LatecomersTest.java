@@ -2,6 +2,8 @@ package dev.fermata.testkit.rewinds;
 
 import static dev.fermata.testkit.rewinds.Latecomers.HOUR;
 import static dev.fermata.testkit.rewinds.Latecomers.LINE;
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
+import static dev.fermata.testkit.rewinds.Outcomes.assertWaits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.Run;
@@ -14,7 +16,9 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A call that had outlasted a timer keeps it from starting again only if it could then win. */
+/**
+ * A timer that starts again can lose to an answer that it had beaten. Nobody hears both verdicts.
+ */
 @ParameterizedClass(name = "with checkpoints and failovers: {0}")
 @ValueSource(booleans = {false, true})
 class LatecomersTest {
@@ -41,15 +45,15 @@ class LatecomersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"remindsOnce", "watchesAfterACall"})
-  void aLateApprovalIsStillTooLate(String type) {
-    rewound(type, "", "new").committed();
+  void aLateApprovalShipsNothingThatWasRefunded(String type) {
+    assertConflict(rewound(type, "", "new"), "refund");
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }
 
   @Test
-  void ifItAsksForTheLateAnswerThatIsStillTooLate() {
-    rewound("asksForItsLine", "", "both").committed();
+  void norDoesANewBranchThatAsksForTheLateAnswer() {
+    assertConflict(rewound("asksForItsLine", "", "both"), "refund");
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }
@@ -58,10 +62,10 @@ class LatecomersTest {
   void aSleepAfterANewCallTakesItsWholeTimeBesideASlowCallThatIsNoRival() {
     var run = rewound("chargesLater", "", "new");
     skip(Duration.ofMinutes(55));
-    assertThat(bank.requests()).containsExactly(OLD);
+    assertWaits(run);
 
-    run.committed();
-    assertThat(bank.requests()).containsExactly(OLD, new Ask("new"));
+    assertConflict(run, "old");
+    assertThat(bank.requests()).containsExactly(OLD);
   }
 
   @Test
@@ -72,7 +76,7 @@ class LatecomersTest {
   @ParameterizedTest
   @ValueSource(strings = {"cancels", "closes", "joins", "joins until it is cancelled"})
   void aLateCallIsARivalThoughItsBranchTouchesNoChannel(String way) {
-    rewound("heedsTheApproval", way, "new").committed();
+    assertConflict(rewound("heedsTheApproval", way, "new"), "refund");
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }

@@ -24,9 +24,9 @@ final class Orders {
   static final Channel<Order> OPEN = Channels.named("orders", Order.class).at("");
   static final Channel<Ask> WITHDRAWN = Channels.named("withdrawn", Ask.class).at("");
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
-  static final Operation<Ask, Ask> ASK = Operation.of("shop", "ask", Ask.class).keyed();
-  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
-  static final Operation<Ask, Ask> CHECK = Operation.of("clerk", "check", Ask.class);
+  static final Operation<Ask, Ask> ASK = Operation.of("shop", "ask", Ask.class).keyed().question();
+  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class).question();
+  static final Operation<Ask, Ask> CHECK = Operation.of("clerk", "check", Ask.class).question();
   static final Duration HOUR = Duration.ofHours(1);
 
   private Orders() {}

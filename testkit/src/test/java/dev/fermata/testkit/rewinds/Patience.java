@@ -53,6 +53,9 @@ final class Patience {
 
   private static String ask(Flow flow, Ask way, Limit limit) {
     var operation = way.text().contains("keyed") ? ASK.keyed() : ASK;
+    if (way.text().contains("question")) {
+      operation = operation.question();
+    }
     if (way.text().contains("announced")) {
       operation = operation.onCancel("withdraw");
     }

@@ -18,7 +18,7 @@ final class Receipts {
 
   static final Channel<Due> DUE = Channels.named("due", Due.class).at("");
   static final Operation<Payment, Payment> PAY = Operation.of("bank", "pay", Payment.class);
-  static final Operation<Way, Way> SIGN = Operation.of("boss", "sign", Way.class);
+  static final Operation<Way, Way> SIGN = Operation.of("boss", "sign", Way.class).question();
 
   private Receipts() {}
 

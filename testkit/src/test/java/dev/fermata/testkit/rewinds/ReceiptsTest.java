@@ -1,5 +1,6 @@
 package dev.fermata.testkit.rewinds;
 
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
 import static dev.fermata.testkit.rewinds.Receipts.DUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,47 +28,55 @@ class ReceiptsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"or abort", "or stop"})
-  void aBatchCanLoseItsFirstInvoiceOrBeReversed(String way) {
-    rewound("payInABatch", way, SIX, SIX.subList(1, 6)).committed();
-    rewound("payInABatch", way, SIX, SIX.reversed()).committed();
+  void aBatchThatLosesItsFirstInvoiceOrIsReversedIsAConflict(String way) {
+    assertConflict(rewound("payInABatch", way, SIX, SIX.subList(1, 6)), "bank/pay");
+    assertConflict(rewound("payInABatch", way, SIX, SIX.reversed()), "bank/pay");
   }
 
   /** Each workflow has other luck, though the same in every run of this test. */
   @Test
-  void aLoopThatSkipsInvoicesByChanceCanLoseSome() {
+  void aLoopThatSkipsInvoicesByChanceCommitsOnlyIfItHasLostNoneThatWasPaid() {
     for (int i = 0; i < 100; i++) {
-      rewound("paySome", "", SIX, i % 2 == 0 ? List.of(2, 3, 5, 6) : List.of(5, 6));
+      int earlier = bank.requests().size();
+      var after = i % 2 == 0 ? List.of(2, 3, 5, 6) : List.of(5, 6);
+      var run = rewound("paySome", "", SIX, after);
+      if (run.isRunning()) {
+        assertConflict(run, "bank/pay");
+      } else {
+        run.committed();
+        assertThat(bank.requests().stream().skip(earlier).map(Payment::invoice)).isSubsetOf(after);
+      }
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"one each", "three each", "after a fee"})
-  void codesThatWereDrawnAheadStayWithTheirInvoices(String way) {
-    for (var after : List.of(List.of(1, 2, 4, 6), List.of(1, 3, 2, 4, 5, 6), SIX.reversed())) {
-      rewound("payWithCodesDrawnAhead", way, SIX, after).committed();
+  void codesThatWereDrawnAheadAndGoToOtherInvoicesAreAConflict(String way) {
+    for (var after :
+        List.of(
+            List.of(1, 2, 4, 6),
+            List.of(1, 3, 2, 4, 5, 6),
+            List.of(1, 2, 9, 3, 4, 5, 6),
+            SIX.reversed())) {
+      assertConflict(rewound("payWithCodesDrawnAhead", way, SIX, after), "bank/pay");
     }
   }
 
-  @Test
-  void ifANewInvoiceHasLeftWithOneOfThemItWaitsForAnOperator() {
-    var run = rewound("payWithCodesDrawnAhead", "one each", SIX, List.of(1, 2, 9, 3, 4, 5, 6));
+  @ParameterizedTest
+  @ValueSource(strings = {"payInABatch", "payWithCodesDrawnAhead", "payEach"})
+  void aNewInvoiceAtTheEndIsSimplyPaid(String type) {
+    rewound(type, "", SIX, List.of(1, 2, 3, 4, 5, 6, 7)).committed();
 
-    assertThat(run.paused().getReason()).isEqualTo("possible-repeat");
+    assertThat(bank.requests()).hasSize(7);
   }
 
-  @Test
-  void aLongListCanLoseOverAHundredInARow() {
-    withAGap("plain").committed();
-  }
-
-  @Test
-  void ifThatIsTooMuchForTheSearchItWaitsForAnOperator() {
-    assertThat(withAGap("stamped").paused().getReason()).isEqualTo("possible-repeat");
-  }
-
-  private Run withAGap(String way) {
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "stamped"})
+  void aLongListThatLosesOverAHundredInARowIsAConflict(String way) {
     var all = IntStream.range(0, 240).boxed().toList();
-    return rewound("payEach", way, all, all.stream().filter(it -> it < 120 || it > 237).toList());
+    var rest = all.stream().filter(it -> it < 120 || it > 237).toList();
+
+    assertConflict(rewound("payEach", way, all, rest), "bank/pay");
   }
 
   private Run rewound(String type, String way, List<Integer> before, List<Integer> after) {

@@ -1,6 +1,7 @@
 package dev.fermata.testkit.rewinds;
 
 import static dev.fermata.testkit.rewinds.Orders.HOUR;
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
 import static dev.fermata.testkit.rewinds.Refunds.LINES;
 import static dev.fermata.testkit.rewinds.Refunds.REFUND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +15,9 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Giving a sleep or a call its whole time after a rewind must not change who wins a race. */
+/**
+ * A sleep or a call gets its whole time after a rewind. If that changes a verdict, it is not sent.
+ */
 @ParameterizedClass(name = "with checkpoints: {0}")
 @ValueSource(booleans = {false, true})
 class RefundsTest {
@@ -43,21 +46,23 @@ class RefundsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"racesForATuple", "looksLater"})
-  void aSleepForAReplacedLineStillBeatsALateApproval(String type) {
+  void aSleepForAReplacedLineThatLosesToALateApprovalIsAConflict(String type) {
     var run = approvedAfterFiveHours(type);
     var held = gate.next();
     cluster.take(LINES, OLD, 1);
-    addALineAndFinish(run, () -> held.answer(ORDER));
+    addALineAndWait(run, () -> held.answer(ORDER));
 
+    assertConflict(run, "refund");
     assertThat(bank.requests()).containsExactly(REFUND);
   }
 
   @Test
-  void soDoesASleepAfterALongerTimeoutThatHasPassedToo() {
+  void soIsASleepAfterALongerTimeout() {
     var run = approvedAfterFiveHours("sleepsAfterATimeout");
     var held = gate.next();
-    addALineAndFinish(run, () -> held.answer(ORDER));
+    addALineAndWait(run, () -> held.answer(ORDER));
 
+    assertConflict(run, "refund");
     assertThat(bank.requests()).containsExactly(REFUND);
   }
 
@@ -68,9 +73,9 @@ class RefundsTest {
     cluster.skip(HOUR.multipliedBy(7));
     var held = gate.next();
     clerk.answer(ask -> ask);
-    addALineAndFinish(run, () -> held.answer(ORDER));
+    addALineAndWait(run, () -> held.answer(ORDER));
 
-    assertThat(run.result(String.class)).isEqualTo("new");
+    assertThat(run.result(String.class)).isIn("old", "new");
   }
 
   private Run approvedAfterFiveHours(String type) {
@@ -82,10 +87,10 @@ class RefundsTest {
     return run;
   }
 
-  private void addALineAndFinish(Run run, Runnable openTheGate) {
+  private void addALineAndWait(Run run, Runnable openTheGate) {
     cluster.put(LINES, NEW);
     openTheGate.run();
-    run.committed();
+    cluster.skip(HOUR.multipliedBy(7));
     assertThat(run.status().getRewinds()).isPositive();
   }
 }

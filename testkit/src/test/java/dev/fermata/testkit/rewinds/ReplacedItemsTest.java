@@ -1,6 +1,8 @@
 package dev.fermata.testkit.rewinds;
 
 import static dev.fermata.testkit.rewinds.Orders.OPEN;
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
+import static dev.fermata.testkit.rewinds.Outcomes.assertWaits;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A loop's sleep belongs to its item: a new item takes it anew, and an old one does not. */
+/** A loop whose list has changed takes its sleeps anew, whatever its shape. */
 @ParameterizedClass(name = "with checkpoints: {0}")
 @ValueSource(booleans = {false, true})
 class ReplacedItemsTest {
@@ -40,11 +42,12 @@ class ReplacedItemsTest {
     var run = start("paysEach", way, "a");
     rewind(run, () -> replace(order("a", 1), order("b", 1)));
     cluster.skip(ofMinutes(57));
-    assertThat(bank.requests()).containsExactly(new Ask("a"));
+    assertWaits(run);
 
     cluster.skip(ofMinutes(5));
-    assertThat(bank.requests()).containsExactly(new Ask("a"), new Ask("b"));
-    run.committed();
+    assertThat(run.status().hasPaused()).isTrue();
+    assertConflict(run, "\"a\"");
+    assertThat(bank.requests()).containsExactly(new Ask("a"));
   }
 
   /** The workflow may notice each change only when a sleep ends. */
@@ -62,35 +65,43 @@ class ReplacedItemsTest {
     assertThat(bank.requests()).doesNotContain(new Ask("c"));
 
     run.committed();
-    assertThat(bank.requests()).contains(new Ask("c")).doesNotHaveDuplicates();
+    assertThat(bank.requests()).containsExactly(new Ask("c"));
   }
 
   @ParameterizedTest
   @FieldSource("WAYS")
   @ValueSource(strings = "spawn")
-  void anItemThatHasChangedOrMovedUpDoesNotSleepAgain(String way) {
+  void anItemThatHasChangedSleepsAgainAndIsNotPaidAgain(String way) {
     var run = start("paysEach", way, "a", "b");
-    Runnable change =
-        () -> {
-          cluster.take(OPEN, order("a", 1), 1);
-          replace(order("b", 1), order("b", 2));
-        };
-    rewind(run, change);
+    rewind(run, () -> replace(order("b", 1), order("b", 2)));
 
-    assertThat(run.isRunning()).isFalse();
+    cluster.skip(ofMinutes(57));
+    assertWaits(run);
+    run.committed();
+    assertThat(bank.requests()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @FieldSource("WAYS")
+  @ValueSource(strings = "spawn")
+  void aRunThatReturnsWithoutAnItemThatWasPaidIsAConflict(String way) {
+    var run = start("paysEach", way, "a", "b");
+    rewind(run, () -> cluster.take(OPEN, order("a", 1), 1));
+
+    assertConflict(run, "\"a\"");
     assertThat(bank.requests()).hasSize(2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"within", "after"})
-  void aNewItemChangesTheWinnerOfNoRace(String way) {
+  void aNewItemThatChangesTheWinnerOfARaceIsAConflict(String way) {
     var shop = cluster.stub(Orders.ASK, Ask.class);
     var run = start("races", way, "a");
     var late = shop.next();
     cluster.skip(ofMinutes(70));
     late.answer(new Ask("late"));
     rewind(run, () -> replace(order("a", 1), order("b", 1)));
-    run.committed();
+    assertConflict(run, "fallback");
 
     assertThat(bank.requests()).containsExactly(new Ask("fallback"));
   }

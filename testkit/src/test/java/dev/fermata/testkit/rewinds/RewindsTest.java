@@ -1,5 +1,7 @@
 package dev.fermata.testkit.rewinds;
 
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
+import static dev.fermata.testkit.rewinds.Outcomes.assertWaits;
 import static dev.fermata.testkit.rewinds.Theatre.AGENCY;
 import static dev.fermata.testkit.rewinds.Theatre.FIRST;
 import static dev.fermata.testkit.rewinds.Theatre.GATE;
@@ -22,9 +24,10 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A rewind changes only what depends on the match that turned false. */
+/** After a rewind, a workflow makes all its earlier deeds again, or sends no new one. */
 @ParameterizedClass(name = "with checkpoints: {0}")
 @ValueSource(booleans = {false, true})
 class RewindsTest {
@@ -58,22 +61,62 @@ class RewindsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"forkEach", "loop"})
-  void itemsThatMoveInAListKeepTheirTimeAndChance(String variant) {
+  void itemsThatMoveInAListAreNotPaidAgain(String variant) {
+    list(2, 3, 5, 6);
+    rewound("paysEach", variant, () -> list(1, 4)).committed();
+
+    assertThat(bank.requests())
+        .extracting(Ask::text)
+        .containsExactlyInAnyOrder("1", "2", "3", "4", "5", "6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"forkEach", "loop"})
+  void anItemThatWasPaidAndIsGoneKeepsNewOnesFromBeingPaid(String variant) {
     list(2, 3, 5, 6);
     Runnable change =
         () -> {
           list(1, 4);
           cluster.take(LIST, new Item(5), 1);
         };
-    rewound("paysEach", variant, change).result(String.class);
+    var run = rewound("paysEach", variant, change);
 
-    assertThat(bank.requests())
-        .extracting(ask -> ask.text().split(" ")[0])
-        .containsExactlyInAnyOrder("1", "2", "3", "4", "5", "6");
+    assertConflict(run, "bank/pay {\"text\":\"5\"}");
+    run.resume();
+    assertConflict(run, "bank/pay {\"text\":\"5\"}");
+    assertThat(bank.requests()).hasSize(4);
+
+    run.waive();
+    run.committed();
+    assertThat(bank.requests()).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "quotesThenPays, '', 1",
+    "paysEach, forkEach, 2",
+    "paysEach, loop, 2",
+    "paysOddItems, maps, 2",
+    "capturesTheSeat, '', 5",
+    "drawsMore, '', 1"
+  })
+  void aPaymentThatHoldsATimeFromAfterTheMatchIsAConflict(String type, String way, int payments) {
+    list(2, 3);
+    cluster.put(SEATS, new Item(1));
+    Runnable change =
+        () -> {
+          list(1);
+          swapSeat();
+        };
+    var run =
+        rewound(cluster.start(Theatre.STAMPED, type, "{\"variant\": \"" + way + "\"}"), change);
+
+    assertConflict(run, "bank/pay");
+    assertThat(bank.requests()).hasSize(payments);
   }
 
   @Test
-  void aBranchThatIsGivenWhatHasChangedKeepsItsTimeAndChance() {
+  void aBranchThatIsGivenWhatHasChangedDoesNotPayAgain() {
     cluster.put(SEATS, new Item(1));
     rewound("capturesTheSeat", "", this::swapSeat).result(String.class);
 
@@ -83,10 +126,19 @@ class RewindsTest {
   @Test
   void branchesThatAskTheSameStayApartAndKeepTheirOwnAnswers() {
     list(2, 3);
-    rewound("numbersEach", "", () -> list(1)).result(String.class);
+    rewound("numbersEach", "", () -> list(4)).committed();
 
     assertThat(shop.keys()).hasSize(3).doesNotHaveDuplicates();
-    assertThat(bank.requests()).hasSize(3).last().isEqualTo(new Ask("1#3"));
+    assertThat(bank.requests()).hasSize(3).last().isEqualTo(new Ask("4#3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"numbersEach", "announcesThenNumbers"})
+  void ifTheyMoveAndSoSwapTheirAnswersThatIsAConflict(String type) {
+    list(2, 3);
+
+    assertConflict(rewound(type, "", () -> list(1)), "bank/pay");
+    assertThat(bank.requests()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -99,22 +151,21 @@ class RewindsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"afterANewCall", "forAnotherTuple", "atAnotherLine", "forAnotherItem"})
-  void aNewWaitTakesItsWholeTime(String variant) {
+  @ValueSource(
+      strings = {"afterANewCall", "forAnotherTuple", "atAnotherLine", "forAnotherItem", "same"})
+  void aWaitAfterAChangedMatchTakesItsWholeTime(String variant) {
     cluster.put(SEATS, new Item(1));
-    rewound("waits", variant, this::swapSeat);
+    var run = rewound("waits", variant, this::swapSeat);
 
     cluster.skip(HOUR.minus(MINUTE.multipliedBy(5)));
-    assertThat(bank.requests()).containsExactly(new Ask("seat 1"));
+    assertWaits(run);
     cluster.skip(MINUTE.multipliedBy(10));
-    assertThat(bank.requests()).containsExactly(new Ask("seat 1"), new Ask("seat 2"));
-  }
+    assertThat(run.status().hasPaused()).isTrue();
+    assertConflict(run, "seat 1");
+    assertThat(bank.requests()).containsExactly(new Ask("seat 1"));
 
-  @Test
-  void theSameSleepIsNotSleptTwice() {
-    cluster.put(SEATS, new Item(1));
-    rewound("waits", "same", this::swapSeat);
-
+    run.waive();
+    cluster.skip(MINUTE);
     assertThat(bank.requests()).containsExactly(new Ask("seat 1"), new Ask("seat 2"));
   }
 
@@ -134,31 +185,49 @@ class RewindsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"silent", "announced", "refused"})
-  void aCancelledKeyedCallIsSentAgainUnderItsKeyUnlessItsServiceKnows(String variant) {
+  @CsvSource({"silent, 1", "silent question, 1", "announced question, 2", "refused question, 2"})
+  void aCancelledKeyedCallIsSentAgainUnderItsKeyUnlessItsServiceKnows(String variant, int keys) {
     var agency = cluster.stub(AGENCY, Ask.class);
-    var run = cluster.start("seatOrAgency", new Show(variant));
-    var first = agency.next();
-    cluster.skip(MINUTE);
-    cluster.put(SEATS, new Item(1));
-    var held = gate.next();
-    if (variant.equals("refused")) {
-      assertThat(first.answer(new Ask("too late"))).isFalse();
-    }
-    cluster.take(SEATS, new Item(1), 1);
-    held.answer(new Ask(""));
-    cluster.skip(MINUTE);
+    var run = wantedAgain(variant, agency);
+
     assertThat(agency.requests()).hasSize(2);
     cluster.failOver();
     agency.next().answer(new Ask("found"));
 
     assertThat(run.result(String.class)).isEqualTo("found");
-    assertThat(agency.keys().stream().distinct()).hasSize(variant.equals("silent") ? 1 : 2);
+    assertThat(agency.keys().stream().distinct()).hasSize(keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"announced", "refused"})
+  void aCancelledDeedWhoseServiceKnowsIsLost(String variant) {
+    var agency = cluster.stub(AGENCY, Ask.class);
+    var run = wantedAgain(variant, agency);
+    cluster.put(SEATS, new Item(2));
+
+    assertThat(run.result(String.class)).isEqualTo("seat 2");
+    assertThat(agency.requests()).hasSize(1);
+  }
+
+  /** A seat beats the agency, and is then taken by a rival. */
+  private Run wantedAgain(String variant, Stub<Ask, Ask> agency) {
+    var run = cluster.start("seatOrAgency", new Show(variant));
+    var first = agency.next();
+    cluster.skip(MINUTE);
+    cluster.put(SEATS, new Item(1));
+    var held = gate.next();
+    if (variant.startsWith("refused")) {
+      assertThat(first.answer(new Ask("too late"))).isFalse();
+    }
+    cluster.take(SEATS, new Item(1), 1);
+    held.answer(new Ask(""));
+    cluster.skip(MINUTE);
+    return run;
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"second", "timer"})
-  void aTakeThatLostARaceLosesItAgain(String winner) {
+  void aTakeThatLostARaceIsNeverAnnouncedToo(String winner) {
     cluster.put(SEATS, new Item(1));
     var run = cluster.start("races", new Show(""));
     cluster.skip(MINUTE);
@@ -170,13 +239,13 @@ class RewindsTest {
     swapSeat();
     held.answer(new Ask(""));
 
-    assertThat(run.result(String.class)).isEqualTo(winner);
+    assertWinnerOrConflict(run, winner);
     assertThat(bank.requests()).containsExactly(new Ask(winner));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"call", "take"})
-  void aTimerThatHasWonWinsAgainThoughItStartsAgain(String rival) {
+  void aTimerThatHadWonAndNowLosesIsAConflict(String rival) {
     var agency = cluster.stub(AGENCY, Ask.class);
     cluster.put(SEATS, new Item(1));
     Runnable change =
@@ -186,25 +255,39 @@ class RewindsTest {
           cluster.put(FIRST, new Item(0));
         };
 
-    assertThat(rewound("racesAfterACall", rival, change).result(String.class)).isEqualTo("timer");
-    assertThat(bank.requests()).hasSize(1);
+    assertConflict(rewound("racesAfterACall", rival, change), "timer");
+    assertThat(bank.requests()).containsExactly(new Ask("timer"));
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"sleep", "call", "take", "child", "helper", "against a take", "its parent"})
-  void aWinnerThatMustFirstMakeANewCallWinsAgain(String variant) {
+      strings = {
+        "nothing",
+        "sleep",
+        "call",
+        "take",
+        "child",
+        "helper",
+        "against a take",
+        "its parent"
+      })
+  void soIsAWinnerThatLosesSinceItMustFirstMakeANewCall(String variant) {
     var reminders = cluster.stub(REMIND, Ask.class);
     var run = rewoundRace(variant, reminders);
-    reminders.next().answer(new Ask(""));
+    if (variant.equals("its parent")) {
+      reminders.next().answer(new Ask(""));
+    }
 
-    assertThat(run.result(String.class)).isEqualTo("winner");
+    assertConflict(run, "winner");
     assertThat(bank.requests()).containsExactly(new Ask("winner"));
+
+    run.waive();
+    assertThat(run.result(String.class)).isEqualTo("loser");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"call", "take"})
-  void aWinnerThatReadsALotWinsAgain(String rival) {
+  void aWinnerThatReadsALotStaysTheOnlyOneThatIsAnnounced(String rival) {
     var agency = cluster.stub(AGENCY, Ask.class);
     cluster.put(SEATS, new Item(1));
     Runnable change =
@@ -214,48 +297,14 @@ class RewindsTest {
           cluster.put(FIRST, new Item(0));
         };
 
-    assertThat(rewound("racesAReader", rival, change).result(String.class)).isEqualTo("winner");
-    assertThat(agency.requests()).hasSizeLessThan(2);
-  }
-
-  @Test
-  void aRaceIsOpenAgainIfTheCallThatWonItHasChanged() {
-    var run = rewoundRace("nothing", cluster.stub(REMIND, Ask.class));
-
-    assertThat(run.result(String.class)).isEqualTo("loser");
-  }
-
-  @Test
-  void aLoserGoesOnIfItsWinnerFails() {
-    var reminders = cluster.stub(REMIND, Ask.class);
-    var run = rewoundRace("sleep", reminders);
-    reminders.next().fail(400);
-
-    assertThat(run.result(String.class)).isEqualTo("loser");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"long", "deep", "text", "bits", "entry", "joiner", "exception"})
-  void itemsThatDifferOnlyFarInsideAreToldApart(String variant) {
-    list(2, 3);
-    var run = rewound("sleepsForPaddedItems", variant, () -> list(1));
-    assertThat(bank.requests()).hasSize(2);
-
-    run.result(String.class);
-    assertThat(bank.requests()).hasSize(3);
-  }
-
-  @Test
-  void aNewBranchLeavesAnAnswerToTheBranchThatHadIt() {
-    list(2, 3);
-    rewound("announcesThenNumbers", "", () -> list(1)).result(String.class);
-
-    assertThat(bank.requests()).hasSize(3);
+    assertWinnerOrConflict(rewound("racesAReader", rival, change), "winner");
+    assertThat(bank.requests()).containsExactly(new Ask("winner"));
+    assertThat(agency.keys().stream().distinct()).hasSizeLessThan(2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"maps", "equalHashes", "groups", "uris", "currencies", "optionals"})
-  void itemsOfOtherShapesAreKnownToo(String variant) {
+  void itemsOfAnyShapeAreNotPaidAgain(String variant) {
     list(2, 3);
     rewound("paysOddItems", variant, () -> list(1)).result(String.class);
 
@@ -263,7 +312,7 @@ class RewindsTest {
   }
 
   @Test
-  void branchesThatWereCutOffAreKnownAfterAMigration() {
+  void deedsThatWereCutOffAreKnownAfterAMigration() {
     var agency = cluster.stub(AGENCY, Ask.class);
     list(2, 3);
     var run = cluster.start("asksThenPaysEach", new Show(""));
@@ -282,7 +331,10 @@ class RewindsTest {
 
   /** Changes the space while the workflow waits at its gate, and lets it find that out. */
   private Run rewound(String type, String variant, Runnable change) {
-    var run = cluster.start(type, new Show(variant));
+    return rewound(cluster.start(type, new Show(variant)), change);
+  }
+
+  private Run rewound(Run run, Runnable change) {
     var held = gate.next();
     cluster.skip(MINUTE);
     change.run();
@@ -313,6 +365,16 @@ class RewindsTest {
     cluster.failOver();
     cluster.skip(MINUTE);
     return run;
+  }
+
+  /** The rule does not say who wins a race that is run again, but only that nobody hears of two. */
+  private void assertWinnerOrConflict(Run run, String winner) {
+    cluster.skip(HOUR.multipliedBy(2));
+    if (run.isRunning()) {
+      assertConflict(run, winner);
+    } else {
+      assertThat(run.result(String.class)).isEqualTo(winner);
+    }
   }
 
   private void swapSeat() {

@@ -8,18 +8,12 @@ import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.net.URI;
 import java.time.Duration;
-import java.util.AbstractMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Currency;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.StringJoiner;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Programs whose forks, timers and races depend on what they match. Each ends at a gate. */
 final class Theatre {
@@ -31,24 +25,20 @@ final class Theatre {
 
   record Ask(String text) {}
 
-  @SuppressWarnings("serial")
-  static final class Pair extends AbstractMap.SimpleImmutableEntry<String, Item> {
-    Pair(Item item) {
-      super("item", item);
-    }
-  }
-
   static final Channels<Item> ITEMS = Channels.named("items", Item.class);
   static final Channel<Item> SEATS = ITEMS.at("seats");
   static final Channel<Item> LIST = ITEMS.at("list");
   static final Channel<Item> FIRST = ITEMS.at("first");
   static final Channel<Item> SECOND = ITEMS.at("second");
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
-  static final Operation<Ask, Ask> QUOTE = Operation.of("shop", "quote", Ask.class);
+  static final Operation<Ask, Ask> QUOTE = Operation.of("shop", "quote", Ask.class).question();
   static final Operation<Ask, Ask> AGENCY = Operation.of("agency", "find", Ask.class).keyed();
-  static final Operation<Ask, Ask> REMIND = Operation.of("agency", "remind", Ask.class);
-  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
+  static final Operation<Ask, Ask> REMIND = Operation.of("agency", "remind", Ask.class).question();
+  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class).question();
   static final Duration HOUR = Duration.ofHours(1);
+
+  /** The payments of a workflow with this id hold a random number and the time. */
+  static final String STAMPED = "stamped";
 
   private Theatre() {}
 
@@ -157,7 +147,8 @@ final class Theatre {
 
   @Workflow
   static String seatOrAgency(Flow flow, Show show) {
-    var agency = show.variant().equals("announced") ? AGENCY.onCancel("drop") : AGENCY;
+    var kind = show.variant().endsWith("question") ? AGENCY.question() : AGENCY;
+    var agency = show.variant().startsWith("announced") ? kind.onCancel("drop") : kind;
     var racers =
         flow.forkEach(
             List.of(true, false),
@@ -236,7 +227,7 @@ final class Theatre {
   @Workflow
   static String asksThenPaysEach(Flow flow, Show show) {
     var items = list(flow);
-    flow.call(AGENCY, new Ask("" + items));
+    flow.call(AGENCY.question(), new Ask("" + items));
     flow.forkEach(items, (branch, item) -> pay(branch, "" + item)).join();
     return pass(flow, "");
   }
@@ -336,29 +327,6 @@ final class Theatre {
     return pass(flow, flow.call(PAY, new Ask(winner)).text());
   }
 
-  /** Sleeps and then pays for each item. The items differ only far inside. */
-  @Workflow
-  static String sleepsForPaddedItems(Flow flow, Show show) {
-    var padded = new ArrayList<Object>();
-    for (var item : list(flow)) {
-      padded.add(pad(item, show.variant()));
-    }
-    flow.forkEach(padded, (branch, item) -> pay(branch, rest(branch) + item)).join();
-    return pass(flow, "");
-  }
-
-  private static Object pad(Item item, String how) {
-    return switch (how) {
-      case "long" -> IntStream.range(0, 400).mapToObj(i -> i == 399 ? item.number() : 0).toList();
-      case "deep" -> Stream.<Object>iterate(item, Optional::of).skip(12).findFirst().orElseThrow();
-      case "text" -> "-".repeat(2_000) + List.of("", "AaAa", "AaBB", "BBAa").get(item.number());
-      case "entry" -> new Pair(item);
-      case "joiner" -> new StringJoiner(",").add("" + item);
-      case "exception" -> new Exception("" + item);
-      default -> BitSet.valueOf(new long[] {item.number()});
-    };
-  }
-
   private static void payEach(Flow flow, List<?> items) {
     flow.forkEach(items, (branch, item) -> pay(branch, "" + item)).join();
   }
@@ -380,7 +348,8 @@ final class Theatre {
   }
 
   private static String pay(Flow flow, String what) {
-    return flow.call(PAY, new Ask(what + " " + reference(flow) + " " + flow.now())).text();
+    var stamp = flow.id().equals(STAMPED) ? " " + reference(flow) + " " + flow.now() : "";
+    return flow.call(PAY, new Ask(what + stamp)).text();
   }
 
   private static String pass(Flow flow, String result) {

@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.conflicts;
 
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
@@ -8,7 +8,7 @@ import dev.fermata.api.Workflow;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Loops that pay a list of invoices with random codes, which the search does not find again. */
+/** Loops that pay a list of invoices with random codes. */
 final class Codes {
   record Due(List<Integer> invoices) {}
 
@@ -16,13 +16,13 @@ final class Codes {
 
   static final Channel<Due> DUE = Channels.named("due", Due.class).at("");
   static final Operation<Payment, Payment> PAY = Operation.of("bank", "pay", Payment.class);
-  static final Operation<Due, Due> SIGN = Operation.of("boss", "sign", Due.class);
+  static final Operation<Due, Due> SIGN = Operation.of("boss", "sign", Due.class).question();
 
   private Codes() {}
 
-  /** Uses up the notes before its loop. */
+  /** Draws 62,000 numbers before its loop. */
   @Workflow
-  static void payAfterManyNotes(Flow flow, Due summary) {
+  static void payAfterManyDraws(Flow flow, Due summary) {
     for (int i = 0; i < 310; i++) {
       flow.forkEach(List.of(i), Codes::drawMany).join();
     }

@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.conflicts;
 
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channel;
@@ -8,15 +8,15 @@ import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
-/** Workflows whose timers and races come out wrong if their orders change under them. */
+/** Workflows whose timers and races depend on their orders. */
 final class Orders {
   record Order(String name) {}
 
   static final Channel<Order> OPEN = Channels.named("orders", Order.class).at("open");
   static final Channel<Order> WITHDRAWN = Channels.named("orders", Order.class).at("withdrawn");
-  static final Operation<Order, Order> ASK = Operation.of("shop", "ask", Order.class);
+  static final Operation<Order, Order> ASK = Operation.of("shop", "ask", Order.class).question();
   static final Operation<Order, Order> TELL = Operation.of("buyer", "tell", Order.class);
-  static final Operation<Order, Order> SIGN = Operation.of("boss", "sign", Order.class);
+  static final Operation<Order, Order> SIGN = Operation.of("boss", "sign", Order.class).question();
 
   private Orders() {}
 

@@ -1,34 +1,35 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.conflicts;
 
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
+import static dev.fermata.testkit.rewinds.Outcomes.assertWaits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.TestCluster;
-import dev.fermata.verification.known.Invoices.Invoice;
-import dev.fermata.verification.known.Invoices.Payment;
+import dev.fermata.testkit.conflicts.Invoices.Invoice;
+import dev.fermata.testkit.conflicts.Invoices.Payment;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class KnownRewindBugsTest {
+class InvoicesTest {
   @Test
-  @KnownBug(number = 1, failsWith = "invoices that were paid")
-  void aDrawBeyondTheFirst200InARowStaysWithItsItem() {
+  void aDrawBeyondTheFirst200InARowThatGoesToAnotherInvoiceIsAConflict() {
     var cluster = TestCluster.of(Invoices.class);
     var bank = cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);
     var boss = cluster.stub(Invoices.SIGN, Invoice.class);
     cluster.put(Invoices.DUE, new Invoice(2));
-    cluster.start("payAfterManyDraws", new Invoice(0));
+    var run = cluster.start("payAfterManyDraws", new Invoice(0));
     var signature = boss.next();
     cluster.put(Invoices.DUE, new Invoice(1));
     signature.answer(new Invoice(0));
     cluster.skip(Duration.ofMinutes(1));
 
+    assertConflict(run, "bank/pay");
     assertThat(bank.requests().stream().map(Payment::invoice))
         .as("invoices that were paid")
         .doesNotHaveDuplicates();
   }
 
   @Test
-  @KnownBug(number = 1, failsWith = "it still waits")
   void anAnswerIsNotKeptForABranchThatChecksItsAnswers() {
     var cluster = TestCluster.of(Invoices.class);
     var checks = cluster.stub(Invoices.CHECK, Payment.class);
@@ -46,17 +47,17 @@ class KnownRewindBugsTest {
     cluster.skip(Duration.ofMinutes(1));
 
     assertThat(run.isRunning()).as("it still waits").isFalse();
+    run.committed();
   }
 
   @Test
-  @KnownBug(number = 9, failsWith = "the winners that were announced")
-  void aWinnerWhoseChangedCallOutlastsTheTimerWinsAgain() {
+  void aWinnerWhoseChangedCallOutlastsTheTimerIsAConflict() {
     var cluster = TestCluster.of(Invoices.class);
     var checks = cluster.stub(Invoices.CHECK, Payment.class);
     var bank = cluster.stub(Invoices.PAY, Payment.class);
     var boss = cluster.stub(Invoices.SIGN, Invoice.class).answer(invoice -> invoice);
     cluster.put(Invoices.DUE, new Invoice(2));
-    cluster.start("checkInTime", new Invoice(0));
+    var run = cluster.start("checkInTime", new Invoice(0));
     checks.next().answer(new Payment(0, 0));
     checks.next().answer(new Payment(0, 0));
     var payment = bank.next();
@@ -64,6 +65,7 @@ class KnownRewindBugsTest {
     payment.answer(new Payment(0, 0));
     cluster.skip(Duration.ofMinutes(5));
 
+    assertConflict(run, "boss/sign");
     assertThat(boss.requests()).as("the winners that were announced").hasSize(1);
   }
 
@@ -73,20 +75,20 @@ class KnownRewindBugsTest {
     var bank = cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);
     var boss = cluster.stub(Invoices.SIGN, Invoice.class);
     cluster.put(Invoices.DUE, new Invoice(2));
-    cluster.start("payLater", new Invoice(0));
+    var run = cluster.start("payLater", new Invoice(0));
     var signature = boss.next();
     cluster.put(Invoices.DUE, new Invoice(1));
     cluster.take(Invoices.DUE, new Invoice(2), 1);
     signature.answer(new Invoice(0));
     cluster.skip(Duration.ofMinutes(55));
-    assertThat(bank.requests()).as("the payments within the hour").hasSize(1);
+    assertWaits(run);
 
     cluster.skip(Duration.ofMinutes(10));
-    assertThat(bank.requests()).hasSize(2);
+    assertConflict(run, "bank/pay");
+    assertThat(bank.requests()).hasSize(1);
   }
 
   @Test
-  @KnownBug(number = 24, failsWith = "the changed check came in time")
   void aChangedCallGetsTheTimeThatAnExpiredTimerAllowed() {
     var cluster = TestCluster.of(Invoices.class);
     var checks = cluster.stub(Invoices.CHECK, Payment.class);

@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.conflicts;
 
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
@@ -16,8 +16,8 @@ final class Lines {
   record Ask(String text, long number) {}
 
   static final Channel<Cart> CART = Channels.named("cart", Cart.class).at("");
-  static final Operation<Ask, Ask> QUOTE = Operation.of("shop", "quote", Ask.class);
-  static final Operation<Ask, Ask> SIGN = Operation.of("boss", "sign", Ask.class);
+  static final Operation<Ask, Ask> QUOTE = Operation.of("shop", "quote", Ask.class).question();
+  static final Operation<Ask, Ask> SIGN = Operation.of("boss", "sign", Ask.class).question();
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
 
   private Lines() {}

@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.conflicts;
 
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channel;
@@ -9,17 +9,18 @@ import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.List;
 
-/** Workflows for one line of an order, whose timers and races go wrong if it is replaced. */
+/** Workflows for one line of an order, whose timers and races depend on that line. */
 final class Races {
   record Text(String text) {}
 
   record Item(String shop, String line) {}
 
   static final Channel<Text> LINE = Channels.named("line", Text.class).at("");
-  static final Operation<Text, Text> SLOW = Operation.of("shop", "ask", Text.class).keyed();
-  static final Operation<Text, Text> CHECK = Operation.of("clerk", "check", Text.class);
+  static final Operation<Text, Text> SLOW =
+      Operation.of("shop", "ask", Text.class).keyed().question();
+  static final Operation<Text, Text> CHECK = Operation.of("clerk", "check", Text.class).question();
   static final Operation<Text, Text> TELL = Operation.of("buyer", "tell", Text.class);
-  static final Operation<Text, Text> SIGN = Operation.of("boss", "sign", Text.class);
+  static final Operation<Text, Text> SIGN = Operation.of("boss", "sign", Text.class).question();
   static final Text SHIP = new Text("ship");
   static final Text REFUND = new Text("refund");
 

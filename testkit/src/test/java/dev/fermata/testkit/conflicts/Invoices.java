@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.conflicts;
 
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
@@ -9,9 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
-/** Pays invoices in a way that a rewind still repeats. */
+/** Pays or checks invoices, with draws, timers and races that depend on which are due. */
 final class Invoices {
   record Invoice(int number) {}
 
@@ -19,7 +18,8 @@ final class Invoices {
 
   static final Channel<Invoice> DUE = Channels.named("invoices", Invoice.class).at("due");
   static final Operation<Payment, Payment> PAY = Operation.of("bank", "pay", Payment.class);
-  static final Operation<Payment, Payment> CHECK = Operation.of("bank", "check", Payment.class);
+  static final Operation<Payment, Payment> CHECK =
+      Operation.of("bank", "check", Payment.class).question();
   static final Operation<Invoice, Invoice> SIGN = Operation.of("boss", "sign", Invoice.class);
 
   private Invoices() {}
@@ -105,18 +105,6 @@ final class Invoices {
       flow.sleep(Duration.ofMinutes(1));
     }
     return runner;
-  }
-
-  /** Sleeps for an item that differs from others only at its end. */
-  @Workflow
-  static void waitPadded(Flow flow, Invoice invoice) {
-    var item = IntStream.range(0, 40).mapToObj(i -> i == 39 ? invoice.number() : 0).toList();
-    flow.forkEach(List.of(item), Invoices::rest).join();
-  }
-
-  private static boolean rest(Flow flow, List<Integer> item) {
-    flow.sleep(Duration.ofHours(1));
-    return item.isEmpty();
   }
 
   private static TreeSet<Integer> due(Flow flow) {

@@ -1,24 +1,24 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.conflicts;
 
-import static dev.fermata.verification.known.Races.LINE;
-import static dev.fermata.verification.known.Races.REFUND;
-import static dev.fermata.verification.known.Races.SHIP;
+import static dev.fermata.testkit.conflicts.Races.LINE;
+import static dev.fermata.testkit.conflicts.Races.REFUND;
+import static dev.fermata.testkit.conflicts.Races.SHIP;
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
+import static dev.fermata.testkit.rewinds.Outcomes.assertWaits;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
-import dev.fermata.verification.known.Races.Text;
+import dev.fermata.testkit.conflicts.Races.Text;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** More of the README's known issues about timers and races, beside {@link KnownOrderBugsTest}. */
-class KnownRaceBugsTest {
+/** Timers and races of a workflow whose one line is replaced after the buyer was told a verdict. */
+class RacesTest {
   private static final Text OLD = new Text("old");
-  private static final String WINNERS = "the winners that were announced";
-  private static final String EARLY = "what the buyer has heard a minute after the rewind";
 
   private final TestCluster cluster = TestCluster.of(Races.class);
   private final Stub<Text, Text> shop = cluster.stub(Races.SLOW, Text.class);
@@ -26,42 +26,44 @@ class KnownRaceBugsTest {
   private final Stub<Text, Text> buyer = cluster.stub(Races.TELL, Text.class).answer(it -> it);
 
   @Test
-  @KnownBug(number = 9, failsWith = WINNERS)
-  void aTimerThatHadBeatenAnUncancelledSleepWinsAgainAfterANewCall() {
+  void aSleepFromBeforeTheMatchKeepsItsTimerAndNowWins() {
     var run = start("outwaitASleep", "");
     replaceTheLine(run);
 
-    assertThat(buyer.requests()).as(WINNERS).containsExactly(REFUND);
+    assertOnlyHeard(REFUND, run);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"outwaitTwoCalls", "outrunACall"})
-  @KnownBug(number = 9, failsWith = WINNERS)
-  void aLateAnswerThatNobodyCancelledLosesAgainAfterANewCall(String type) {
+  void aLateAnswerThatNowWinsIsNotAnnouncedToo(String type) {
     var run = start(type, "");
     shop.next().answer(SHIP);
     replaceTheLine(run);
 
-    assertThat(buyer.requests()).as(WINNERS).containsExactly(REFUND);
+    assertOnlyHeard(REFUND, run);
   }
 
   @Test
-  @KnownBug(number = 24, failsWith = "the last verdict")
   void aNewBranchGetsItsTimeThoughTheOneThatItReplacesWasLate() {
     var run = start("askForItsLine", "");
     shop.next().answer(SHIP);
     replaceTheLine(run);
 
-    assertThat(buyer.requests()).as("the last verdict").endsWith(SHIP);
+    assertOnlyHeard(REFUND, run);
+    run.waive();
+    run.committed();
+    assertThat(buyer.requests()).containsExactly(REFUND, SHIP);
   }
 
   @Test
-  @KnownBug(number = 24, failsWith = "the last verdict")
   void aNewBranchGetsItsTimeWhileAnOlderOneWaits() {
     var run = start("askBesideAnAudit", "");
     replaceTheLine(run);
 
-    assertThat(buyer.requests()).as("the last verdict").endsWith(SHIP);
+    assertOnlyHeard(REFUND, run);
+    run.waive();
+    run.committed();
+    assertThat(buyer.requests()).containsExactly(REFUND, SHIP);
   }
 
   @ParameterizedTest
@@ -73,7 +75,6 @@ class KnownRaceBugsTest {
         "is forked by a sibling",
         "has a watcher beside it"
       })
-  @KnownBug(number = 24, failsWith = EARLY)
   void aSleepAfterANewCallTakesItsWholeTimeBesideAnAuditThat(String way) {
     var run = start("tellBesideAnAudit", way);
     if (!way.equals("is still open")) {
@@ -81,27 +82,36 @@ class KnownRaceBugsTest {
     }
     replaceTheLine(run);
 
-    assertThat(buyer.requests()).as(EARLY).containsExactly(OLD);
+    cluster.skip(ofMinutes(57));
+    assertWaits(run);
+    assertOnlyHeard(OLD, run);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"sleepForItemsOfOneShop", "awaitAnObjectionToEach"})
-  @KnownBug(number = 106, failsWith = EARLY)
   void aNewItemWaitsItsWholeHour(String type) {
     var run = start(type, "");
     replaceTheLine(run);
 
-    assertThat(buyer.requests()).as(EARLY).containsExactly(OLD);
+    cluster.skip(ofMinutes(57));
+    assertWaits(run);
+    assertOnlyHeard(OLD, run);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"askAndWithdraw", "askBesideACheck"})
-  @KnownBug(number = 105, failsWith = EARLY)
-  void aCallThatHasTimedOutGetsTheRestOfItsNewDay(String type) {
+  void aQuestionThatHasTimedOutGetsAllOfItsNewDay(String type) {
     var run = start(type, "");
     replaceTheLine(run);
 
-    assertThat(buyer.requests()).as(EARLY).containsExactly(new Text("no answer about old"));
+    cluster.skip(ofMinutes(24 * 60 - 3));
+    assertWaits(run);
+    assertOnlyHeard(new Text("no answer about old"), run);
+  }
+
+  private void assertOnlyHeard(Text verdict, Run run) {
+    assertConflict(run, verdict.text());
+    assertThat(buyer.requests()).containsExactly(verdict);
   }
 
   /** Starts a workflow for the old line, and lets its first hour pass. */

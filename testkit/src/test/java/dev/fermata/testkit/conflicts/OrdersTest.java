@@ -1,19 +1,21 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.conflicts;
 
+import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
+import static dev.fermata.testkit.rewinds.Outcomes.assertWaits;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
-import dev.fermata.verification.known.Orders.Order;
+import dev.fermata.testkit.conflicts.Orders.Order;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The README's known issues about timers and races after a rewind. */
-class KnownOrderBugsTest {
+/** No timer is early after a rewind, and a buyer never hears of two outcomes. */
+class OrdersTest {
   private static final Order SUMMARY = new Order("summary");
 
   private final TestCluster cluster = TestCluster.of(Orders.class);
@@ -34,11 +36,10 @@ class KnownOrderBugsTest {
     assertThat(buyer.requests()).containsExactly(new Order("PT24H"));
     cluster.skip(ofMinutes(10));
 
-    assertThat(run.isRunning()).as("a call with a timeout of a day still waits").isTrue();
+    assertWaits(run);
   }
 
   @Test
-  @KnownBug(number = 105, failsWith = "a call with a timeout of a day")
   void soDoesAOnceCallThatItsServiceHadNotAccepted() {
     shop.refuseConnections(1_000);
     var run = cluster.start("askInTime", SUMMARY);
@@ -50,7 +51,7 @@ class KnownOrderBugsTest {
           cluster.put(Orders.WITHDRAWN, new Order("b"));
         });
 
-    assertThat(run.isRunning()).as("a call with a timeout of a day still waits").isTrue();
+    assertWaits(run);
   }
 
   @Test
@@ -64,14 +65,11 @@ class KnownOrderBugsTest {
           cluster.put(Orders.OPEN, new Order("new"));
         });
 
-    assertThat(buyer.requests())
-        .as("orders whose hour has passed")
-        .containsExactly(new Order("old"));
+    assertSleepsAnHourAndConflicts(run);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"here", "in a fork"})
-  @KnownBug(number = 106, failsWith = "orders whose hour has passed")
   void soDoesOneInALoopThatCounts(String where) {
     cluster.put(Orders.OPEN, new Order("old"));
     var run = cluster.start("sleepByIndex", new Order(where));
@@ -82,27 +80,24 @@ class KnownOrderBugsTest {
           cluster.put(Orders.OPEN, new Order("new"));
         });
 
-    assertThat(buyer.requests())
-        .as("orders whose hour has passed")
-        .containsExactly(new Order("old"));
+    assertSleepsAnHourAndConflicts(run);
   }
 
   @Test
-  @KnownBug(number = 107, failsWith = "the winners that were announced")
-  void aWatcherThatHadLostToItsParentLosesAgain() {
+  void aWatcherThatHadLostToItsParentIsNotAnnouncedToo() {
     var run = cluster.start("shipUnlessWithdrawn", SUMMARY);
     shop.next().answer(SUMMARY);
     rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
     cluster.put(Orders.WITHDRAWN, new Order("withdrawn"));
     cluster.skip(ofMinutes(1));
 
+    assertConflict(run, "shipped");
     assertThat(buyer.requests())
         .as("the winners that were announced")
         .containsExactly(new Order("shipped"));
   }
 
   @Test
-  @KnownBug(number = 24, failsWith = "the first answer")
   void aNewBranchThatSleepsFirstGetsTheTimeThatAnExpiredTimerAllowed() {
     var run = cluster.start("askAfterAPause", SUMMARY);
     rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
@@ -111,8 +106,7 @@ class KnownOrderBugsTest {
   }
 
   @Test
-  @KnownBug(number = 9, failsWith = "the winners that were announced")
-  void aTimerThatHadBeatenAnUncancelledMatchWinsAgainAfterANewCall() {
+  void norIsAMatchThatATimerHadBeaten() {
     shop.answer(order -> order);
     var run = cluster.start("checkThenWatch", SUMMARY);
     rewind(
@@ -122,46 +116,40 @@ class KnownOrderBugsTest {
           cluster.put(Orders.OPEN, new Order("a"));
         });
 
+    assertConflict(run, "shipped");
     assertThat(buyer.requests())
         .as("the winners that were announced")
         .containsExactly(new Order("shipped"));
   }
 
   @Test
-  @KnownBug(number = 106, failsWith = "orders whose hour has passed")
   void aNewItemTakesItsWholeSleepWhileAnotherBranchWaits() {
     cluster.put(Orders.OPEN, new Order("old"));
     var run = cluster.start("sleepMeanwhile", SUMMARY);
     cluster.skip(ofMinutes(70));
     rewind(run, this::replaceTheOrder);
 
-    assertThat(buyer.requests())
-        .as("orders whose hour has passed")
-        .containsExactly(new Order("old"));
+    assertSleepsAnHourAndConflicts(run);
   }
 
   @Test
-  @KnownBug(number = 105, failsWith = "an hour after the timeout")
   void aSleepAfterATimeoutThatWasUndoneTakesItsWholeTime() {
     var run = cluster.start("askAndSleep", new Order("after"));
     rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
     cluster.skip(ofMinutes(120));
 
-    assertThat(run.isRunning()).as("it sleeps an hour after the timeout").isTrue();
+    assertWaits(run);
   }
 
   @Test
-  @KnownBug(number = 105, failsWith = "a call with a timeout of four hours")
   void aCallGetsItsLongerTimeoutBesideASleepThatHasEnded() {
     var run = cluster.start("askAndSleep", new Order("beside"));
     rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
 
-    assertThat(run.isRunning()).as("a call with a timeout of four hours still waits").isTrue();
+    assertWaits(run);
   }
 
-  /** Both items have one copy, which is half of their values. So this counts as a changed call. */
   @Test
-  @KnownBug(number = 24, failsWith = "the first answer")
   void aNewBranchGetsItsTimeThoughTheOneThatItReplacesWasLate() {
     cluster.put(Orders.OPEN, new Order("old"));
     var run = cluster.start("askAboutEach", SUMMARY);
@@ -178,8 +166,13 @@ class KnownOrderBugsTest {
     answerLate();
     rewind(run, () -> cluster.put(Orders.OPEN, new Order("a")));
 
+    assertConflict(run, "notice of 0");
+    assertThat(buyer.requests()).containsExactly(new Order("notice of 0"), new Order("bill 0"));
+
+    run.waive();
+    cluster.skip(ofMinutes(58));
     assertThat(buyer.requests())
-        .as("what the buyer has heard a minute after the new notice")
+        .as("what the buyer has heard within an hour of the new notice")
         .endsWith(new Order("notice of 1"));
   }
 
@@ -189,6 +182,7 @@ class KnownOrderBugsTest {
     var run = cluster.start("tellWithCodes", SUMMARY);
     rewind(run, () -> cluster.take(Orders.OPEN, new Order("a"), 1));
 
+    assertConflict(run, "buyer/tell");
     assertThat(buyer.requests()).as("the calls for three orders").hasSize(3);
   }
 
@@ -198,7 +192,15 @@ class KnownOrderBugsTest {
     var run = cluster.start("tellWithCodesDrawnAhead", SUMMARY);
     rewind(run, () -> cluster.take(Orders.OPEN, new Order("b"), 1));
 
+    assertConflict(run, "buyer/tell");
     assertThat(buyer.requests()).as("the calls for four orders").hasSize(4);
+  }
+
+  private void assertSleepsAnHourAndConflicts(Run run) {
+    cluster.skip(ofMinutes(57));
+    assertWaits(run);
+    assertConflict(run, "old");
+    assertThat(buyer.requests()).containsExactly(new Order("old"));
   }
 
   private void answerLate() {

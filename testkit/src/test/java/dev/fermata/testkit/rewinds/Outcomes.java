@@ -1,0 +1,23 @@
+package dev.fermata.testkit.rewinds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.testkit.Run;
+
+/** What the tests of rewinds expect of a run. */
+public final class Outcomes {
+  private Outcomes() {}
+
+  /** Lets time pass until it is paused, and expects its status to name this deed as owed. */
+  public static void assertConflict(Run run, String owed) {
+    var paused = run.paused();
+    assertThat(paused.getReason()).as(paused.getDetail()).isEqualTo("conflict");
+    assertThat(paused.getDetail()).contains(owed);
+  }
+
+  /** It has neither ended nor been paused so far. */
+  public static void assertWaits(Run run) {
+    assertThat(run.status().getPaused().getDetail()).isEmpty();
+    assertThat(run.isRunning()).as("it still runs").isTrue();
+  }
+}
