@@ -3,137 +3,201 @@ package dev.fermata.http;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
-import static io.netty.handler.codec.http2.Http2Error.STREAM_CLOSED;
 import static io.netty.handler.codec.http2.Http2Exception.connectionError;
 import static io.netty.handler.codec.http2.Http2Exception.streamError;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandler;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2LocalFlowController;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
+import io.netty.handler.codec.http2.Http2ConnectionDecoder;
+import io.netty.handler.codec.http2.Http2ConnectionEncoder;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder.SensitivityDetector;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The client side of an HTTP/2 connection. It never retries a request. Netty reads the frames and
- * encodes the headers. A stream stays in the table until both directions have ended, or it fails.
+ * The client side of an HTTP/2 connection, as a handler for an open channel. Netty keeps the
+ * streams' states and the windows. Neither it nor this class ever queues or repeats a request.
  */
-public final class ClientSession extends Http2FrameAdapter {
+public final class ClientSession extends Http2ConnectionHandler {
   /**
    * The limit on a response's headers. Cookies and security policies often exceed Netty's 8 KiB.
    */
   public static final int MAX_HEADER_BYTES = 64 << 10;
 
-  /**
-   * Bodies are consumed as they arrive and are bounded by their readers, so this never runs out.
-   */
-  private static final int STREAM_WINDOW_BYTES = 1 << 30;
+  /** How much of a body the server may send before {@link #readOn}. */
+  public static final int FIRST_BYTES = 64 << 10;
 
+  /** Bodies are consumed as they arrive and are bounded by their readers, to less than this. */
   private static final int WINDOW_BYTES = 16 << 20;
 
   private static final int REQUESTS_FOR_A_RESET = 8;
 
-  final WriteBuffer writeBuffer;
-  final FrameWriter frames;
-  final FlowController flowController;
+  /** Is told what concerns the whole connection. */
+  public interface Listener {
+    void receivedSettings();
+
+    /** A stream has closed, or the server has said that it takes no more. */
+    void roomChanged();
+  }
+
+  private final ConnectionLoop loop;
+  private final OldestFirst bodies;
+  private final Listener listener;
+  private final Runnable flush = this::flushNow;
+
+  /** The streams that still wait for their responses. */
   private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
-  private final Runnable onSettings;
-  private final int firstBytes;
-  private int takenBytes;
-  private long maxStreams = Long.MAX_VALUE;
-  private int nextId = 1;
-  private boolean receivedGoAway;
+
+  private @Nullable ChannelHandlerContext context;
+  private boolean flushIsDue;
   private boolean ignoresAStream;
+  private int requests;
   private int abandoned;
   private int cutOffAfter;
 
-  /** For a session that takes all bodies as fast as they come. */
-  public ClientSession(
-      WriteBuffer writeBuffer, SensitivityDetector unindexed, Runnable onSettings) {
-    this(writeBuffer, unindexed, STREAM_WINDOW_BYTES, onSettings);
+  private ClientSession(
+      Http2ConnectionDecoder decoder,
+      Http2ConnectionEncoder encoder,
+      Http2Settings settings,
+      Builder builder) {
+    super(decoder, encoder, settings, true);
+    this.loop = builder.loop;
+    this.bodies = builder.bodies;
+    this.listener = builder.listener;
+    decoder.frameListener(new Frames());
+    connection()
+        .addListener(
+            new Http2ConnectionAdapter() {
+              @Override
+              public void onStreamClosed(Http2Stream stream) {
+                breakOff(stream.id(), "the connection was closed");
+                listener.roomChanged();
+              }
+
+              @Override
+              public void onGoAwayReceived(int lastId, long error, ByteBuf debug) {
+                listener.roomChanged();
+              }
+            });
   }
 
   /**
-   * Sends nothing until it is {@linkplain #start started}.
-   *
    * @param unindexed the headers to keep out of HPACK's table: secrets, and values used only once
-   * @param firstBytes how much of a body the server may send before {@link #readOn}
-   * @param onSettings runs whenever the server's settings arrive
    */
-  public ClientSession(
-      WriteBuffer writeBuffer, SensitivityDetector unindexed, int firstBytes, Runnable onSettings) {
-    this.firstBytes = firstBytes;
-    this.writeBuffer = writeBuffer;
-    this.frames = new FrameWriter(writeBuffer, unindexed);
-    this.flowController = new FlowController(writeBuffer, frames, this::sentAll);
-    this.onSettings = onSettings;
+  public static ClientSession of(
+      ConnectionLoop loop, SensitivityDetector unindexed, Listener listener) {
+    return new Builder(loop, listener).build(unindexed);
   }
 
-  /** Sends the connection preface, and returns the handler that reads the server's frames. */
-  public ChannelHandler start() {
-    writeBuffer.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
-    frames.settings(
-        new Http2Settings()
-            .pushEnabled(false)
-            .maxHeaderListSize(MAX_HEADER_BYTES)
-            .initialWindowSize(firstBytes));
-    frames.widenWindow(WINDOW_BYTES - DEFAULT_WINDOW_SIZE);
-    return new FrameReader(this);
+  private static final class Builder
+      extends AbstractHttp2ConnectionHandlerBuilder<ClientSession, Builder> {
+    private final DefaultHttp2Connection state = new DefaultHttp2Connection(false);
+    final OldestFirst bodies =
+        new OldestFirst(() -> state.remote().flowController().initialWindowSize());
+    final ConnectionLoop loop;
+    final Listener listener;
+
+    Builder(ConnectionLoop loop, Listener listener) {
+      this.loop = loop;
+      this.listener = listener;
+    }
+
+    ClientSession build(SensitivityDetector unindexed) {
+      state.remote().flowController(new DefaultHttp2RemoteFlowController(state, bodies));
+      // The connection's window refills by itself, so a stream that waits holds up no other.
+      float ratio = DefaultHttp2LocalFlowController.DEFAULT_WINDOW_UPDATE_RATIO;
+      state.local().flowController(new DefaultHttp2LocalFlowController(state, ratio, true));
+      connection(state);
+      initialSettings(
+          new Http2Settings()
+              .pushEnabled(false)
+              .maxHeaderListSize(MAX_HEADER_BYTES)
+              .initialWindowSize(FIRST_BYTES));
+      headerSensitivityDetector(unindexed);
+      encoderIgnoreMaxHeaderListSize(true);
+      // These guards end the connection, and with it the requests that are being answered.
+      decoderEnforceMaxConsecutiveEmptyDataFrames(0);
+      decoderEnforceMaxRstFramesPerWindow(0, 0);
+      encoderEnforceMaxRstFramesPerWindow(0, 0);
+      gracefulShutdownTimeoutMillis(0);
+      return build();
+    }
+
+    @Override
+    protected ClientSession build(
+        Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
+      return new ClientSession(decoder, encoder, settings, this);
+    }
   }
 
-  /** Whether no stream can be opened any more: after GOAWAY, closing, or running out of ids. */
+  @Override
+  public void handlerAdded(ChannelHandlerContext added) throws Exception {
+    context = added;
+    added.channel().config().setWriteBufferWaterMark(WriteBuffer.FULL);
+    super.handlerAdded(added);
+    decoder()
+        .flowController()
+        .incrementWindowSize(connection().connectionStream(), WINDOW_BYTES - DEFAULT_WINDOW_SIZE);
+    flushSoon();
+  }
+
+  private ChannelHandlerContext context() {
+    return Objects.requireNonNull(context);
+  }
+
+  /** Flushes at the end of the turn, so that all of the turn's requests share one write. */
+  private void flushSoon() {
+    if (!flushIsDue) {
+      flushIsDue = true;
+      loop.last(flush);
+    }
+  }
+
+  private void flushNow() {
+    flushIsDue = false;
+    if (context().channel().isActive()) {
+      flush(context());
+    }
+  }
+
+  /** Whether no stream can be opened any more. */
   public boolean isSpent() {
-    return receivedGoAway || ignoresAStream || nextId < 0 || !writeBuffer.isOpen();
+    return connection().goAwayReceived()
+        || connection().goAwaySent()
+        || ignoresAStream
+        || !context().channel().isActive();
   }
 
   public boolean hasRoom() {
-    return !isSpent() && size() < maxStreams;
+    return !isSpent() && connection().local().canOpenStream();
   }
 
   public int requestCount() {
-    return nextId >>> 1;
+    return requests;
   }
 
   /** How many requests the server accepted before a GOAWAY that refused others; 0 if none did. */
   public int cutOffAfter() {
     return cutOffAfter;
-  }
-
-  /** Must be called a few times a second, or a body may wait for ever for a wider window. */
-  public void sendOverdueSlivers() {
-    flowController.sendOverdueSlivers();
-  }
-
-  /** Sends a ping, which a live server answers even when its responses are slow. */
-  public void ping() {
-    frames.ping();
-  }
-
-  public void send(Stream stream, Http2Headers headers, ByteString body) {
-    stream.id = nextId;
-    streams.put(nextId, stream);
-    nextId += 2;
-    sendRequest(stream, headers, body);
-  }
-
-  /** Lets the server send the rest of a body. It may be called once for a stream. */
-  public void readOn(Stream stream) {
-    widen(stream, STREAM_WINDOW_BYTES - firstBytes);
-  }
-
-  /** Lets the server send so much more of a body. */
-  public void widen(Stream stream, int bytes) {
-    if (bytes > 0 && firstBytes < STREAM_WINDOW_BYTES && isOpen(stream) && !stream.receivedAll) {
-      frames.widenWindow(stream.id, bytes);
-    }
   }
 
   public int size() {
@@ -144,42 +208,53 @@ public final class ClientSession extends Http2FrameAdapter {
     return List.copyOf(streams.values());
   }
 
-  private boolean isOpen(Stream stream) {
-    return streams.containsKey(stream.id);
+  /** Must be called a few times a second, or a body may wait for ever for a wider window. */
+  public void sendOverdueSlivers() {
+    bodies.sendOverdueSlivers(flush);
   }
 
-  /** Sends a request's headers and body. */
-  private void sendRequest(Stream stream, Http2Headers headers, ByteString body) {
-    if (sendHeaders(stream, headers, body.isEmpty())) {
-      if (body.isEmpty()) {
-        sentAll(stream);
-      } else {
-        flowController.send(stream, body);
-      }
+  /** Sends a ping, which a live server answers even when its responses are slow. */
+  public void ping() {
+    var _ = encoder().writePing(context(), false, 0, context().newPromise());
+    flushSoon();
+  }
+
+  /** The session must {@linkplain #hasRoom have room}. */
+  public void send(Stream stream, Http2Headers headers, ByteString body) {
+    var out = context();
+    stream.id = 2 * requests++ + 1;
+    stream.isHead = HttpMethod.HEAD.asciiName().contentEquals(headers.method());
+    streams.put(stream.id, stream);
+    var written =
+        encoder().writeHeaders(out, stream.id, headers, 0, body.isEmpty(), out.newPromise());
+    if (written.cause() != null) {
+      breakOff(stream.id, String.valueOf(written.cause().getMessage()));
+    } else if (!body.isEmpty()) {
+      var bytes = Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer());
+      var _ = encoder().writeData(out, stream.id, bytes, 0, true, out.newPromise());
     }
+    flushSoon();
   }
 
-  private boolean sendHeaders(Stream stream, Http2Headers headers, boolean last) {
+  /** Lets the server send the rest of a body. It may be called once for a stream. */
+  public void readOn(Stream stream) {
+    var open = connection().stream(stream.id);
     try {
-      frames.headers(stream.id, headers, last);
-      return true;
-    } catch (Http2Exception tablesOutOfStep) {
-      writeBuffer.hangUp();
-      return false;
-    }
-  }
-
-  private void sentAll(Stream stream) {
-    stream.sentAll = true;
-    if (stream.receivedAll) {
-      streams.remove(stream.id);
+      if (open != null) {
+        decoder().flowController().incrementWindowSize(open, WINDOW_BYTES);
+        flushSoon();
+      }
+    } catch (Http2Exception fault) {
+      onError(context(), true, fault);
     }
   }
 
   /** Resets a stream, unless it is over. The stream gets no callback. */
-  public void reset(Stream stream, Http2Error why) {
-    if (forget(stream)) {
-      frames.reset(stream.id, why);
+  public void reset(Stream stream) {
+    streams.remove(stream.id);
+    if (connection().stream(stream.id) != null) {
+      var _ = resetStream(context(), stream.id, Http2Error.CANCEL.code(), context().newPromise());
+      flushSoon();
     }
   }
 
@@ -189,213 +264,172 @@ public final class ClientSession extends Http2FrameAdapter {
    * session takes no more requests.
    */
   public void abandon(Stream stream) {
-    if (!stream.unsent.isEmpty() || ++abandoned <= 1 + requestCount() / REQUESTS_FOR_A_RESET) {
-      reset(stream, Http2Error.CANCEL);
-    } else if (forget(stream)) {
-      ignoresAStream = true;
+    if (isSending(stream) || ++abandoned <= 1 + requests / REQUESTS_FOR_A_RESET) {
+      reset(stream);
+    } else {
+      ignoresAStream |= streams.remove(stream.id) != null;
     }
   }
 
-  private void breakOff(Stream stream, String why) {
-    if (forget(stream)) {
+  private boolean isSending(Stream stream) {
+    var open = connection().stream(stream.id);
+    return open != null && open.state().localSideOpen();
+  }
+
+  /** Sends GOAWAY, and closes the connection at once. */
+  public void hangUp() {
+    if (context().channel().isActive()) {
+      long why = Http2Error.NO_ERROR.code();
+      var _ = goAway(context(), 0, why, Unpooled.EMPTY_BUFFER, context().newPromise());
+      context().flush();
+    }
+    var _ = context().close();
+  }
+
+  private void breakOff(int id, String why) {
+    var stream = streams.remove(id);
+    if (stream != null) {
       stream.broke(why);
     }
   }
 
   /** Handles a refusal. If the response has already begun, it counts as a failure instead. */
-  private void decline(Stream stream, String why) {
-    if (stream.begun) {
-      breakOff(stream, why);
-    } else if (forget(stream)) {
+  private void decline(int id, String why) {
+    var stream = streams.remove(id);
+    if (stream != null && stream.begun) {
+      stream.broke(why);
+    } else if (stream != null) {
       stream.declined(why);
     }
   }
 
-  private boolean forget(Stream stream) {
-    boolean wasOpen = streams.remove(stream.id) != null;
-    if (wasOpen) {
-      flowController.drop(stream);
-    }
-    return wasOpen;
-  }
-
-  /** Resets one stream after the server broke the protocol on it. */
-  void refuse(int id, Http2Exception fault) {
-    frames.reset(id, fault.error());
-    var stream = streams.get(id);
-    if (stream != null) {
-      breakOff(stream, String.valueOf(fault.getMessage()));
-    }
-  }
-
-  /** Sends GOAWAY, and closes the connection. */
-  public void goAway(Http2Error why) {
-    frames.goAway(0, why);
-    writeBuffer.hangUp();
-  }
-
-  void breakAll(String why) {
-    streams().forEach(stream -> breakOff(stream, why));
-  }
-
   @Override
-  public void onHeadersRead(
-      ChannelHandlerContext context, int id, Http2Headers headers, int padding, boolean last)
-      throws Http2Exception {
-    var stream = streams.get(id);
-    if (stream == null || (!stream.begun && !last && isInterim(headers))) {
-      return;
-    }
-    if (stream.receivedAll) {
-      throw streamError(id, STREAM_CLOSED, "headers came after the end");
-    }
-    if (!stream.begun) {
-      stream.begun = true;
-      stream.owedBytes = declaredLength(id, headers);
-      if (!stream.begin(headers)) {
-        throw streamError(id, PROTOCOL_ERROR, "the headers were malformed");
-      }
-    } else if (!last) {
-      throw streamError(id, PROTOCOL_ERROR, "headers came in the middle of a body");
-    }
-    if (last) {
-      receivedAll(stream);
+  protected void onStreamError(
+      ChannelHandlerContext in,
+      boolean outbound,
+      Throwable cause,
+      Http2Exception.StreamException fault) {
+    breakOff(fault.streamId(), String.valueOf(fault.getMessage()));
+    // Netty would answer each frame that crosses a reset with another reset.
+    if (connection().stream(fault.streamId()) != null) {
+      super.onStreamError(in, outbound, cause, fault);
     }
   }
 
   @Override
-  public void onHeadersRead(
-      ChannelHandlerContext context,
-      int id,
-      Http2Headers headers,
-      int dependency,
-      short weight,
-      boolean exclusive,
-      int padding,
-      boolean last)
-      throws Http2Exception {
-    onHeadersRead(context, id, headers, padding, last);
-  }
-
-  private static boolean isInterim(Http2Headers headers) {
-    var status = headers.status();
-    return status != null && status.length() == 3 && status.charAt(0) == '1';
-  }
-
-  private static long declaredLength(int id, Http2Headers headers) throws Http2Exception {
-    var text = headers.get(CONTENT_LENGTH);
-    long length = text == null ? -1 : HeaderNumbers.parse(text);
-    if (text != null && length < 0) {
-      throw streamError(id, PROTOCOL_ERROR, "the content-length was no number");
-    }
-    return length;
-  }
-
-  @Override
-  public int onDataRead(
-      ChannelHandlerContext context, int id, ByteBuf data, int padding, boolean last)
-      throws Http2Exception {
-    int length = data.readableBytes();
-    took(length + padding);
-    var stream = streams.get(id);
-    if (stream == null) {
-      return 0;
-    }
-    if (!stream.begun || stream.receivedAll) {
-      throw streamError(id, stream.begun ? STREAM_CLOSED : PROTOCOL_ERROR, "data came out of turn");
-    }
-    if (stream.owedBytes >= 0 && (stream.owedBytes -= length) < 0) {
-      throw streamError(id, PROTOCOL_ERROR, "the body was longer than its content-length");
-    }
-    stream.add(data);
-    if (last) {
-      receivedAll(stream);
+  public void onError(ChannelHandlerContext in, boolean outbound, Throwable cause) {
+    if (outbound || Http2CodecUtil.getEmbeddedHttp2Exception(cause) != null) {
+      super.onError(in, outbound, cause);
     } else {
-      widen(stream, padding); // Otherwise padding could use up the first bytes.
-    }
-    return 0;
-  }
-
-  private void took(int bytes) {
-    takenBytes += bytes;
-    if (takenBytes > WINDOW_BYTES / 2) {
-      frames.widenWindow(takenBytes);
-      takenBytes = 0;
-    }
-  }
-
-  private void receivedAll(Stream stream) throws Http2Exception {
-    if (!isOpen(stream)) {
-      return;
-    }
-    if (stream.owedBytes > 0) {
-      throw streamError(stream.id, PROTOCOL_ERROR, "the body was shorter than its content-length");
-    }
-    stream.receivedAll = true;
-    if (stream.sentAll) {
-      streams.remove(stream.id);
-    }
-    stream.end();
-  }
-
-  @Override
-  public void onRstStreamRead(ChannelHandlerContext context, int id, long error)
-      throws Http2Exception {
-    var stream = streams.get(id);
-    if (stream != null && error == Http2Error.REFUSED_STREAM.code()) {
-      decline(stream, "the stream was refused");
-    } else if (stream != null) {
-      breakOff(stream, "the stream was reset with error " + error);
+      in.fireExceptionCaught(cause); // Not an HTTP/2 error, so it goes on to the next handler.
     }
   }
 
   @Override
-  public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings)
-      throws Http2Exception {
-    frames.settingsAck();
-    if (settings.headerTableSize() != null) {
-      frames.limitHeaderTable(settings.headerTableSize());
-    }
-    if (settings.initialWindowSize() != null) {
-      flowController.setInitialWindow(settings.initialWindowSize(), streams.values());
-    }
-    if (settings.maxConcurrentStreams() != null) {
-      maxStreams = settings.maxConcurrentStreams();
-    }
-    onSettings.run();
+  protected void onConnectionError(
+      ChannelHandlerContext in, boolean outbound, Throwable cause, Http2Exception fault) {
+    streams().forEach(stream -> breakOff(stream.id, String.valueOf(cause.getMessage())));
+    super.onConnectionError(in, outbound, cause, fault);
+    in.flush();
+    var _ = in.close();
   }
 
-  @Override
-  public void onGoAwayRead(ChannelHandlerContext context, int lastId, long error, ByteBuf debug) {
-    receivedGoAway = true;
-    for (var stream : streams()) {
-      if (stream.id > lastId) {
-        cutOffAfter = (lastId + 1) / 2;
-        decline(stream, "the server went away without taking the request");
+  private final class Frames extends Http2FrameAdapter {
+    @Override
+    public void onHeadersRead(
+        ChannelHandlerContext in,
+        int id,
+        Http2Headers headers,
+        int dependency,
+        short weight,
+        boolean exclusive,
+        int padding,
+        boolean last)
+        throws Http2Exception {
+      if (connection().remote().isValidStreamId(id)) {
+        throw connectionError(PROTOCOL_ERROR, "a server may open no stream");
+      }
+      var stream = streams.get(id);
+      if (stream == null) {
+        return;
+      }
+      if (!stream.begun) {
+        var text = headers.status();
+        int status = text == null || text.length() != 3 ? -1 : (int) HeaderNumbers.parse(text);
+        if (status < (last ? 200 : 100)) {
+          throw streamError(id, PROTOCOL_ERROR, "the headers were malformed");
+        }
+        if (status >= 200) {
+          begin(stream, status, headers);
+        }
+      }
+      if (last) {
+        end(stream);
       }
     }
-  }
 
-  @Override
-  public void onWindowUpdateRead(ChannelHandlerContext context, int id, int bytes)
-      throws Http2Exception {
-    var stream = streams.get(id);
-    if (id == 0) {
-      flowController.widen(bytes);
-    } else if (stream != null) {
-      flowController.widen(stream, bytes);
+    /** Netty checks a body against its declared length, but lets an empty one pass. */
+    private void begin(Stream stream, int status, Http2Headers headers) {
+      stream.begun = true;
+      boolean hasNoBody = stream.isHead || status == 204 || status == 304;
+      stream.owesBody = !hasNoBody && headers.getLong(CONTENT_LENGTH, 0) > 0;
+      stream.begin(status, headers);
     }
-  }
 
-  @Override
-  public void onPingRead(ChannelHandlerContext context, long data) {
-    frames.pingAck(data);
-  }
+    /** Only padding is given back to the stream's window, which {@link #readOn} widens. */
+    @Override
+    public int onDataRead(ChannelHandlerContext in, int id, ByteBuf data, int padding, boolean last)
+        throws Http2Exception {
+      var stream = streams.get(id);
+      if (stream != null) {
+        if (!stream.begun) {
+          throw streamError(id, PROTOCOL_ERROR, "data came before the headers");
+        }
+        stream.owesBody &= !data.isReadable();
+        stream.add(data);
+        if (last) {
+          end(stream);
+        }
+      }
+      return padding;
+    }
 
-  @Override
-  public void onPushPromiseRead(
-      ChannelHandlerContext context, int id, int promised, Http2Headers headers, int padding)
-      throws Http2Exception {
-    throw connectionError(PROTOCOL_ERROR, "nothing may be pushed");
+    private void end(Stream stream) throws Http2Exception {
+      if (stream.owesBody) {
+        throw streamError(
+            stream.id, PROTOCOL_ERROR, "the body was shorter than its content-length");
+      }
+      if (streams.remove(stream.id) != null) {
+        stream.end();
+        // The server may have answered without waiting for the whole request.
+        if (isSending(stream)) {
+          reset(stream);
+        }
+      }
+    }
+
+    @Override
+    public void onRstStreamRead(ChannelHandlerContext in, int id, long error) {
+      if (error == Http2Error.REFUSED_STREAM.code()) {
+        decline(id, "the stream was refused");
+      } else {
+        breakOff(id, "the stream was reset with error " + error);
+      }
+    }
+
+    @Override
+    public void onSettingsRead(ChannelHandlerContext in, Http2Settings settings) {
+      listener.receivedSettings();
+    }
+
+    @Override
+    public void onGoAwayRead(ChannelHandlerContext in, int lastId, long error, ByteBuf debug) {
+      for (var stream : streams()) {
+        if (stream.id > lastId) {
+          cutOffAfter = (lastId + 1) / 2;
+          decline(stream.id, "the server went away without taking the request");
+        }
+      }
+    }
   }
 }

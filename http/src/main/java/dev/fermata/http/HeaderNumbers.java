@@ -1,13 +1,13 @@
 package dev.fermata.http;
 
 /** Parses the numbers in headers, which may consist only of digits. */
-public final class HeaderNumbers {
+final class HeaderNumbers {
   private static final int MAX_DIGITS = 18;
 
   private HeaderNumbers() {}
 
   /** Returns the number, or -1 if the text is not one. */
-  public static long parse(CharSequence text) {
+  static long parse(CharSequence text) {
     long number = 0;
     for (int i = 0; i < text.length(); i++) {
       int digit = text.charAt(i) - '0';

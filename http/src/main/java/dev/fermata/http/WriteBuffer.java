@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects a connection's output during a turn, and sends it in one write when the turn ends. */
 public final class WriteBuffer {
   private static final int INITIAL_BYTES = 8 << 10;
-  private static final WriteBufferWaterMark FULL = new WriteBufferWaterMark(512 << 10, 1 << 20);
+  static final WriteBufferWaterMark FULL = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
   /**
    * Closes the connection beyond this. Only bodies wait for room, so other output needs a bound.

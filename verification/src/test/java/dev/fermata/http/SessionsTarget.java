@@ -69,7 +69,7 @@ public final class SessionsTarget implements Target, Request.Handler {
     if (input[0] % 2 == 0) {
       answerOn(channel);
     } else {
-      askOn(channel, new WriteBuffer(channel, ConnectionLoop.on(channel.eventLoop())));
+      askOn(channel);
     }
     int step = 1 + Byte.toUnsignedInt(input[0]);
     for (int at = 1; at < input.length && channel.isOpen(); at += step) {
@@ -95,9 +95,18 @@ public final class SessionsTarget implements Target, Request.Handler {
         .serve(channel, channel.pipeline()::addLast);
   }
 
-  private void askOn(EmbeddedChannel channel, WriteBuffer writeBuffer) {
-    var session = new ClientSession(writeBuffer, (_, _) -> false, () -> {});
-    channel.pipeline().addLast(session.start());
+  private void askOn(EmbeddedChannel channel) {
+    var listener =
+        new ClientSession.Listener() {
+          @Override
+          public void receivedSettings() {}
+
+          @Override
+          public void roomChanged() {}
+        };
+    var session =
+        ClientSession.of(ConnectionLoop.on(channel.eventLoop()), (_, _) -> false, listener);
+    channel.pipeline().addLast(session);
     for (var body : List.of(ByteString.EMPTY, LARGE, LARGE.substring(0, 9))) {
       session.send(new Call(), new DefaultHttp2Headers().method("POST").path("/"), body);
     }
@@ -143,9 +152,7 @@ public final class SessionsTarget implements Target, Request.Handler {
     }
 
     @Override
-    protected boolean begin(Http2Headers headers) {
-      return headers.status() != null;
-    }
+    protected void begin(int status, Http2Headers headers) {}
 
     @Override
     protected void add(ByteBuf chunk) {
@@ -162,7 +169,7 @@ public final class SessionsTarget implements Target, Request.Handler {
 
     @Override
     protected void broke(String why) {
-      unended -= ended ? 0 : 1;
+      unended--;
     }
   }
 }

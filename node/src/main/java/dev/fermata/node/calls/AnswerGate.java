@@ -5,6 +5,7 @@ import static dev.fermata.core.admission.MemoryBudget.Use.UNLOGGED_ANSWERS;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.http.ClientSession;
 import dev.fermata.node.loop.LaneLoop;
 import java.io.IOException;
 import java.util.HashMap;
@@ -35,12 +36,12 @@ final class AnswerGate {
   static final int UNCHARGED_BYTES = 2 << 10;
 
   /** Half of HTTP/2's first window, so that a stream is widened before its sender has to stop. */
-  static final int UNASKED_BYTES = 32 << 10;
+  static final int UNASKED_BYTES = ClientSession.FIRST_BYTES / 2;
 
-  /** Larger answers leave most of the way to the log to these, in case their home is down. */
+  /** Larger answers leave half of the way to the log to these, in case their home is down. */
   static final int SMALL_BYTES = 16 << 10;
 
-  private static final int LARGE_ANSWERS_DIVISOR = 4;
+  private static final int LARGE_ANSWERS_DIVISOR = 2;
 
   /** Other lanes, the homes and the disk give room back without telling. */
   private static final long POLL_MILLIS = 5;

@@ -18,7 +18,7 @@ import java.util.function.IntSupplier;
 final class ConnectionPool implements Connector.Listener, ServiceConnection.Owner {
   private static final int MAX_WAITING = 100_000;
 
-  /** More than this at once would overflow the backlog of a small server. */
+  private static final int FIRST_CONNECTING = 4;
   private static final int MAX_CONNECTING = 32;
 
   private final Target target;
@@ -34,10 +34,14 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private final Set<ServiceConnection> connections = new HashSet<>();
   private final SequencedSet<ServiceConnection> withRoom = new LinkedHashSet<>();
 
-  /** Connections that still wait for the server's HTTP/2 settings. They count as connecting. */
-  private final Set<ServiceConnection> awaitingSettings = new HashSet<>();
+  /**
+   * Connections that have not yet had room for a call, as the server's HTTP/2 settings have not
+   * come or allow none. They count as connecting, and as refused if they close.
+   */
+  private final Set<ServiceConnection> unready = new HashSet<>();
 
   private int dialling;
+  private boolean queueIsFull;
   private boolean dispatchIsDue;
 
   ConnectionPool(
@@ -81,13 +85,24 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
         withRoom.remove(connection);
       }
     }
-    int connecting = dialling + awaitingSettings.size();
-    int wanted = Math.min(backlog(), target.multiplexed() ? 1 : MAX_CONNECTING) - connecting;
+    int connecting = dialling + unready.size();
+    int wanted = Math.min(backlog(), mayConnectAtOnce()) - connecting;
     // A pool takes no more sockets than remain free, so a service that hangs cannot starve others.
     for (; wanted > 0 && sockets() < spareSockets.getAsInt(); wanted--) {
       dialling++;
       connector.dial(target, this);
     }
+  }
+
+  /**
+   * Handshakes that overlap may all find room in a listen queue that has room for one. The others
+   * then look connected, and are forgotten unless they get a place within a minute or two. So a
+   * pool at most doubles, and leaves the places to those that wait for one.
+   */
+  private int mayConnectAtOnce() {
+    return target.multiplexed() || queueIsFull
+        ? 1
+        : Math.clamp(connections.size(), FIRST_CONNECTING, MAX_CONNECTING);
   }
 
   /**
@@ -100,6 +115,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     if (pendingCall.isStale()) {
       pendingCall.failAsStale();
     } else {
+      unready.remove(connection);
       pendingCall.markSent();
       try {
         connection.send(pendingCall);
@@ -126,10 +142,10 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     dialling--;
     var connection =
         multiplexed
-            ? new Http2Connection(channel, loop, this, streamLimit)
+            ? new Http2Connection(loop, this, streamLimit)
             : new Http1Connection(channel, loop, this);
     connections.add(connection);
-    awaitingSettings.add(connection);
+    unready.add(connection);
     channel.pipeline().addLast(connection);
   }
 
@@ -152,8 +168,11 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
 
   @Override
   public void changed(ServiceConnection connection) {
-    awaitingSettings.remove(connection);
     if (connection.hasRoom()) {
+      if (unready.contains(connection)) {
+        // The rest of the current read may take that room away again.
+        loop.soon(() -> unready.removeIf(ServiceConnection::hasRoom));
+      }
       withRoom.addLast(connection);
     } else if (connection.isDone(loop.millis())) {
       hangUp(connection);
@@ -165,7 +184,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   public void closed(ServiceConnection connection, String why) {
     connections.remove(connection);
     withRoom.remove(connection);
-    if (awaitingSettings.remove(connection)) {
+    if (unready.remove(connection)) {
       failOne(why);
     }
     dispatchSoon();
@@ -179,7 +198,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
 
   private void hangUp(ServiceConnection connection) {
     connection.hangUp();
-    closed(connection, "the server sent no HTTP/2 settings");
+    closed(connection, "the server allowed no HTTP/2 request");
   }
 
   /** Fails overdue calls and closes idle connections. Returns true if the pool is now empty. */
@@ -193,6 +212,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
         hangUp(connection);
       }
     }
+    queueIsFull = connections.stream().anyMatch(ServiceConnection::awaitsAcceptance);
     dispatch();
     return sockets() == 0 && backlog() == 0;
   }

@@ -4,10 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.http.ClientSession;
+import dev.fermata.http.WriteBuffer;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -34,6 +37,7 @@ final class Http1Connection extends ServiceConnection {
   private static final Pattern JSON_OR_NONE = Pattern.compile("(?i)([^;]*[/+]json\\s*(;.*)?)?");
 
   private final Channel channel;
+  private final WriteBuffer writeBuffer;
   private @Nullable PendingCall pendingCall;
   private int status;
 
@@ -43,15 +47,19 @@ final class Http1Connection extends ServiceConnection {
   private long idleMillis = -1;
   private boolean spent;
   private final @Nullable SendTimeout sendTimeout;
+  private final @Nullable EarlyClose earlyClose;
 
   /** Whether the server has shown, by a TLS handshake or a response, that it has accepted. */
   private boolean accepted;
 
   Http1Connection(Channel channel, LaneLoop loop, Owner owner) {
-    super(channel, loop, owner);
+    super(loop, owner);
+    this.writeBuffer = new WriteBuffer(channel, loop);
     this.channel = channel;
     this.sendTimeout = channel.pipeline().get(SendTimeout.class);
     this.accepted = channel.pipeline().get(SslHandler.class) != null;
+    this.earlyClose =
+        !accepted && channel instanceof EpollSocketChannel socket ? new EarlyClose(socket) : null;
   }
 
   @Override
@@ -91,12 +99,20 @@ final class Http1Connection extends ServiceConnection {
   }
 
   @Override
+  boolean awaitsAcceptance() {
+    return sendTimeout != null && sendTimeout.awaitsAcceptance();
+  }
+
+  @Override
   void send(PendingCall next) {
     var head = next.requestHeaders.text(next);
     pendingCall = next;
     if (sendTimeout != null) {
       // Any other call is better sent afresh, since it must not arrive after its repeat.
       sendTimeout.awaitAcceptance(!accepted && next.post.once());
+    }
+    if (earlyClose != null) {
+      earlyClose.sendsRequest((long) head.length + next.post.body().size());
     }
     writeBuffer.buffer().writeBytes(head);
     writeBuffer.add(next.post.body());
@@ -189,6 +205,24 @@ final class Http1Connection extends ServiceConnection {
   @Override
   void hangUp() {
     writeBuffer.hangUp();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof ChannelInputShutdownEvent)) {
+      super.userEventTriggered(context, event);
+    } else if (pendingCall == null || earlyClose == null) {
+      breakOff("the connection was closed");
+    } else {
+      var current = pendingCall;
+      earlyClose.judge(
+          neverArrived -> {
+            if (neverArrived) {
+              current.failAsUnsent("the service closed the connection before the request came");
+            }
+            breakOff("the connection was closed");
+          });
+    }
   }
 
   @Override

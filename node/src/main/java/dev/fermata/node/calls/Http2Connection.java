@@ -1,17 +1,14 @@
 package dev.fermata.node.calls;
 
 import dev.fermata.http.ClientSession;
-import dev.fermata.http.HeaderNumbers;
 import dev.fermata.http.Stream;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 
 /** An HTTP/2 connection, which carries many calls at once. */
-final class Http2Connection extends ServiceConnection {
+final class Http2Connection extends ServiceConnection implements ClientSession.Listener {
   private static final int MAX_STREAMS = 10_000;
 
   /** Silence is counted in sweeps, so that a pause of this node is not blamed on the server. */
@@ -19,37 +16,34 @@ final class Http2Connection extends ServiceConnection {
 
   private static final int SWEEPS_UNTIL_SUSPECTED = 6;
 
-  /** Closing loses the at-most-once calls in flight, so a paused server gets a long timeout. */
-  private static final int SWEEPS_UNTIL_CLOSED = 40;
+  private static final int SWEEPS_UNTIL_LEFT = 40;
 
   private final ClientSession session;
   private final StreamLimit streamLimit;
+
+  /** No call is sent before the server's stream limit is known: a call beyond it would be lost. */
+  private boolean hasSettings;
+
   private long answers;
   private int silentSweeps;
   private long requestsAtLastPing;
 
-  /** True if a call timed out with no response to any call meanwhile. The server may be gone. */
+  /** True if a ping went unanswered, or a call timed out with no response to any call meanwhile. */
   private boolean silent;
 
-  Http2Connection(Channel channel, LaneLoop loop, Owner owner, StreamLimit streamLimit) {
-    super(channel, loop, owner);
+  Http2Connection(LaneLoop loop, Owner owner, StreamLimit streamLimit) {
+    super(loop, owner);
     this.streamLimit = streamLimit;
-    // No call is sent before the server's stream limit is known: a call beyond it would be lost.
-    this.session =
-        new ClientSession(
-            writeBuffer,
-            RequestHeaders::isUnindexed,
-            2 * AnswerGate.UNASKED_BYTES,
-            this::heardFromServer);
+    this.session = ClientSession.of(loop, RequestHeaders::isUnindexed, this);
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    context.pipeline().addBefore(context.name(), null, session.start());
+    context.pipeline().addBefore(context.name(), null, session);
   }
 
   /**
-   * Pings a silent server, and closes the connection if it stays silent. After a partition the
+   * Pings a silent server, and leaves the connection if it stays silent. After a partition the
    * server's TCP may back off for a minute while ours gets through. Calls then arrive but no
    * responses return, and only an unanswered ping reveals that.
    *
@@ -62,9 +56,24 @@ final class Http2Connection extends ServiceConnection {
     if (silentSweeps == SWEEPS_UNTIL_PING) {
       requestsAtLastPing = session.requestCount();
       session.ping();
-    } else if (silentSweeps == SWEEPS_UNTIL_CLOSED) {
-      hangUp();
+    } else if (silentSweeps == SWEEPS_UNTIL_LEFT) {
+      leave();
     }
+  }
+
+  /**
+   * Gives up the calls that can be sent again. A once call would only be lost, so it waits on, in
+   * case the server has merely paused.
+   */
+  private void leave() {
+    silent = true;
+    for (var stream : session.streams()) {
+      if (stream instanceof Call call && !call.pendingCall.post.once()) {
+        call.pendingCall.fail("the connection has fallen silent");
+        session.abandon(call);
+      }
+    }
+    changed();
   }
 
   @Override
@@ -86,8 +95,23 @@ final class Http2Connection extends ServiceConnection {
   }
 
   @Override
+  public void receivedSettings() {
+    hasSettings = true;
+    heardFromServer();
+  }
+
+  @Override
+  public void roomChanged() {
+    changed();
+  }
+
+  @Override
   boolean hasRoom() {
-    return !isSpent() && !isSuspected() && session.hasRoom() && session.size() < MAX_STREAMS;
+    return hasSettings
+        && !isSpent()
+        && !isSuspected()
+        && session.hasRoom()
+        && session.size() < MAX_STREAMS;
   }
 
   @Override
@@ -123,37 +147,28 @@ final class Http2Connection extends ServiceConnection {
 
   @Override
   void hangUp() {
-    session.goAway(Http2Error.NO_ERROR);
+    session.hangUp();
   }
 
   private final class Call extends Stream {
     final PendingCall pendingCall;
     final long answersBefore = answers;
-    private int status;
 
     Call(PendingCall pendingCall) {
       this.pendingCall = pendingCall;
     }
 
     @Override
-    protected boolean begin(Http2Headers headers) {
+    protected void begin(int status, Http2Headers headers) {
       answers++;
-      var text = headers.status();
-      status = text == null || text.length() != 3 ? -1 : (int) HeaderNumbers.parse(text);
       pendingCall.begin(status, headers);
-      if (pendingCall.isHead() || status == 304) {
-        expectNoBody();
-      }
-      return status >= 200;
     }
 
     @Override
     protected void add(ByteBuf chunk) {
       if (!pendingCall.take(chunk)) {
-        cancel();
-        return;
-      }
-      if (pendingCall.needsSpace()) {
+        session.reset(this);
+      } else if (pendingCall.needsSpace()) {
         pendingCall.awaitSpace(() -> session.readOn(this));
       }
     }
@@ -161,8 +176,6 @@ final class Http2Connection extends ServiceConnection {
     @Override
     protected void end() {
       pendingCall.answered(_ -> false);
-      // The server may have answered without waiting for the whole request.
-      session.reset(this, Http2Error.CANCEL);
       heardFromServer();
     }
 
@@ -170,7 +183,6 @@ final class Http2Connection extends ServiceConnection {
     protected void broke(String why) {
       streamLimit.learn(session.cutOffAfter());
       pendingCall.fail(why);
-      changed();
     }
 
     @Override
@@ -178,15 +190,9 @@ final class Http2Connection extends ServiceConnection {
       if (pendingCall.mayResendAfterRefusal()) {
         streamLimit.learn(session.cutOffAfter());
         owner.offerAgain(pendingCall);
-        changed();
       } else {
         broke(why);
       }
-    }
-
-    void cancel() {
-      session.reset(this, Http2Error.CANCEL);
-      changed();
     }
   }
 }

@@ -52,6 +52,11 @@ final class SendTimeout extends ChannelOutboundHandlerAdapter {
     awaitsAcceptance = awaits;
   }
 
+  /** Whether a check has found that request unacknowledged. */
+  boolean awaitsAcceptance() {
+    return timeoutMillis == UNACCEPTED_MILLIS;
+  }
+
   @Override
   public void flush(ChannelHandlerContext context) {
     if (!watching) {

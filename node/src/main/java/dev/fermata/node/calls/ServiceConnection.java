@@ -1,8 +1,6 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.http.WriteBuffer;
 import dev.fermata.node.loop.LaneLoop;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
@@ -30,14 +28,12 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
     void offerAgain(PendingCall pendingCall);
   }
 
-  final WriteBuffer writeBuffer;
   final Owner owner;
   private final LaneLoop loop;
   private long idleDeadlineMillis;
   private boolean closeNotified;
 
-  ServiceConnection(Channel channel, LaneLoop loop, Owner owner) {
-    this.writeBuffer = new WriteBuffer(channel, loop);
+  ServiceConnection(LaneLoop loop, Owner owner) {
     this.loop = loop;
     this.owner = owner;
     this.idleDeadlineMillis = loop.millis() + Connector.CONNECT_MILLIS;
@@ -49,6 +45,11 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   abstract boolean isSpent();
 
   abstract boolean isIdle();
+
+  /** Whether a once call has waited for seconds, as it does if a listen queue is full. */
+  boolean awaitsAcceptance() {
+    return false;
+  }
 
   /** Throws an {@link IllegalArgumentException}, and sends nothing, if it cannot be encoded. */
   abstract void send(PendingCall pendingCall);
@@ -82,13 +83,13 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslCloseCompletionEvent close && close.isSuccess()) {
       closeNotified = true;
-      writeBuffer.hangUp();
+      hangUp();
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    writeBuffer.hangUp();
+    hangUp();
     owner.closed(this, String.valueOf(failure.getMessage()));
   }
 

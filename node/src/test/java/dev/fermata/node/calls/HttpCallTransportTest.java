@@ -236,7 +236,7 @@ class HttpCallTransportTest {
   @ValueSource(strings = {"http", "h2c"})
   void smallAnswersPassWhileLargeOnesWait(String scheme) {
     var unlogged = memory.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
-    unlogged.add(memory.share(MemoryBudget.Use.UNLOGGED_ANSWERS) / 2);
+    unlogged.add(memory.share(MemoryBudget.Use.UNLOGGED_ANSWERS) / 4 * 3);
     var large = call("service", url(scheme), "large", 0);
     assertThat(call(scheme, "medium")).isInstanceOf(Responded.class);
 
@@ -329,7 +329,7 @@ class HttpCallTransportTest {
   void aDiskThatFailsBreaksOnlyTheCallsThatNeedIt() {
     var gone = new Spool(folder.resolve("gone"), 1);
     var transport =
-        new HttpCallTransport(loop, ServiceHeaders.NONE, 8, new MemoryBudget(1 << 20), gone);
+        new HttpCallTransport(loop, ServiceHeaders.NONE, 8, new MemoryBudget(4 << 20), gone);
     var results =
         Stream.of("large", "medium")
             .map(it -> send(transport, post(url("h2c"), it, BODY, true)).join())

@@ -19,10 +19,15 @@ import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.resolver.InetNameResolver;
 import io.netty.util.concurrent.Promise;
 import io.vertx.core.Handler;
@@ -49,6 +54,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +74,7 @@ class OddServicesTest {
   private final Threads threads = new Threads(1, failures::add);
   private final LaneLoop loop = threads.loops().getFirst();
   private final HttpCallTransport outside = new HttpCallTransport(loop, ServiceHeaders.NONE, 8);
+  private final List<Channel> accepted = new CopyOnWriteArrayList<>();
   private final Vertx service = Vertx.vertx();
 
   @AfterEach
@@ -632,6 +639,111 @@ class OddServicesTest {
         assertThat(result.join()).isEqualTo(ECHO);
       }
     }
+  }
+
+  @Test
+  void onlySomeStatusesMayDeclareALengthAndHaveNoBody() throws InterruptedException {
+    var url =
+        serveFrames(
+            io.netty.handler.codec.http2.Http2Settings.defaultSettings(),
+            (context, request) -> {
+              var status = request.headers().path().toString().substring(1);
+              var headers = new DefaultHttp2Headers().status(status).setInt("content-length", 9);
+              var _ =
+                  context.writeAndFlush(
+                      new DefaultHttp2HeadersFrame(headers, true).stream(request.stream()));
+            });
+
+    assertThat(call(url, "204", ByteString.EMPTY).join())
+        .isEqualTo(new Responded(204, ByteString.EMPTY));
+    assertThat(call(url, "200", ByteString.EMPTY).join()).isInstanceOf(Broken.class);
+  }
+
+  @Test
+  void aServerThatAllowsNoStreamsGetsNoFloodOfConnections() throws InterruptedException {
+    var none = io.netty.handler.codec.http2.Http2Settings.defaultSettings().maxConcurrentStreams(0);
+    var url = serveFrames(none, (_, _) -> {});
+
+    var result = (Broken) call(url, "any", BODY, 3_000).join();
+
+    assertThat(result.unsent()).isTrue();
+    assertThat(accepted).hasSize(1);
+  }
+
+  @Test
+  void norDoesOneThatGoesAwayAtOnce() {
+    var settingsAndGoAway = "\0\0\0\4\0\0\0\0\0" + "\0\0\10\7\0\0\0\0\0" + "\0".repeat(8);
+
+    var result = call(parrot("h2c", settingsAndGoAway), "any", BODY, 10_000).join();
+
+    assertThat(result).asString().contains("could not connect", "unsent=true");
+  }
+
+  /** It answers no ping meanwhile, as if it were collecting garbage. */
+  @Test
+  void aOnceCallOutlastsAPauseOfItsServerAndAKeyedOneIsGivenUp() throws InterruptedException {
+    var url =
+        serveFrames(
+            io.netty.handler.codec.http2.Http2Settings.defaultSettings(),
+            (context, request) -> {
+              context
+                  .pipeline()
+                  .addFirst(
+                      new SimpleChannelInboundHandler<Object>() {
+                        @Override
+                        protected void channelRead0(ChannelHandlerContext first, Object unread) {}
+                      });
+              var end = new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("204"), true);
+              var _ =
+                  context
+                      .executor()
+                      .schedule(
+                          () -> context.writeAndFlush(end.stream(request.stream())), 14, SECONDS);
+            });
+    var http = HttpOptions.getDefaultInstance();
+    var post = new Post("odd", url, "any", "po-1", "key", "token", "", BODY, 0, http, false, true);
+    var once = new CompletableFuture<Result>();
+    loop.execute(() -> outside.send(post, once::complete));
+
+    assertThat(call(url, "any", BODY).join()).isInstanceOf(Broken.class);
+    assertThat(once.join()).isEqualTo(new Responded(204, ByteString.EMPTY));
+  }
+
+  /** Starts a server that does only what it is told to with each request's headers. */
+  private String serveFrames(
+      io.netty.handler.codec.http2.Http2Settings settings,
+      BiConsumer<ChannelHandlerContext, Http2HeadersFrame> onRequest)
+      throws InterruptedException {
+    var frames =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel socket) {
+            accepted.add(socket);
+            socket
+                .pipeline()
+                .addLast(
+                    Http2FrameCodecBuilder.forServer().initialSettings(settings).build(),
+                    new SimpleChannelInboundHandler<Object>() {
+                      @Override
+                      protected void channelRead0(ChannelHandlerContext context, Object frame) {
+                        if (frame instanceof Http2HeadersFrame request) {
+                          onRequest.accept(context, request);
+                        }
+                      }
+
+                      @Override
+                      public void exceptionCaught(ChannelHandlerContext context, Throwable reset) {}
+                    });
+          }
+        };
+    var server =
+        new ServerBootstrap()
+            .group(loop.thread())
+            .channelFactory(Netty.listeners(loop.thread()))
+            .childHandler(frames)
+            .bind("127.0.0.1", 0)
+            .sync();
+    return "h2c://127.0.0.1:" + ((InetSocketAddress) server.channel().localAddress()).getPort();
   }
 
   @Test

@@ -19,12 +19,15 @@ import dev.fermata.node.loop.Threads;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -35,9 +38,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls over HTTP/1.1 whose packets get no reply for a while. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -122,6 +128,71 @@ class SilentServicesTest {
     }
   }
 
+  /** The service's machine drops the request until the service has hung up. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallThatMeetsAClosedSocketIsUnsent(boolean afterAnother) throws Exception {
+    assumeTrue(Netty.usesEpoll(loop.thread()));
+    assertThat(callWhileTheServiceHangsUp(afterAnother, Channel::close).unsent()).isTrue();
+  }
+
+  @Test
+  void oneThatItCanStillReadIsNot() throws Exception {
+    assumeTrue(Netty.usesEpoll(loop.thread()));
+    assertThat(callWhileTheServiceHangsUp(false, EpollSocketChannel::shutdownOutput).unsent())
+        .isFalse();
+  }
+
+  /** A reset alone could also come from a service that has read the request and died. */
+  @Test
+  void norIsOneThatOnlyMeetsAReset() throws Exception {
+    assumeTrue(Netty.usesEpoll(loop.thread()));
+    Function<EpollSocketChannel, ChannelFuture> reset =
+        socket -> {
+          socket.config().setSoLinger(0);
+          return socket.close();
+        };
+    assertThat(callWhileTheServiceHangsUp(false, reset).unsent()).isFalse();
+  }
+
+  private Broken callWhileTheServiceHangsUp(
+      boolean afterAnother, Function<EpollSocketChannel, ChannelFuture> hangUp) throws Exception {
+    var leastTimeToLive = new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
+    var accepted = new CompletableFuture<EpollSocketChannel>();
+    var listener =
+        new ServerBootstrap()
+            .group(loop.thread())
+            .channel(EpollServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<EpollSocketChannel>() {
+                  @Override
+                  protected void initChannel(EpollSocketChannel socket) {
+                    socket.pipeline().addLast(new Answering());
+                    accepted.complete(socket);
+                  }
+                })
+            .bind("127.0.0.1", 0)
+            .sync()
+            .channel();
+    var target =
+        Target.parse("http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+    var pool = poolOf(target, dial(target));
+    var socket = accepted.join();
+    if (afterAnother) {
+      assertThat(call(pool, target, true).join()).isInstanceOf(Responded.class);
+    }
+    socket.config().setOption(leastTimeToLive, 255);
+    var result = call(pool, target, true);
+    Thread.sleep(100);
+    // All in one task, so that the next copy of the request finds the service gone.
+    loop.execute(
+        () -> {
+          socket.config().setOption(leastTimeToLive, 0);
+          var _ = hangUp.apply(socket);
+        });
+    return (Broken) result.join();
+  }
+
   /** Its queue holds two connections. Each enters it only with its first bytes. */
   private Channel listen() {
     return new ServerBootstrap()
@@ -159,6 +230,17 @@ class SilentServicesTest {
   }
 
   private CompletableFuture<Result> call(Target target, Channel channel, boolean once) {
+    return call(poolOf(target, channel), target, once);
+  }
+
+  /** A pool that has only this connection, and dials no other. */
+  private ConnectionPool poolOf(Target target, Channel channel) {
+    var pool = new ConnectionPool(target, new Connector(loop), loop, () -> -1, new StreamLimit());
+    loop.execute(() -> pool.connected(channel, false));
+    return pool;
+  }
+
+  private CompletableFuture<Result> call(ConnectionPool pool, Target target, boolean once) {
     var http = HttpOptions.getDefaultInstance();
     var post =
         new Post("desk", "", "ask", "w", "k", "t", "", ByteString.EMPTY, 0, http, false, once);
@@ -166,12 +248,7 @@ class SilentServicesTest {
     var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1));
     var result = new CompletableFuture<Result>();
     loop.execute(
-        () -> {
-          var pool =
-              new ConnectionPool(target, new Connector(loop), loop, () -> -1, new StreamLimit());
-          pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete));
-          pool.connected(channel, false);
-        });
+        () -> pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete)));
     return result;
   }
 }
