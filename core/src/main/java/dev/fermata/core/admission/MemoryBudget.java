@@ -1,54 +1,97 @@
 package dev.fermata.core.admission;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Divides a node's heap among the things that grow with its load. All lanes share it. Each {@link
- * Use} has a share of its own, so that none can take the room that another needs to finish.
+ * The one ledger of a node's heap, for all that grows with its load. All lanes share it. Each
+ * {@link Use} has a share of its own, so that none can take the room that another needs to finish.
  *
- * <p>It only counts. A holder that finds its share spent drops what it can rebuild, or leaves work
- * in the store for later.
+ * <p>It only counts. A holder that finds its share spent drops what it can rebuild, leaves work in
+ * the store for later, or refuses a request. Some make exceptions, so that work which is stuck
+ * stops no other, and those end at the use's <i>ceiling</i>. Beyond that a holder takes only the
+ * one item without which it could never go on.
+ *
+ * <p>Invariant: all ceilings together are at most {@link #MAX_PERCENT} of the heap.
  */
 public final class MemoryBudget {
-  /** What memory is held for. The rest of the heap is for requests, logs and garbage. */
+  /** The rest is for what does not grow with the load, and for garbage. */
+  public static final int MAX_PERCENT = 80;
+
+  /** What memory is held for, with its share and its ceiling in percent of the heap. */
   public enum Use {
     /**
-     * Workers' idle executions. They are charged their garbage too, so they hold much less. What
-     * the active ones use is taken from this share.
+     * Workers' idle executions. They are charged their garbage too, so they hold much less. They
+     * only borrow what the active ones leave of their ceiling, so they add nothing to the sum.
      */
-    IDLE_RUNS(4),
-
-    /** Workers' other runs, charged in the same way. They may overdraw it. */
-    ACTIVE_RUNS(8),
+    IDLE_RUNS(18, 0),
+    /** Workers' other runs, charged in the same way. Those that were let in may grow. */
+    ACTIVE_RUNS(9, 18),
     /** The claims that shards' leaders watch. */
-    WATCHES(4),
+    WATCHES(4, 4),
     /** The workflows that the replicas of homes have cached. */
-    CACHED_WORKFLOWS(16),
-    /** Open attempts to commit. Only leaders are charged, though followers hold them too. */
-    ATTEMPTS(16),
+    CACHED_WORKFLOWS(3, 3),
+    /** Open attempts to commit. */
+    ATTEMPTS(2, 4),
     /** The holds that shards' leaders have granted. */
-    HOLDS(16),
+    HOLDS(3, 4),
+    /** The histories of large workflows that have been woken. */
+    WOKEN_WORKFLOWS(2, 2),
+    /** The entries of workflows that homes have assigned to workers. */
+    ASSIGNED_WORKFLOWS(3, 7),
+    /** The entries of workflows that wait in the store for room. */
+    DEFERRED_WORKFLOWS(3, 7),
 
-    /** The histories of large workflows that have been woken. Each is held several times over. */
-    WOKEN_WORKFLOWS(32),
-    /** Answers that services are sending, or that wait to go on. The rest are on disk. */
-    ARRIVING_ANSWERS(32),
-    /** Answers that are on their way to their homes' logs. */
-    UNLOGGED_ANSWERS(16),
     /** The large requests of calls that are being sent. */
-    REQUESTS_IN_FLIGHT(32),
+    REQUESTS_IN_FLIGHT(3, 6),
+    /** Answers that services are sending, or that wait to go on. The rest are on disk. */
+    ARRIVING_ANSWERS(1, 1),
+    /** Answers that are on their way to their homes' logs. */
+    UNLOGGED_ANSWERS(3, 3),
 
-    /** The entries of workflows that homes have assigned to workers. They may overdraw it. */
-    ASSIGNED_WORKFLOWS(32),
+    /** Clients' requests, from when they are whole until they are answered. */
+    OPEN_REQUESTS(7, 7),
+    /** The same for requests that need no token, so that those cannot crowd out the others. */
+    OPEN_REQUESTS_OF_STRANGERS(2, 2),
 
-    /** The entries of workflows that wait in the store for room. They may overdraw it. */
-    DEFERRED_WORKFLOWS(32);
+    /** Bodies that are still arriving. */
+    UNFINISHED_BODIES(3, 3),
+    UNFINISHED_BODIES_OF_STRANGERS(1, 1),
+    /** Unread responses and unfinished heads. They may grow by half before a lane's turn ends. */
+    UNREAD_RESPONSES(4, 6),
+    /** TLS connections on which no token has been shown. */
+    CONNECTIONS_OF_STRANGERS(2, 2);
 
-    private final int heapDivisor;
+    private final int sharePercent;
+    private final int ceilingPercent;
 
-    Use(int heapDivisor) {
-      this.heapDivisor = heapDivisor;
+    Use(int sharePercent, int ceilingPercent) {
+      this.sharePercent = sharePercent;
+      this.ceilingPercent = ceilingPercent;
     }
+
+    /** Whether each lane or replica has an equal part of the share, and does its own counting. */
+    public boolean isDivided() {
+      return switch (this) {
+        case CACHED_WORKFLOWS,
+            UNFINISHED_BODIES,
+            UNFINISHED_BODIES_OF_STRANGERS,
+            UNREAD_RESPONSES,
+            CONNECTIONS_OF_STRANGERS ->
+            true;
+        default -> false;
+      };
+    }
+  }
+
+  static {
+    int percent = Arrays.stream(Use.values()).mapToInt(use -> use.ceilingPercent).sum();
+    invariant(percent <= MAX_PERCENT, "the ceilings come to %s percent of the heap", percent);
+    invariant(
+        Use.IDLE_RUNS.sharePercent <= Use.ACTIVE_RUNS.ceilingPercent,
+        "idle runs may borrow more than the active ones have");
   }
 
   /** What one holder has of a share. It belongs to one lane. */
@@ -90,10 +133,10 @@ public final class MemoryBudget {
 
     /**
      * How much each of the holder's peers may have even when the share is spent, so that one which
-     * is stuck stops no other.
+     * is stuck stops no other. At the ceiling that is one item.
      */
     public long reserve() {
-      return Math.clamp(share(use) / RESERVES_IN_A_SHARE, 1, MAX_RESERVE_BYTES);
+      return isExhausted() ? 1 : Math.clamp(share(use) / RESERVES_IN_A_SHARE, 1, MAX_RESERVE_BYTES);
     }
 
     /** Makes this the holder's whole charge. */
@@ -105,11 +148,12 @@ public final class MemoryBudget {
 
     /**
      * How much more this holder may take: what is left of the share, or else of an equal part of
-     * it. So those that came first and keep their bytes cannot shut it out.
+     * it. So those that came first and keep their bytes cannot shut it out, up to the ceiling.
      */
     public long room() {
       long equalPart = share(use) / Math.max(1, holders.get(use.ordinal()) + (isEmpty() ? 1 : 0));
-      return Math.max(0, Math.max(share(use) - used(use), equalPart - bytes));
+      long wanted = Math.max(share(use) - used(use), equalPart - bytes);
+      return Math.max(0, Math.min(wanted, ceiling(use) - used(use)));
     }
 
     /** Whether they have used twice the share. The second half is for work that was let in. */
@@ -121,9 +165,9 @@ public final class MemoryBudget {
       return (used.get(use.ordinal()) - bytes) / 2 >= share(use);
     }
 
-    /** Whether they have used three times the share, which ends every exception. */
+    /** Whether they have reached the ceiling, which ends every exception. */
     public boolean isExhausted() {
-      return used.get(use.ordinal()) / 3 >= share(use);
+      return used(use) >= ceiling(use);
     }
 
     public boolean isHalfSpent() {
@@ -155,7 +199,12 @@ public final class MemoryBudget {
   }
 
   public long share(Use use) {
-    return heapBytes / use.heapDivisor;
+    return heapBytes / 100 * use.sharePercent;
+  }
+
+  /** Idle runs have none of their own. */
+  public long ceiling(Use use) {
+    return heapBytes / 100 * use.ceilingPercent;
   }
 
   public long used(Use use) {

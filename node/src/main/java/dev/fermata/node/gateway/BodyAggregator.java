@@ -2,6 +2,7 @@ package dev.fermata.node.gateway;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.http.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,8 +15,6 @@ import java.util.SequencedSet;
  * request is then charged to a budget until it is answered.
  */
 final class BodyAggregator {
-  static final long USUAL_BYTES = 128 << 20;
-
   /** About what an open request keeps in this node, besides its target and its body. */
   private static final int REQUEST_OVERHEAD_BYTES = 2 << 10;
 
@@ -26,10 +25,10 @@ final class BodyAggregator {
   private final SequencedSet<Body> unfinished = new LinkedHashSet<>();
 
   private final long maxGatheredBytes;
-  private final RequestMemory.Budget openRequests;
+  private final MemoryBudget.Account openRequests;
   private long gatheredBytes;
 
-  BodyAggregator(long maxGatheredBytes, RequestMemory.Budget openRequests) {
+  BodyAggregator(long maxGatheredBytes, MemoryBudget.Account openRequests) {
     this.maxGatheredBytes = maxGatheredBytes;
     this.openRequests = openRequests;
   }
@@ -87,11 +86,13 @@ final class BodyAggregator {
     private void handle(ByteString whole) {
       if (!route.isLiveness()) {
         long cost = (long) REQUEST_OVERHEAD_BYTES + request.target().length() + whole.size();
-        if (!openRequests.take(cost)) {
+        // Any room will do, so that no request is too large to be served ever.
+        if (openRequests.isSpent()) {
           exchange.refuse(new Problem(429, "This node holds too many open requests."));
           return;
         }
-        exchange.onResponse(_ -> openRequests.giveBack(cost));
+        openRequests.add(cost);
+        exchange.onResponse(_ -> openRequests.add(-cost));
       }
       exchange.handle(whole, route.handler());
     }

@@ -29,6 +29,7 @@ public final class Gateway implements Request.Handler {
   private final RequestMemory memory;
   private final BodyAggregator bodies;
   private final BodyAggregator bodiesOfStrangers;
+  private final BodyAggregator largeBodies;
   private final List<Route> routes = new ArrayList<>();
 
   /**
@@ -51,9 +52,8 @@ public final class Gateway implements Request.Handler {
     audit = new RequestAudit(auditLogs, accessMode);
     this.meters = meters;
     this.memory = memory;
-    bodies = new BodyAggregator(BodyAggregator.USUAL_BYTES, memory.openRequests);
-    bodiesOfStrangers =
-        new BodyAggregator(memory.bodyBytesOfStrangers(), memory.openRequestsOfStrangers);
+    bodies = memory.bodies();
+    bodiesOfStrangers = memory.bodiesOfStrangers();
     routes.addAll(new ClientRoutes(clientService, new BodyParser(loop, clientService)).routes());
     var stamping = new Stamping(admin);
     routes.add(stamping.route());
@@ -67,6 +67,8 @@ public final class Gateway implements Request.Handler {
     routes.addAll(new TriggerRoutes(triggers).routes(stamping));
     routes.addAll(new ConsoleRoutes(inspectionExecutor).routes());
     routes.add(meters.route(loop));
+    largeBodies =
+        memory.largeBodies(routes.stream().mapToInt(Route::maxBodyBytes).max().orElseThrow());
   }
 
   /** Creates this lane's server, which holds at most {@code maxSockets} connections. */
@@ -115,7 +117,8 @@ public final class Gateway implements Request.Handler {
       return Request.Body.IGNORED;
     }
     audit.admitted(request, route, exchange);
-    return bodies.gather(request, route, exchange);
+    boolean isLarge = route.maxBodyBytes() > Route.MAX_JSON_BYTES;
+    return (isLarge ? largeBodies : bodies).gather(request, route, exchange);
   }
 
   private void refuseUnrouted(Exchange exchange, String path) {

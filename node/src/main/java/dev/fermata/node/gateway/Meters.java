@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.http.Server;
 import dev.fermata.node.loop.LaneLoop;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.Timer;
@@ -59,6 +61,24 @@ public final class Meters {
         .description("Event-loop lag: how long a lane's tasks wait to run")
         .tag("lane", Integer.toString(lane))
         .register(registry);
+  }
+
+  public void watch(MemoryBudget budget) {
+    for (var use : MemoryBudget.Use.values()) {
+      var name = use.name().toLowerCase(Locale.ROOT);
+      Gauge.builder("fermata.memory.share", () -> budget.share(use))
+          .description("The part of the heap that a use may take before it has to wait or shrink")
+          .baseUnit("bytes")
+          .tag("use", name)
+          .register(registry);
+      if (!use.isDivided()) {
+        Gauge.builder("fermata.memory.charged", () -> budget.used(use))
+            .description("What a use has taken of the heap")
+            .baseUnit("bytes")
+            .tag("use", name)
+            .register(registry);
+      }
+    }
   }
 
   void answered(Route route, int status, long nanos) {

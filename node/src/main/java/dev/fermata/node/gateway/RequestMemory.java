@@ -1,64 +1,47 @@
 package dev.fermata.node.gateway;
 
-import java.util.concurrent.atomic.AtomicLong;
+import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.admission.MemoryBudget.Use;
 
 /**
- * Divides the heap that a node's HTTP clients may make it hold. Callers without a token have shares
- * of their own, so they cannot crowd out the others. All lanes share one instance.
+ * What one lane's HTTP clients may take of the node's {@link MemoryBudget}. Each limit has a floor,
+ * without which honest clients could not be served. With 400 MiB of heap for each lane, all floors
+ * lie within their shares.
  */
-public final class RequestMemory {
+public record RequestMemory(MemoryBudget budget, int lanes) {
   /** What one connection with TLS can hold in buffers and tables, apart from its requests. */
-  private static final int CONNECTION_BYTES = 128 << 10;
+  static final int CONNECTION_BYTES = 128 << 10;
 
-  /** A limit in bytes that any lane may draw on. */
-  static final class Budget {
-    private final AtomicLong left;
-
-    Budget(long bytes) {
-      left = new AtomicLong(bytes);
-    }
-
-    /** Takes the bytes if any are left, so that no request is too large to be served ever. */
-    boolean take(long bytes) {
-      if (left.getAndAdd(-bytes) > 0) {
-        return true;
-      }
-      giveBack(bytes);
-      return false;
-    }
-
-    void giveBack(long bytes) {
-      left.addAndGet(bytes);
-    }
+  BodyAggregator bodies() {
+    return new BodyAggregator(bodyBytes(Use.UNFINISHED_BODIES), budget.open(Use.OPEN_REQUESTS));
   }
 
-  /** For requests that have arrived whole, until they are answered. */
-  final Budget openRequests;
-
-  final Budget openRequestsOfStrangers;
-
-  private final long heapBytes;
-  private final long laneBytes;
-
-  public RequestMemory(long heapBytes, int lanes) {
-    this.heapBytes = heapBytes;
-    laneBytes = heapBytes / lanes;
-    openRequests = new Budget(heapBytes / 4);
-    openRequestsOfStrangers = new Budget(heapBytes / 8);
+  BodyAggregator bodiesOfStrangers() {
+    return new BodyAggregator(
+        bodyBytes(Use.UNFINISHED_BODIES_OF_STRANGERS), budget.open(Use.OPEN_REQUESTS_OF_STRANGERS));
   }
 
-  /** A lane's limit for unread responses and the heads of unfinished requests. */
+  /** An administrator's JAR or piece of a backup may be larger than all of a lane's part. */
+  BodyAggregator largeBodies(int maxBodyBytes) {
+    return new BodyAggregator(
+        Math.max(maxBodyBytes, bodyBytes(Use.UNFINISHED_BODIES)), budget.open(Use.OPEN_REQUESTS));
+  }
+
+  long bodyBytes(Use use) {
+    return Math.max(partOf(use), 2 * Route.MAX_JSON_BYTES);
+  }
+
+  /** The limit for unread responses and the heads of unfinished requests. */
   long heldBytes() {
-    return Math.clamp(Math.min(heapBytes / 16, laneBytes / 6), 32 << 20, 256 << 20);
+    return Math.max(partOf(Use.UNREAD_RESPONSES), 16 << 20);
   }
 
-  /** A lane's limit for the unfinished bodies of requests that need no token. */
-  long bodyBytesOfStrangers() {
-    return Math.clamp(laneBytes / 16, 8 << 20, 128 << 20);
-  }
-
-  /** A lane's limit for connections on which no token has been shown. */
+  /** The limit for connections on which no token has been shown. */
   int connectionsOfStrangers() {
-    return Math.clamp(laneBytes / 8 / CONNECTION_BYTES, 128, 4_096);
+    return Math.clamp(partOf(Use.CONNECTIONS_OF_STRANGERS) / CONNECTION_BYTES, 64, 4_096);
+  }
+
+  private long partOf(Use use) {
+    return budget.share(use) / lanes;
   }
 }

@@ -194,7 +194,8 @@ final class Node {
 
   private void serve(InetAddress own, Meters meters) throws IOException {
     var servers = new ArrayList<Server>();
-    var memory = new RequestMemory(Runtime.getRuntime().maxMemory(), lanes.size());
+    var memory = new RequestMemory(nodeState.memory(), lanes.size());
+    meters.watch(nodeState.memory());
     for (int index = 0; index < lanes.size(); index++) {
       var loop = threads.loops().get(index);
       var lane = lanes.get(index);

@@ -2,6 +2,7 @@ package dev.fermata.node.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.http.Request;
 import dev.fermata.http.Response;
 import dev.fermata.node.security.Role;
@@ -20,7 +21,8 @@ class BodyAggregatorTest {
       new Route(Role.ADMIN, HttpMethod.POST, "/", it -> it.refuse(new Problem(HANDLED, "")));
 
   private final BodyAggregator bodyAggregator =
-      new BodyAggregator(BodyAggregator.USUAL_BYTES, new RequestMemory.Budget(8 * MEBIBYTE));
+      new BodyAggregator(
+          128 * MEBIBYTE, new MemoryBudget(110 * MEBIBYTE).open(MemoryBudget.Use.OPEN_REQUESTS));
 
   @Test
   void bodiesThatNeverEndLeaveRoomForOthers() {

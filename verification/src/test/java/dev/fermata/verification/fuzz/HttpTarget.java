@@ -207,7 +207,7 @@ final class HttpTarget implements Target {
             lane.migrator(),
             lane.triggers(),
             METERS,
-            new RequestMemory(Runtime.getRuntime().maxMemory(), 1),
+            new RequestMemory(lane.scheduler().memory(), 1),
             () -> Guard.NONE);
     try {
       var anyPort = new InetSocketAddress("127.0.0.1", 0);

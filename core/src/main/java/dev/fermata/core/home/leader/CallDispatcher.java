@@ -194,6 +194,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     for (var intent : append.getProgress().getIntentsList()) {
       if (isCall(intent)) {
         var service = service(intent.getService());
+        service.lastRequestBytes = Math.max(service.lastRequestBytes, intent.getRequest().size());
         boolean full = !hasRoomForNewCall(service, append);
         // A call to a service without an address is let through to fail at once, so that its author
         // learns of the mistake.
