@@ -36,7 +36,14 @@ public final class AsyncClient {
 
   private record Read(List<Query> queries, int limit, @Nullable String after) {}
 
-  private record Page(String position, List<List<Row>> results, @Nullable String next) {}
+  private record Page(String position, List<List<EqualRows>> results, @Nullable String next) {}
+
+  /** A node shows tuples that differ only in a number's scale as one row, and lists them in it. */
+  private record EqualRows(String key, JsonNode tuple, long count, @Nullable List<Row> spellings) {
+    List<Row> asStored() {
+      return spellings == null ? List.of(new Row(key, tuple, count)) : spellings;
+    }
+  }
 
   private static final Duration LONG_POLL = Duration.ofSeconds(20);
   private static final int PAGE_ROWS = 10_000;
@@ -104,14 +111,26 @@ public final class AsyncClient {
     if (!transaction.hasOutlines()) {
       return send.apply(transaction.body());
     }
-    // An older node refuses outlines, and any node refuses those that are too large.
+    // A node refuses outlines that are too large or ambiguous. Without one, a take can only miss.
     var plain = JsonValues.toJson(transaction.body());
     return Futures.orElse(
         send.apply(transaction.bodyWithOutlines()),
         failure ->
             failure instanceof RefusedException refused
                 && (refused.status() == 400 || refused.status() == 413),
-        () -> send.apply(plain));
+        () -> Futures.map(send.apply(plain), AsyncClient::unlessItMayHaveMissed));
+  }
+
+  private static Status unlessItMayHaveMissed(Status status) {
+    if ("no-match".equals(status.reason())) {
+      throw new IllegalArgumentException(
+          """
+          The transaction %s found no match as Java spells its records, and changed nothing. \
+          An equal tuple may be there in another spelling, but their types are too large or \
+          ambiguous to compare. Read the channel, and take the record that you get, under a new id."""
+              .formatted(status.id()));
+    }
+    return status;
   }
 
   /** Reads all that the queries match, page after page, from one snapshot. */
@@ -179,7 +198,9 @@ public final class AsyncClient {
 
     private Page add(Page page) {
       for (int query = 0; query < queries.size(); query++) {
-        results.get(query).addAll(page.results().get(query));
+        for (var row : page.results().get(query)) {
+          results.get(query).addAll(row.asStored());
+        }
       }
       after = page.next();
       return page;

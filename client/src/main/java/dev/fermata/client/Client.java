@@ -138,6 +138,9 @@ public final class Client implements AutoCloseable {
   /**
    * Makes one atomic change that never waits for tuples, and returns its final status. The same id
    * and change again are the same transaction.
+   *
+   * @throws IllegalArgumentException if a take of a record found nothing, and its type is too large
+   *     or ambiguous to look for other spellings. Nothing has changed then
    */
   public Status transact(String id, Transaction transaction) {
     return block(async.transact(id, transaction));

@@ -38,6 +38,7 @@ public final class Suspendable {
   private final Map<Method, Entry> entries = new ConcurrentHashMap<>();
   private final Codec codec;
   private final List<Problem> objections;
+  private final List<Problem> sharedState;
 
   private Suspendable(byte[] hash, Loader loader) {
     this.hash = HexFormat.of().formatHex(hash);
@@ -47,6 +48,7 @@ public final class Suspendable {
     codec = new Codec(hash, loader.classLoader(), classes, this::entry);
     loader.declareConstants(codec);
     objections = loader.objections();
+    sharedState = loader.sharedState();
   }
 
   /**
@@ -60,10 +62,15 @@ public final class Suspendable {
 
   /**
    * Why the program must not be deployed, though it has loaded. Earlier versions accepted these
-   * problems, and the workflows that they started must go on.
+   * problems, so a host must still be able to load it.
    */
   public List<Problem> objections() {
     return objections;
+  }
+
+  /** The objections under which it must not even run, since its runs could share a value. */
+  public List<Problem> sharedState() {
+    return sharedState;
   }
 
   /** The SHA-256 of the program's classes, in hex. */

@@ -121,17 +121,84 @@ class ExactnessTest {
     assertThat(Source.start(MEMBERS, body).finish()).isEqualTo(new Step.Returned(true));
   }
 
-  /** A workflow that has put such a message into a request would diverge if it changed. */
+  /** The JVM's own message describes the rewritten bytecode, and so changes with the loader. */
   @ParameterizedTest
-  @CsvSource({
-    "java.net.URI.create(\"mailto:x\").getHost(), java.net.URI.getHost()",
-    "new Object() {}.getClass().getCanonicalName(), getCanonicalName"
-  })
-  void theMessageForANullResultNamesWhatItAlwaysHas(String call, String named) {
+  @ValueSource(
+      strings = {
+        "java.net.URI.create(\"mailto:x\").getHost().length()",
+        "new HashMap<String, Object>().get(\"\").toString()",
+        "((int[]) null).length",
+        "((byte[][]) null)[0][0]",
+        "new byte[][] {null}[0][0] = 1",
+        "((R) null).n()"
+      })
+  void theMessageForANullIsAlwaysTheSame(String use) {
     var body =
-        "try { return %s.length(); } catch (NullPointerException e) { return e.getMessage(); }";
+        """
+        try { return %s; } catch (NullPointerException e) {
+          var before = e.getMessage() + "|" + new Error(e).getMessage();
+          host.take();
+          return before + "|" + e.getMessage();
+        }""";
 
-    assertThat(Source.start(MEMBERS, body.formatted(call)).finish().toString()).contains(named);
+    assertThat(Source.start(MEMBERS, body.formatted(use)).finish())
+        .isEqualTo(
+            new Step.Returned(
+                "A value is null|java.lang.NullPointerException: A value is null|A value is null"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      Collections.synchronizedList(new Basket())                                  | a basket
+      Collections.synchronizedList(new Basket()).subList(0, 1)                    | a part
+      Collections.unmodifiableList(new Basket()).subList(0, 1).subList(0, 1)      | a part
+      Collections.unmodifiableList(Collections.synchronizedList(new Basket())).subList(0, 1) | a part
+      Collections.unmodifiableMap(new Shelf()).keySet()                           | the names
+      Collections.synchronizedMap(new Shelf()).entrySet()                         | the names
+      Collections.unmodifiableList(List.of(1, new int[0])).subList(1, 2)          | [[I]
+      """)
+  void aViewAndItsPartsHaveTheTextOfTheProgramsCollection(String view, String text) {
+    var members =
+        """
+        static class Basket extends AbstractList<String> {
+          public String get(int i) { return "cello"; }
+          public int size() { return 1; }
+          public String toString() { return "a basket"; }
+          public List<String> subList(int from, int to) {
+            return new Basket() { public String toString() { return "a part"; } };
+          }
+        }
+        static class Names<T> extends AbstractSet<T> {
+          public Iterator<T> iterator() { return List.<T>of().iterator(); }
+          public int size() { return 0; }
+          public String toString() { return "the names"; }
+        }
+        static class Shelf extends AbstractMap<String, String> {
+          public Set<String> keySet() { return new Names<>(); }
+          public Set<Entry<String, String>> entrySet() { return new Names<>(); }
+        }""";
+
+    assertThat(Source.start(members, "return \"\" + " + view + ";").finish())
+        .isEqualTo(new Step.Returned(text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"E.B", "java.time.DayOfWeek.MONDAY", "java.time.Month.MAY"})
+  void aListOfEnumsFindsAnEqualListThatHashesForItself(String constant) {
+    var body =
+        """
+        class One extends AbstractList<Object> {
+          public Object get(int i) { return %1$s; }
+          public int size() { return 1; }
+          public int hashCode() { return 31 + get(0).hashCode(); }
+        }
+        return new HashSet<>(List.of(List.of(%1$s))).contains(new One());""";
+
+    assertThat(Source.start(MEMBERS, body.formatted(constant)).finish())
+        .isEqualTo(new Step.Returned(true));
   }
 
   @Test
@@ -160,6 +227,9 @@ class ExactnessTest {
           var v = java.time.LocalDate.MAX; host.take(); return v == java.time.LocalDate.MAX;  | true
           var v = MathContext.DECIMAL64; host.take(); return v == MathContext.DECIMAL64;      | true
           var v = java.time.DayOfWeek.MONDAY.name(); host.take(); return v == java.time.DayOfWeek.MONDAY.name(); | true
+          var u = java.net.URI.create("http://a/b"); var v = u.getHost(); host.take(); return v == u.getHost(); | true
+          var v = E.class.getCanonicalName(); host.take(); return v == E.class.getCanonicalName(); | true
+          try { throw new NullPointerException("Cannot throw exception"); } catch (Exception e) { host.take(); return e.getMessage(); } | Cannot throw exception
           var v = new String("MONDAY"); host.take(); return v == java.time.DayOfWeek.MONDAY.name(); | false
           Object d = new BigDecimal("1.25"); var v = String.valueOf(d); host.take(); return v == d.toString(); | true
           var v = new Integer(5); var w = v; host.take(); return (v == w) + " " + (v == Integer.valueOf(5)); | true false

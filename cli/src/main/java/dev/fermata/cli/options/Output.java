@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -40,6 +41,15 @@ public final class Output {
   public static JsonNode parse(String text) {
     try {
       return JSON.readValue(text, JsonNode.class);
+    } catch (JsonProcessingException e) {
+      throw new TypeConversionException("it is not JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  /** Reads a file's bytes, which may begin with a byte order mark. */
+  public static JsonNode parse(byte[] bytes) throws IOException {
+    try {
+      return JSON.readValue(bytes, JsonNode.class);
     } catch (JsonProcessingException e) {
       throw new TypeConversionException("it is not JSON: " + e.getOriginalMessage());
     }

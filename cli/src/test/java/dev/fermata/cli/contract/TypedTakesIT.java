@@ -1,15 +1,17 @@
 package dev.fermata.cli.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
+import dev.fermata.api.Copies;
 import dev.fermata.api.Omittable;
 import dev.fermata.client.Client;
 import dev.fermata.client.Query;
 import dev.fermata.client.Transaction;
-import dev.fermata.verification.known.KnownBug;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -104,8 +106,7 @@ class TypedTakesIT {
   }
 
   @Test
-  @KnownBug(number = 100, failsWith = "an equal record takes it")
-  void soDoesOneWhoseOutlineIsRefused() {
+  void oneWhoseOutlineIsRefusedSaysThatItCannotCompare() {
     var twins =
         filled(
             "typed-unspelled",
@@ -113,7 +114,23 @@ class TypedTakesIT {
             "{'from': '2027-03-01T12:00:00.000Z', 'to': '2027-03-01T12:00:00.000Z'}");
     var noon = Instant.parse("2027-03-01T12:00:00Z");
 
-    assertThat(takes(twins, new Dates(noon, noon))).as("an equal record takes it").isTrue();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> takes(twins, new Dates(noon, noon)))
+        .withMessageContaining("Read the channel");
+    var asRead = new Transaction().take(twins, client.read(twins).getFirst().tuple(), 1);
+    assertThat(client.transact("typed-unspelled-again", asRead).committed()).isTrue();
+  }
+
+  @Test
+  void decimalsThatDifferOnlyInScaleAreReadAsTheyWerePut() {
+    record Price(BigDecimal amount) {}
+    var prices = Channels.named("typed-scales", Price.class).at("k");
+    var cents = new Price(new BigDecimal("10.50"));
+    var mills = new Price(new BigDecimal("10.500"));
+    client.transact("typed-scales", new Transaction().put(prices, cents, 1).put(prices, mills, 2));
+
+    assertThat(client.read(prices))
+        .containsExactlyInAnyOrder(new Copies<>(cents, 1), new Copies<>(mills, 2));
   }
 
   @Test

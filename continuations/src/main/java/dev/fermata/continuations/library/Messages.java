@@ -25,6 +25,15 @@ public final class Messages {
   private static final Pattern NUMBER_OF_A_CLASS =
       Pattern.compile("(?<=\\$\\$Lambda)/0x\\p{XDigit}+|(?<=jdk\\.proxy|\\.\\$Proxy)\\d+");
 
+  /** The JVM's words for a null. They describe the bytecode, which the loader has rewritten. */
+  private static final Pattern USE_OF_NULL =
+      Pattern.compile(
+          "Cannot (?:(?:invoke|read field|assign field) \"[^\"]++\"|(?:load from|store to) [\\w/]++ array"
+              + "|read the array length|throw exception|(?:enter|exit) synchronized block)"
+              + "(?: because .* is null)?");
+
+  private static final String FOR_A_NULL = "A value is null";
+
   private static final int MAX_CAUSES = 8;
 
   private static final Pattern COMMA = Pattern.compile(", ");
@@ -32,9 +41,13 @@ public final class Messages {
   private static final Set<ClassLoader> LOADERS =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
-  /** The classes of the exceptions in whose messages the JDK writes such fields and numbers. */
+  /** The classes of the exceptions in whose messages the JDK writes such text. */
   public static final Set<Class<?>> VARYING =
-      Set.of(ClassCastException.class, ArrayStoreException.class, DateTimeException.class);
+      Set.of(
+          ClassCastException.class,
+          ArrayStoreException.class,
+          DateTimeException.class,
+          NullPointerException.class);
 
   /** Those exceptions of these classes whose messages only look so. */
   private static final Set<Throwable> KEPT =
@@ -50,7 +63,8 @@ public final class Messages {
   /**
    * Returns the message as it is in every JVM. It leaves out the true identity of a loader, which
    * no program can learn, and the numbers of the classes that a failed cast names. It sorts the
-   * fields of a failed parse. Text that the program has written stays as it is.
+   * fields of a failed parse, and has one text for any use of a null. Text that the program has
+   * written stays as it is.
    */
   public static String portable(Throwable thrown, String message) {
     if (message == null) {
@@ -77,7 +91,9 @@ public final class Messages {
   }
 
   private static boolean hasVaryingText(String message) {
-    return PARSED_FIELDS.matcher(message).find() || NUMBER_OF_A_CLASS.matcher(message).find();
+    return PARSED_FIELDS.matcher(message).find()
+        || NUMBER_OF_A_CLASS.matcher(message).find()
+        || USE_OF_NULL.matcher(message).find();
   }
 
   private static boolean isFromTheJdk(Throwable thrown) {
@@ -89,6 +105,9 @@ public final class Messages {
   /** Changes the text only where it holds the whole message of that exception. */
   private static String withPortableQuotes(String text, Throwable origin) {
     String quote = withoutOurLoaders(String.valueOf(origin.getMessage()));
+    if (origin instanceof NullPointerException) {
+      return USE_OF_NULL.matcher(quote).matches() ? text.replace(quote, FOR_A_NULL) : text;
+    }
     if (!(origin instanceof DateTimeException)) {
       return text.replace(quote, NUMBER_OF_A_CLASS.matcher(quote).replaceAll(""));
     }

@@ -166,10 +166,10 @@ public final class Printed {
     if (AUTHOR_OF_TO_STRING.get(value.getClass()) == Object.class || isOpaque(value)) {
       return Text.nameOf(value);
     }
-    Object wrapped = Wrappers.sourceOf(value);
+    Object wrapped = Wrappers.unwrapped(value);
     return switch (value) {
-      case Object _ when wrapped != null -> text(wrapped);
-      case Object _ when Derived.isUnmodifiableView(value) -> text(Derived.sourceOf(value));
+      case Object _ when wrapped != value -> text(wrapped);
+
       case Object _ when Derived.isDerived(value.getClass()) -> text(Derived.behind(value));
       case Class<?> type -> "class " + ClassNames.getName(type);
       case Optional<?> optional ->

@@ -2,6 +2,7 @@ package dev.fermata.continuations.library;
 
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -48,8 +49,34 @@ public final class Wrappers {
 
   private Wrappers() {}
 
+  /**
+   * Returns what a view takes its text from: the source of a synchronized, checked or unmodifiable
+   * one, and for a part of such a view, that part of the source. Anything else is returned as it
+   * is.
+   */
+  static Object unwrapped(Object value) {
+    Object source = Derived.isUnmodifiableView(value) ? Derived.sourceOf(value) : sourceOf(value);
+    if (source != null) {
+      return unwrapped(source);
+    }
+    if (value instanceof Entries<?, ?> entries
+        && unwrapped(entries.viewed()) instanceof Map<?, ?> map
+        && Ordered.isProgramMade(map)) {
+      return map.entrySet();
+    }
+    Object whole =
+        value instanceof Collection || value instanceof Map ? Derived.sourceOf(value) : null;
+    Object own = whole == null ? null : unwrapped(whole);
+    if (own == null || own == whole || !Ordered.isProgramMade(own)) {
+      return value;
+    }
+    var parts = Derived.partsOf(value);
+    parts[1] = own;
+    return Recipe.named(String.valueOf(parts[0])).make(Arrays.copyOfRange(parts, 1, parts.length));
+  }
+
   /** Returns null unless it is a view of something that may have a text of its own. */
-  static @Nullable Object sourceOf(Object view) {
+  private static @Nullable Object sourceOf(Object view) {
     var source = SOURCES.isEmpty() ? null : SOURCES.get(new Key(view, null));
     return source == null ? null : source.get();
   }

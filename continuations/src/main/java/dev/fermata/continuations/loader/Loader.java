@@ -2,6 +2,7 @@ package dev.fermata.continuations.loader;
 
 import dev.fermata.continuations.codec.Codec;
 import dev.fermata.continuations.codec.ConstantRules;
+import dev.fermata.continuations.library.EnumHashes;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Location;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.Type;
@@ -42,6 +44,7 @@ public final class Loader {
   private final KnownClasses known;
   private final Map<Object, Problem> problems = new LinkedHashMap<>();
   private final Set<Problem> objections = new LinkedHashSet<>();
+  private final Set<Problem> sharedState = new LinkedHashSet<>();
   private final SortedSet<String> literals = new TreeSet<>();
   private final List<Location> waitLocations = new ArrayList<>();
   private final List<Class<?>> classes = new ArrayList<>();
@@ -62,6 +65,7 @@ public final class Loader {
    * @throws ProgramRefusedException if that finds problems
    */
   public Loader(ClassFiles files, Host host) {
+    EnumHashes.ofTheJdkByName();
     this.host = host;
     known = new KnownClasses(host);
     tables = new LookupTables(known);
@@ -159,7 +163,12 @@ public final class Loader {
 
   /** The problems that earlier versions accepted, and that therefore do not fail the load. */
   public List<Problem> objections() {
-    return objections.stream().limit(MAX_PROBLEMS).toList();
+    return Stream.concat(sharedState.stream(), objections.stream()).limit(MAX_PROBLEMS).toList();
+  }
+
+  /** Those objections that are about a constant through which runs could influence each other. */
+  public List<Problem> sharedState() {
+    return List.copyOf(sharedState);
   }
 
   /** Every call of the host, whether it waits or not. */
@@ -217,7 +226,7 @@ public final class Loader {
             : rules;
     Frames.metered(() -> codec.inspectConstant(value, stricter))
         .map(problem)
-        .ifPresent(objections::add);
+        .ifPresent(sharedState::add);
   }
 
   /**

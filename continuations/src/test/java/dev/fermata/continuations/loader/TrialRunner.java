@@ -8,7 +8,6 @@ import dev.fermata.continuations.runtime.Halt;
 import java.io.Serializable;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -77,20 +76,13 @@ final class TrialRunner {
       while (values[first] != value) {
         first++;
       }
-      seen.identities().add(hasReliableIdentity(value, values) ? first : -1);
+      seen.identities().add(value instanceof Threw ? -1 : first);
       Object details = value instanceof Threw ? value : onSamples("showDetails", value);
       Object text = value instanceof Threw ? value : onSamples("show", value);
       seen.details().add(details + (text instanceof Threw threw ? threw.message() : ""));
       seen.texts().add(text instanceof Threw threw ? "threw " + threw.type() : (String) text);
     }
     return seen;
-  }
-
-  /** What is left of bug 20: the parts of a URI, and a class's canonical name. */
-  private static boolean hasReliableIdentity(Object value, Object[] all) {
-    return !(value instanceof Threw)
-        && !(value instanceof String
-            && Arrays.stream(all).anyMatch(it -> it instanceof URI || it instanceof Class));
   }
 
   Object onSamples(String method, Object... arguments) {

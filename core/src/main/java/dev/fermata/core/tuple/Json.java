@@ -46,6 +46,9 @@ public sealed interface Json {
     }
   }
 
+  /** Stands for a value that {@link #parse} would refuse. Only {@link #parseAnswer} makes one. */
+  record Flawed(String why) implements Json {}
+
   enum Literal implements Json {
     TRUE,
     FALSE,
@@ -54,7 +57,15 @@ public sealed interface Json {
 
   /** Reads exactly one value from UTF-8, or throws {@link Malformed}. */
   static Json parse(ByteString text) {
-    return JsonReader.read(text);
+    return JsonReader.STRICT.read(text);
+  }
+
+  /**
+   * Reads what a service has answered. A string that is not Unicode, a number out of range and a
+   * field that appears twice become {@link Flawed}, and so matter only to whoever needs them.
+   */
+  static Json parseAnswer(ByteString text) {
+    return JsonReader.LENIENT.read(text);
   }
 
   /** The canonical form of any JSON text, or throws {@link Malformed}. */

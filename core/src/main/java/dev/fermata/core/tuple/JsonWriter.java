@@ -63,6 +63,7 @@ public final class JsonWriter {
       case Json.Decimal(var number) when withScale -> numberWithScale(number);
       case Json.Decimal(var number) -> number(number);
       case Json.Literal literal -> literal(literal);
+      case Json.Flawed(var why) -> throw new Json.Malformed(why);
     }
   }
 

@@ -44,6 +44,9 @@ public final class Limits {
   /** The channels whose names begin with this hold triggers. Only the cluster changes them. */
   public static final String TRIGGER_CHANNELS = "fermata.triggers";
 
+  static final String HALF_A_CHARACTER =
+      "A string holds half of a surrogate pair, which is not Unicode.";
+
   private Limits() {}
 
   /** What counts towards a workflow's limit on answers: the body and the headers. */
@@ -112,13 +115,20 @@ public final class Limits {
    * bytes.
    */
   static String wholeCharacters(String text) {
+    if (!hasWholeCharacters(text)) {
+      throw new Json.Malformed(HALF_A_CHARACTER);
+    }
+    return text;
+  }
+
+  public static boolean hasWholeCharacters(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))
           && Character.isBmpCodePoint(text.codePointAt(i++))) {
-        throw new Json.Malformed("A string holds half of a surrogate pair, which is not Unicode.");
+        return false;
       }
     }
-    return text;
+    return true;
   }
 
   private static void checkLength(String what, int bytes, int most) {

@@ -131,7 +131,7 @@ final class ClientRoutes {
     boolean isJson = Retries.isSuccess(status) && format == null;
     if (isJson && !empty) {
       // Only the first answer is recorded, so malformed JSON is refused before it can become that.
-      var _ = Json.parse(exchange.body());
+      var _ = Json.parseAnswer(exchange.body());
     }
     var charset = isJson ? "" : DeclaredCharsets.of(exchange.header(HttpHeaderNames.CONTENT_TYPE));
     if (Compression.isNamedBy(exchange.header(HttpHeaderNames.CONTENT_ENCODING))) {

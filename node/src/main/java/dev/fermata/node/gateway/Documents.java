@@ -19,6 +19,7 @@ import dev.fermata.core.tuple.SerialOrder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -118,12 +119,8 @@ final class Documents {
           json.writeArrayFieldStart("results");
           for (var rows : reading.results()) {
             json.writeStartArray();
-            for (var row : mergeEqual(rows)) {
-              json.writeStartObject();
-              json.writeStringField("key", row.getKey());
-              writeRaw(json, "tuple", row.getTuple());
-              json.writeNumberField("count", row.getCount());
-              json.writeEndObject();
+            for (var equal : groupsOfEqual(rows)) {
+              writeEqualRows(json, equal);
             }
             json.writeEndArray();
           }
@@ -165,18 +162,32 @@ final class Documents {
     }
   }
 
-  /** Merges rows whose tuples differ only in a number's scale: stored apart, but equal as JSON. */
-  private static Collection<Row> mergeEqual(List<Row> rows) {
-    var merged = new LinkedHashMap<RowKey, Row>();
+  /** Groups rows whose tuples differ only in a number's scale: stored apart, but equal as JSON. */
+  private static Collection<List<Row>> groupsOfEqual(List<Row> rows) {
+    var groups = new LinkedHashMap<RowKey, List<Row>>();
     for (var row : rows) {
-      var canonical = Json.withoutScale(row.getTuple());
-      merged.merge(
-          new RowKey(row.getKey(), canonical),
-          row,
-          (a, b) ->
-              a.toBuilder().setTuple(canonical).setCount(a.getCount() + b.getCount()).build());
+      var key = new RowKey(row.getKey(), Json.withoutScale(row.getTuple()));
+      groups.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
     }
-    return merged.values();
+    return groups.values();
+  }
+
+  /** Equal tuples are one row. If it stands for several spellings, it lists each as it was put. */
+  private static void writeEqualRows(JsonGenerator json, List<Row> equal) throws IOException {
+    var first = equal.getFirst();
+    json.writeStartObject();
+    json.writeStringField("key", first.getKey());
+    writeRaw(
+        json, "tuple", equal.size() == 1 ? first.getTuple() : Json.withoutScale(first.getTuple()));
+    json.writeNumberField("count", equal.stream().mapToLong(Row::getCount).sum());
+    if (equal.size() > 1) {
+      json.writeArrayFieldStart("spellings");
+      for (var row : equal) {
+        writeEqualRows(json, List.of(row));
+      }
+      json.writeEndArray();
+    }
+    json.writeEndObject();
   }
 
   static ByteString cluster(ClusterOverview overview) {

@@ -153,6 +153,16 @@ paths:
                           key: { type: string }
                           tuple: { type: object, additionalProperties: true }
                           count: { type: integer, minimum: 1 }
+                          spellings:
+                            type: array
+                            description: Only if the row stands for tuples that differ in a number's trailing zeros. Each is listed as it was put.
+                            items:
+                              type: object
+                              required: [key, tuple, count]
+                              properties:
+                                key: { type: string }
+                                tuple: { type: object, additionalProperties: true }
+                                count: { type: integer, minimum: 1 }
                   next: { type: [string, 'null'] }
         default: { $ref: '#/components/responses/Problem' }
 
@@ -883,7 +893,7 @@ components:
         - $ref: '#/components/schemas/Operation'
         - properties:
             match: { $ref: '#/components/schemas/Match' }
-            exactly: { type: object, additionalProperties: true, description: 'In place of `match`: the whole tuple as a read shows it, trailing zeros included.' }
+            exactly: { type: object, additionalProperties: true, description: 'In place of `match`: the whole tuple as a read shows it. Numbers compare by value.' }
     TriggerSpec:
       type: object
       required: [kind]

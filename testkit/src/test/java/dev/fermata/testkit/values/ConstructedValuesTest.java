@@ -113,6 +113,12 @@ class ConstructedValuesTest {
     assertThat(cluster.count(TYPED)).isOne();
   }
 
+  @Test
+  void aTupleThatItsConstructorWouldChangeAgainCannotBePut() {
+    assertThat(cluster.start("putFee", new Mailing.Unit()).ending().getDetail())
+        .contains("changes or refuses its own result");
+  }
+
   private Run start(String type, String input) {
     var run = cluster.start(type, new Mailing.Way(input));
     cluster.skip(Duration.ofMillis(500));

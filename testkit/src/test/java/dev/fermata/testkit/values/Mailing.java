@@ -27,6 +27,12 @@ final class Mailing {
     }
   }
 
+  record Fee(long cents) {
+    Fee {
+      cents *= 100;
+    }
+  }
+
   record Unit() {}
 
   record Way(String name) {}
@@ -112,6 +118,11 @@ final class Mailing {
     boolean absent = flow.tryRead(of("ann@x.org")).isEmpty();
     other.cancel();
     return absent;
+  }
+
+  @Workflow
+  static void putFee(Flow flow, Unit none) {
+    flow.put(Channels.named("fees", Fee.class).at(""), new Fee(1));
   }
 
   private static Pattern<Member> of(String email) {

@@ -2,7 +2,6 @@ package dev.fermata.verification.known;
 
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
-import java.net.URI;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.util.AbstractList;
@@ -14,10 +13,16 @@ final class Comparisons {
   record None() {}
 
   /** Spells out the hash that {@code List} specifies, as Guava's lists do. */
-  static final class Mondays extends AbstractList<DayOfWeek> {
+  static final class One extends AbstractList<Object> {
+    private final Object item;
+
+    One(Object item) {
+      this.item = item;
+    }
+
     @Override
-    public DayOfWeek get(int index) {
-      return DayOfWeek.MONDAY;
+    public Object get(int index) {
+      return item;
     }
 
     @Override
@@ -46,16 +51,6 @@ final class Comparisons {
   }
 
   @Workflow
-  @SuppressWarnings("ReferenceEquality")
-  static boolean sameHost(Flow flow, None none) {
-    var uri = URI.create("http://a/b");
-    String host = uri.getHost();
-    flow.sleep(Duration.ofSeconds(1));
-    flow.sleep(Duration.ofSeconds(1));
-    return host == uri.getHost();
-  }
-
-  @Workflow
   static boolean keepsQuotedName(Flow flow, None none) {
     String quoted = "Other$$Lambda/0x1f";
     return quoted.equals(new ClassCastException(quoted).getMessage());
@@ -63,6 +58,7 @@ final class Comparisons {
 
   @Workflow
   static boolean findsEqualList(Flow flow, None none) {
-    return new HashSet<>(List.of(List.of(DayOfWeek.MONDAY))).contains(new Mondays());
+    var item = new Object();
+    return new HashSet<>(List.of(List.of(item))).contains(new One(item));
   }
 }

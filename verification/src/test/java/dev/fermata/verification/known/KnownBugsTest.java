@@ -42,15 +42,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug(number = 20, failsWith = "== on a part of a URI")
-  void aPartOfAUriIsOneObjectAfterARestore() {
-    var cluster = TestCluster.resumingAtEveryWait(Comparisons.class);
-    var run = cluster.start("sameHost", new Comparisons.None());
-
-    assertThat(run.result(Boolean.class)).as("== on a part of a URI").isTrue();
-  }
-
-  @Test
   @KnownBug(number = 63, failsWith = "events that one resumption replayed")
   void aLongHistoryIsNotReplayedFromItsStartThoughTheWorkflowHoldsOver64MiB() {
     var cluster = new SoloCluster(1, 1, Shard.Settings.DEFAULT, _ -> (_, _) -> {});
@@ -79,7 +70,7 @@ class KnownBugsTest {
 
   @Test
   @KnownBug(number = 20, failsWith = "an equal list is found")
-  void aListOfEnumsFindsAnEqualListThatHashesForItself() {
+  void aListOfObjectsWithoutAHashFindsAnEqualListThatHashesForItself() {
     var run = TestCluster.of(Comparisons.class).start("findsEqualList", new Comparisons.None());
 
     assertThat(run.result(Boolean.class)).as("an equal list is found").isTrue();

@@ -39,7 +39,7 @@ public enum Decoder {
   public <T> T decode(ByteString text, Class<T> type) {
     Json json;
     try {
-      json = Json.parse(text);
+      json = this == ANSWER ? Json.parseAnswer(text) : Json.parse(text);
     } catch (Json.Malformed e) {
       throw new TypeMismatch("is not JSON. " + e.getMessage());
     }
@@ -84,8 +84,12 @@ public enum Decoder {
   }
 
   private Object present(Json json, JsonType type) {
+    if (json instanceof Json.Flawed(var why)) {
+      throw new TypeMismatch("cannot be read. " + why);
+    }
     return switch (type) {
-      case Scalar scalar -> scalar.read(json);
+      case Scalar scalar ->
+          scalar.read(this == TUPLE ? json : OtherSpellings.asJavaSpells(json, scalar.type));
       case EnumOf constants -> constant(json, constants);
       case RecordOf record -> record(fields(json), record);
       case SealedOf sealed -> present(untagged(json, sealed), variant(json, sealed));
@@ -143,7 +147,7 @@ public enum Decoder {
         }
         map.put(key, value(field.getValue(), type.value()));
       } catch (TypeMismatch mismatch) {
-        throw mismatch.within("." + field.getKey());
+        throw mismatch.within("." + ByteString.copyFromUtf8(field.getKey()).toStringUtf8());
       }
     }
     return map;

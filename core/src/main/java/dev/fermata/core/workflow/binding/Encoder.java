@@ -72,7 +72,21 @@ public final class Encoder {
 
   /** Also refuses a tuple that would not be equal to itself when it is taken. */
   public static ByteString encodeTuple(Record tuple) {
-    return new Encoder(true).encodeSeparately(tuple, JsonType.UNKNOWN, 0);
+    var json = new Encoder(true).encodeSeparately(tuple, JsonType.UNKNOWN, 0);
+    if (Constructors.mayChange(tuple.getClass()) && !isReadAsWritten(json, tuple.getClass())) {
+      throw new IllegalArgumentException(
+          "A constructor in %s changes or refuses its own result, so this tuple would not come back as it is put. Move that step to a static method."
+              .formatted(tuple.getClass().getSimpleName()));
+    }
+    return json;
+  }
+
+  private static boolean isReadAsWritten(ByteString json, Class<?> record) {
+    try {
+      return encode(Decoder.TUPLE.decode(json, record)).equals(json);
+    } catch (TypeMismatch _) {
+      return false;
+    }
   }
 
   static ByteString encode(@Nullable Object value, JsonType declared) {

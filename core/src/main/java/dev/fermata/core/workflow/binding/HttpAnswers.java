@@ -46,7 +46,7 @@ public final class HttpAnswers {
   /** No beginning of a JSON object or array is one itself. */
   public static boolean isDocument(ByteString body) {
     try {
-      var json = Json.parse(body);
+      var json = Json.parseAnswer(body);
       return json instanceof Json.Fields || json instanceof Json.Items;
     } catch (Json.Malformed _) {
       return false;
@@ -139,7 +139,7 @@ public final class HttpAnswers {
 
   private static Json parse(ByteString body) {
     try {
-      return Json.parse(body);
+      return Json.parseAnswer(body);
     } catch (Json.Malformed e) {
       throw new TypeMismatch("is not JSON. " + e.getMessage());
     }

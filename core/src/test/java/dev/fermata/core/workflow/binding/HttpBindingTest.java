@@ -10,10 +10,16 @@ import dev.fermata.api.Http;
 import dev.fermata.api.Operation;
 import dev.fermata.core.schema.Answer;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpBindingTest {
   record Nothing() {}
@@ -90,10 +96,69 @@ class HttpBindingTest {
   }
 
   @Test
-  void textThatIsNotUtf8IsUnreadableExceptToOlderWorkflows() {
+  void textThatIsNotUtf8IsUnreadable() {
     var latin = Answer.newBuilder().setBody(ByteString.copyFrom("Müller", ISO_8859_1)).build();
 
     assertThatThrownBy(() -> HttpAnswers.decode(latin, Text.class)).hasMessageContaining("UTF-8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\uFEFF{'id': 'a'}",
+        "{'id': 'a', 'memo': 'cut \\ud83d'}",
+        "{'id': 'a', 'more': {'lines': ['\\ud83d']}}",
+        "{'id': 'a', 'tag': 1, 'tag': 2}",
+        "{'id': 'a', 'rate': 1e99999999999}",
+        "{'id': 'a', 'rate': 1e9999}"
+      })
+  void aFlawThatTheRecordDoesNotReadIsHarmless(String body) {
+    assertThat(read(200, body.replace('\'', '"'), Named.class)).isEqualTo(new Named("a"));
+    assertThat(((Created) read(201, body.replace('\'', '"'), Created.class)).id()).contains("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'id': 'cut \\ud83d'}",
+        "{'id': 'a', 'id': 'b'}",
+        "{'id': 'a', 'id': 'b', 'id': 'c'}"
+      })
+  void oneThatItReadsIsNot(String body) {
+    assertThatThrownBy(() -> read(200, body.replace('\'', '"'), Named.class))
+        .hasMessageContaining("value.id cannot be read");
+  }
+
+  @Test
+  void soItIsWithBytesThatAreNotUtf8() {
+    Function<String, Object> latin =
+        body ->
+            HttpAnswers.decode(
+                Answer.newBuilder().setBody(ByteString.copyFrom(body, ISO_8859_1)).build(),
+                Named.class);
+
+    assertThat(latin.apply("{\"memo\": \"\u00f0\u009f\", \"id\": \"a\"}"))
+        .isEqualTo(new Named("a"));
+    assertThatThrownBy(() -> latin.apply("{\"id\": \"Müller\"}"))
+        .hasMessageContaining("not Unicode");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-03-01T12:00:00+0000",
+        "2027-03-01T13:30:00.000+0130",
+        "2027-03-01 07:00:00-05"
+      })
+  void anAnswerMaySpellIdsAndTimesAsOtherLanguagesDo(String time) {
+    record Paid(UUID id, Instant at, OffsetDateTime local) {}
+    var id = "123E4567-E89B-12D3-A456-426614174000";
+    var body = "{\"id\": \"%s\", \"at\": \"%2$s\", \"local\": \"%2$s\"}".formatted(id, time);
+
+    var paid = (Paid) read(200, body, Paid.class);
+
+    assertThat(paid.id()).isEqualTo(UUID.fromString(id));
+    assertThat(paid.at()).isEqualTo("2027-03-01T12:00:00Z").isEqualTo(paid.local().toInstant());
   }
 
   private static String sent(String method, String name, Record record) {
