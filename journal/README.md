@@ -13,6 +13,7 @@ that was busy with other work; the pages say which.
 | [After-commit calls](after-commit-calls.md) | An outbox on disk, and what an outage costs |
 | [A workflow's stored form](stored-form.md) | Pages and separate keys, so that no value grows with the answers |
 | [Replay cost](replay-cost.md) | The interpreter, and long histories |
+| [Values](values.md) | One edition, matching what a constructor makes, exact counts, and what is left |
 | [Expiry](expiry.md) | Seconds, local times, fast clocks and large channels |
 
 | The cluster | |

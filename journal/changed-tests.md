@@ -256,7 +256,14 @@ The interpreter now has one set of rules for values, so tests that held an old w
 | `ExactnessTest.anOldWorkflowsForkCopiesAViewOfASortedSetAsItDidBefore` | `aForkCopiesAViewOfASortedSetAsAView` | It keeps the case of today's rules. |
 | `ExactnessTest.anOldWorkflowKeepsTheLocaleOfTheFormattersConstants`, `anOldWorkflowMakesTheTextThatItMadeBefore` | The two in the first row | The same programs, held to the right answer. |
 | `ExactnessTest.anOldWorkflowGetsTheHashThatALibrarysRecordDefines`, `HttpBindingTest.aWorkflowOfTheFirstEncodingStillCannotReadAnEmpty200`, `KnownTextBugsTest.anOldWorkflowPrintsSuchAViewAsItDidBefore`, `ValuesTest.aStartedWorkflowKeepsItsEncoding` | None | Each tested only a deleted edition. |
-| `KnownOldRuleBugsTest`, the cases of bugs 22 and 76 | The same cases, without the mark | They keep their assertions for today's rules. |
+| `KnownOldRuleBugsTest`, the cases of bugs 22 and 76 | `ResumingTest.textThatLooksLikeAnIdentityHashIsKept`, `TwoRecordsTest` | These already ran the same programs under today's rules. |
+| `KnownOldRuleBugsTest`, the case of bug 21 | `SharedStateTest` | The old case wanted a count of 1 twice. The new one demands a pause that names the constant, before the program runs. |
+| `AlteredValuesTest`, `KnownValueBugsTest` | `ConstructedValuesTest` | The matches that had to throw, or were known to miss, must now find their tuple. **One exception:** `exactly` of a record without components must count 0 for a tuple with fields, as the manual defines it. It used to throw after such a read, and the known case wanted 1. |
+| `KnownTextBugsTest`, the views | `ExactnessTest.aViewAndItsPartsHaveTheTextOfTheProgramsCollection` | The same two cases, and five more. |
+| `KnownTextBugsTest`, the message; `ExactnessTest.theMessageForANullResultNamesWhatItAlwaysHas` | `ExactnessTest.theMessageForANullIsAlwaysTheSame` | They demanded parts of the JVM's text. The new one demands one whole text, also after a restore. |
+| `KnownBugsTest.aPartOfAUriIsOneObjectAfterARestore` | Two rows of `ExactnessTest.aRestoredValueBehavesAsInJava` | The same program. `AllowlistTest` no longer excuses such strings. |
+| `KnownBugsTest.aListOfEnumsFindsAnEqualListThatHashesForItself` | The case of that name in `ExactnessTest` | The same program, with two more enums. A new known case shows what is left. |
+| `TypedTakesIT.soDoesOneWhoseOutlineIsRefused` | `oneWhoseOutlineIsRefusedSaysThatItCannotCompare` | It demands an error in place of `no-match`, and that the error's advice works. |
 | `UnsavedHistoryTest`, two cases | `aWorkflowThatHoldsAJoinerIsSaved`, `aWorkflowThatCannotBeSavedIsPaused` | They keep the halves for an upgraded cluster, which is now the only kind. |
 
 ## Answers wait on disk

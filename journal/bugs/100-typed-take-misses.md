@@ -41,3 +41,7 @@ An outline could also push a request over 1 MiB, so the client goes without it a
 ## What is left
 
 A take whose outline is refused is compared as the JSON that Java writes, as before. `TypedTakesIT.soDoesOneWhoseOutlineIsRefused` is expected to fail.
+
+## Since then
+
+Such a take now throws if it finds nothing, and the old editions are gone. [Values](../values.md) says how.

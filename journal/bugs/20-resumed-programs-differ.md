@@ -75,3 +75,7 @@ Workflows that the two previous versions had parked committed after a rolling up
 
 A tester of upgrades then found that the machine's locale was wrong for workflows of format 7, which had only known the root locale, and that a program's own constants got the root locale under every edition.
 Now only the first edition gets the machine's, also in its constants: such a program is loaded a second time for it. `OldConstantsTest.eachWorkflowSeesTheJdksFormattersAsItDidBefore` failed before.
+
+## Since then
+
+`==` on the parts of a URI and the hashes of most enums have since been fixed, and the old editions are gone. [Values](../values.md) says how.

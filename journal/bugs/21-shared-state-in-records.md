@@ -40,3 +40,7 @@ No other way to share state was tried.
 A third reviewer ran 76 programs that try to share state: through each of the API's records, lambdas, exceptions, views, entries, rows and libraries. Three did, all in one way. A lookup table
 may be passed to a collection's `addAll`, `putAll` or `containsAll`, but the program can override those and change its argument. A deploy now objects if it declares a method of that name
 (`ResumingTest.workflowsShareNoStateThroughAnOverrideThatIsGivenATable`).
+
+## Since then
+
+The workflows of such an earlier deploy are now paused, and the old editions are gone. [Values](../values.md) says how.

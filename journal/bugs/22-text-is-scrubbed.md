@@ -54,3 +54,7 @@ The view stays the JDK's own object, so old workflows, constants and checkpoints
 `KnownTextBugsTest.aSynchronizedViewHasTheTextOfItsList` failed before, and the case after it holds an old workflow to its old text. `ExactnessTest` has nested views. It costs one entry for each live view of a program's own collection, or of another view.
 
 By reading, one case is left, and has no test or attempt: a part of a view, such as its `subList` or `keySet`, is wrapped inside the JDK. If the program's own part has a `toString`, that is still ignored.
+
+## Since then
+
+The rest has since been fixed, and the old editions are gone. [Values](../values.md) says how.

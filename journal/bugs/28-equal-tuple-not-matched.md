@@ -60,3 +60,7 @@ A third reviewer tried ranges, dotted paths, waiting takes and 9 more spellings.
 - A range missed a field that was stored under another name or left out, and so did the outer steps of a dotted path. `where("rates.PT1M", 1)` missed the key `PT60S`. An outline can now hold the steps to its value (format 8, for workflows of the fourth encoding). The test is `aPathLeadsToTheValueThatIsReadWithOrWithoutAnIndex`.
 
 A fourth reviewer compared the counts of equalities and ranges with what the workflow had read, on 12, 40 and 600 random tuples. They had other names, missing steps, `-0.0`, numbers that round alike, keys in three spellings, and far or negative times. All agreed.
+
+## Since then
+
+The worker now matches such values itself, and the old editions are gone. [Values](../values.md) says how.

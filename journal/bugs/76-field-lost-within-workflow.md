@@ -55,3 +55,7 @@ That check reads the taken tuples once more, in a commit that has undeclared fie
 That reviewer also ran the quadratic look on real nodes: 2,000 puts and reads took 10 s, and 7,000 took 100 s. The workflow moved to a sandbox and kept going, while no other commit waited for over 0.1 s. So it is slow, but no bug.
 
 A fourth reviewer took two look-alikes, and put them into a list, apart, wrapped or unwrapped, in 21 ways. Each kept its fields or stopped as `unknown-field`.
+
+## Since then
+
+Old workflows now get the same rule, and the old editions are gone. [Values](../values.md) says how.

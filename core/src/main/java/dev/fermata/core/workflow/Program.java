@@ -152,7 +152,16 @@ public final class Program {
     return new Program(hash, jar, code, workflows, code != null);
   }
 
-  /** Why it must not be deployed now. If it was deployed by an earlier version, it still runs. */
+  /** The pause for the workflows of an earlier deploy, if they could change each other's values. */
+  @Nullable Stop sharedState() {
+    return code == null || code.sharedState().isEmpty()
+        ? null
+        : new Stop(
+            Stop.SHARED_STATE,
+            code.sharedState().getFirst() + " Then deploy it, and migrate this workflow.");
+  }
+
+  /** Why it must not be deployed now. It still loads, since an earlier release accepted it. */
   public List<String> objections() {
     return code == null ? List.of() : code.objections().stream().map(Problem::toString).toList();
   }
