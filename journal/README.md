@@ -41,7 +41,7 @@ that was busy with other work; the pages say which.
 | [Machines and node ids](identity.md) | Incarnations against replaced machines, and reboots that need no operator |
 | [Damage](damage.md) | Scrubbing, and repairing one replica without losing its vote |
 | [Large shards](large-shards.md) | Copying and backing up a shard that goes on changing |
-| [Upgrades](upgrades.md) | Switching a format on, and the read-only mode |
+| [Upgrades](upgrades.md) | Switching a format on, the read-only mode, and converting what earlier releases stored |
 | [Placement and founding](placement-and-founding.md) | Where replicas go, and how a cluster begins |
 | [Many nodes](many-nodes.md) | Followers that lead, proxies for positions, a lost long poll, and steal time |
 | [Placement by load](placement-by-load.md) | Why leads are balanced over lanes, by measured weights |

@@ -327,3 +327,10 @@ at their first run, and the other three were slips in the tests. "Conflict" belo
 | `aWorkflowWithNotesOfFormat7GivesANewItemItsOwnSleep` | Dropped | There are no notes. |
 | Seven scripts on real nodes, for bugs 1, 8, 9, 24 and 25, with one operation for questions and deeds | `BookingsTest` | The same programs. One charge, one verdict, the whole wait, and the loser's key. The close race sweeps 50 ms around the deadline, and demands that both sides win. |
 | The audit's `rough`, `programs` and `turns` | The old programs must conflict where the rule says so. New variants (a clock read first, a race forked first, sorted items) must commit as the old ones did | All old checks on repeats stay. The new rule `rough-conflicts` fails a conflict that is missing, needless or names another deed. A keyed deed that lost a race may no longer get a second key. |
+## Workflows of earlier releases are converted
+
+| Old test | New test | Why it is as strict |
+| --- | --- | --- |
+| `OldBackupIT`, the workflow `priced` | `oneWhoseRequestWouldChangeIsPausedAndSendsNothing` | It went on under the first encoding, which is gone. It must now be paused with its reason, and send nothing. `OldReleasesIT` shows the way out, and the delivery of old after-commit calls. |
+| `DeferredIndexingTest`, `RetentionTest`, `LogFilesTest` | The same | They reach the moved code through `ImageConverter` and `Storage.open`. No assertion has changed. |
+| The audit's parts `upgrade` and `parked` | The same | They stop all nodes, since releases no longer mix. `upgrade` still has a node upgraded early, a kill, and the old build's refusal. The judges are unchanged. |

@@ -80,7 +80,7 @@ export class Operations extends Faults {
     'reboot all': () => this.restart(this.cluster.nodes, (node) => this.cluster.eraseMarks(node)),
   };
 
-  /** The cluster runs the old build. One node is taken back to it on the way, and one is killed while builds are mixed. */
+  /** The cluster runs the old build. One node gets the new one too early, and one is killed in place of its stop. */
   async upgrade() {
     const { nodes } = this.cluster;
     const [first, last] = [nodes[0], nodes.at(-1)];
@@ -89,15 +89,17 @@ export class Operations extends Faults {
     const event = { kind: 'upgrade', before: await format() };
     this.record.push(event);
 
-    for (const node of nodes.slice(0, -1)) await this.#restartAs(node, this.cluster.upgraded(node));
-    await this.during({ kind: 'fault', name: 'kill two of mixed builds' }, async () => {
-      await this.restart([first, last], () => {});
+    await this.during({ kind: 'fault', name: 'stop all for an upgrade' }, async () => {
+      await this.cluster.stop(last);
+      last.command = this.cluster.upgraded(last);
+      this.cluster.start([last]);
+      await sleep(5000);
+      event.mixed = (await this.cluster.layout(first))?.format;
+      await Promise.all([this.cluster.kill([first]), ...nodes.slice(1, -1).map((node) => this.cluster.stop(node))]);
+      for (const node of nodes.slice(0, -1)) node.command = this.cluster.upgraded(node);
+      this.cluster.start(nodes.slice(0, -1));
       await until(now() + PATIENCE_MILLIS, () => this.recovered());
     });
-    await this.#restartAs(first, oldCommand);
-    await this.#restartAs(last, this.cluster.upgraded(last));
-    event.mixed = await format();
-    await this.#restartAs(first, this.cluster.upgraded(first));
     await until(now() + PATIENCE_MILLIS, async () => (await format()) > event.before);
     await sleep(3000);
     Object.assign(event, { after: await format(), switched: now() });

@@ -198,14 +198,14 @@ const PARTS = {
     await trial.begin();
     await trial.park();
     load.era = 'mixed';
-    const [first, second, third] = cluster.nodes;
-    const oldCommand = first.command;
+    const [first] = cluster.nodes;
     const before = (await cluster.layout(first)).format;
-    await trial.restartAs(first, cluster.upgraded(first));
-    await trial.restartAs(second, cluster.upgraded(second));
-    await trial.restartAs(first, oldCommand);
-    await trial.restartAs(third, cluster.upgraded(third));
-    await trial.restartAs(first, cluster.upgraded(first));
+    await trial.during({ kind: 'fault', name: 'stop all for an upgrade' }, async () => {
+      await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
+      for (const node of cluster.nodes) node.command = cluster.upgraded(node);
+      cluster.start(cluster.nodes);
+      trial.expect('all are ready after the upgrade', await trial.untilReady());
+    });
     const isNewest = (layout) => layout?.nodes.every(({ maxFormat }) => maxFormat === layout.format);
     trial.expect('the newest format is switched on', await until(now() + PATIENCE_MILLIS, async () => isNewest(await cluster.layout(first))));
     await sleep(2000);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.cli.backup.BackupCommand;
 import dev.fermata.cli.backup.RestoreCommand;
+import dev.fermata.cli.backup.UpgradeCommand;
 import dev.fermata.cli.cluster.CertifyCommand;
 import dev.fermata.cli.cluster.DownCommand;
 import dev.fermata.cli.cluster.DrainCommand;
@@ -97,6 +98,7 @@ import picocli.CommandLine.ScopeType;
       TrustDiskCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      UpgradeCommand.class,
       NodeCommand.class,
       InitCommand.class,
       CertifyCommand.class,

@@ -14,6 +14,7 @@ import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.migration.Migrator;
+import dev.fermata.core.migration.WorkflowConverter;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
@@ -135,6 +136,7 @@ public final class Lane implements Network.Receiver {
             callTransport,
             programLoader::load,
             supervisor,
+            new WorkflowConverter(router, loop, programLoader, supervisor, scheduler),
             snapshots,
             nodeState.settings().speculateAfter());
     this.clientService =

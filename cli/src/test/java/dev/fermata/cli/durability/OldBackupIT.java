@@ -99,10 +99,18 @@ class OldBackupIT {
     assertThat(client.await("dozing").committed()).isTrue();
     signal("blocked");
     assertThat(client.await("blocked").result().asLong()).isEqualTo(3_000_000);
+    assertThat(services.calls).doesNotContain("blocked /docs/fetch");
+  }
+
+  /** That release wrote its 10.50 as 10.5, so today's rules derive another key for its call. */
+  @Test
+  void oneWhoseRequestWouldChangeIsPausedAndSendsNothing() {
     signal("priced");
-    assertThat(client.await("priced").result().asText()).isEqualTo("first");
-    Await.require("its after-commit call", () -> services.calls.contains("priced /docs/ship"));
-    assertThat(services.calls).doesNotContain("priced /docs/quote", "blocked /docs/fetch");
+
+    Await.require("its pause", () -> client.status("priced").paused() != null);
+    assertThat(client.status("priced").paused().reason()).isEqualTo("upgrade");
+    assertThat(client.status("priced").paused().detail()).contains("event 0", "call(quote)");
+    assertThat(services.calls).noneMatch(call -> call.startsWith("priced "));
   }
 
   @Test

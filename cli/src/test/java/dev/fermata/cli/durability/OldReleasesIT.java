@@ -2,6 +2,7 @@ package dev.fermata.cli.durability;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -14,6 +15,7 @@ import dev.fermata.client.Status;
 import dev.fermata.client.Transaction;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.NodeRecord;
+import dev.fermata.core.workflow.Program;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Member;
 import dev.fermata.node.local.Plan;
@@ -25,8 +27,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -119,8 +123,11 @@ class OldReleasesIT {
   private void expectEverything(String release) throws IOException {
     assertThat(client.cluster().path("format").asInt()).isEqualTo(Formats.NEWEST);
     expectWhatClientsSaw();
+    expectATimerToKeepItsDeadline();
     expectParkedWorkflowsToGoOn();
     expectRewindsToRepeatNothing();
+    expectAnOwedDeedToPause();
+    expectOtherBytesToPause(release);
     expectAfterCommitCallsToBeDelivered();
     if (facts.has("changes")) {
       expectTheFeed();
@@ -144,6 +151,20 @@ class OldReleasesIT {
     }
     assertThat(result("bought")).isEqualTo("old-quote 0 old-pay old-yes at 1");
     assertThat(client.inspect("bought").toString()).contains("old-yes");
+  }
+
+  /** The pause and the resume make a worker load the workflow, which then waits as before. */
+  private void expectATimerToKeepItsDeadline() {
+    var before = deadlineOf("listening");
+    client.admin().pause("listening");
+    client.admin().resume("listening");
+    Await.require("its load", () -> client.status("listening").resumes() > 0);
+
+    assertThat(deadlineOf("listening")).isCloseTo(before, within(Duration.ofSeconds(1)));
+  }
+
+  private Instant deadlineOf(String id) {
+    return Instant.parse(client.inspect(id).findValue("deadline").asText());
   }
 
   private void expectParkedWorkflowsToGoOn() {
@@ -179,6 +200,32 @@ class OldReleasesIT {
         .filteredOn(call -> call.operation.equals("approve"))
         .extracting(Call::workflow)
         .containsExactlyInAnyOrder("stale", "stale-checkpointed");
+  }
+
+  private void expectAnOwedDeedToPause() {
+    approve("owing");
+    assertThat(settled("owing").paused().reason()).isEqualTo("conflict");
+
+    client.admin().waive("owing");
+    assertThat(result("owing")).isEqualTo("yes");
+  }
+
+  /** It keeps the answer that woke it, and goes on under code that makes the old bytes. */
+  private void expectOtherBytesToPause(String release) {
+    approve("misquoted");
+    if (!release.equals("c80dc072")) {
+      assertThat(settled("misquoted").paused().reason()).isEqualTo("upgrade");
+      client.admin().resume("misquoted");
+      assertThat(settled("misquoted").paused().reason()).isEqualTo("upgrade");
+
+      var jar = Program.pack(List.of(Requoted.class)).toByteArray();
+      client.admin().deploy(jar, Map.of(), Map.of(), Set.of(), Set.of("misquote"));
+      assertThat(client.admin().migrate(List.of("misquoted"), false, false))
+          .singleElement()
+          .satisfies(it -> assertThat(it.outcome()).as(it.detail()).isEqualTo("migrated"));
+    }
+    assertThat(result("misquoted")).isEqualTo("yes");
+    assertThat(calls).extracting(Call::workflow).doesNotContain("misquoted", "owing");
   }
 
   private void expectAfterCommitCallsToBeDelivered() {

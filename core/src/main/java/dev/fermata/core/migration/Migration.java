@@ -15,6 +15,7 @@ import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -203,6 +204,7 @@ final class Migration {
               .setWorkflow(id)
               .setRevision(found.getMigrationFacts().getRevision())
               .setProgram(program)
+              .setEncoding(Encoder.VERSION)
               .setVerdict(verdict);
       ask(HomeRequest.newBuilder().setMigrate(migrate), response -> onApplied(program, response));
     }

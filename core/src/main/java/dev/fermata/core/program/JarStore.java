@@ -23,6 +23,25 @@ public final class JarStore {
     store.put(key(chunk.getProgram(), chunk.getIndex()), chunk.toByteArray());
   }
 
+  public static boolean holds(byte[] key) {
+    return key.length > 0 && key[0] == CHUNKS;
+  }
+
+  /** The whole JAR, or null if a chunk is missing. */
+  public @Nullable ByteString read(ByteString program) {
+    var jar = ByteString.EMPTY;
+    for (int index = 0; ; index++) {
+      var chunk = find(program, index);
+      if (chunk == null) {
+        return null;
+      }
+      jar = jar.concat(chunk.getData());
+      if (chunk.getLast()) {
+        return jar;
+      }
+    }
+  }
+
   @Nullable Chunk find(ByteString program, int index) {
     var stored = store.get(key(program, index));
     return stored == null ? null : Stored.parse(Chunk.parser(), stored);

@@ -809,7 +809,11 @@ final class Run {
 
   /** Builds the execution. {@code load} is what fetched the history, if anything did. */
   private void open(History loaded, Load.@Nullable Builder load) {
-
+    if (worker.converter.isNeededFor(loaded.getStart())) {
+      Consumer<Boolean> loadAgain = then(_ -> {});
+      worker.converter.convert(id, revision, () -> loadAgain.accept(true));
+      return;
+    }
     int maxBytes = supervision.maxCheckpointBytes();
     var history = loaded.toBuilder().setMaxCheckpointBytes(maxBytes).build();
     trace = history.getStart().getTrace();

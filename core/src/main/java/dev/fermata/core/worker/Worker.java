@@ -7,6 +7,7 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.worker.calls.Caller;
@@ -27,6 +28,14 @@ import java.util.function.Consumer;
  */
 public final class Worker {
 
+  /** Brings a workflow of an earlier release under the rules that workers know. */
+  public interface Converter {
+    boolean isNeededFor(Start start);
+
+    /** Calls back once the workflow should be loaded again, whatever has become of it. */
+    void convert(String workflow, long revision, Runnable tried);
+  }
+
   private static final int MAX_IDLE = 10_000;
 
   final Router router;
@@ -34,6 +43,7 @@ public final class Worker {
   final Caller caller;
   final BiConsumer<ByteString, Consumer<Program>> programLoader;
   final Supervisor supervisor;
+  final Converter converter;
   final Snapshots snapshots;
   final SpeculativeReads speculativeReads;
   final LaneScheduler scheduler;
@@ -69,6 +79,7 @@ public final class Worker {
       CallTransport callTransport,
       BiConsumer<ByteString, Consumer<Program>> programLoader,
       Supervisor supervisor,
+      Converter converter,
       Snapshots snapshots,
       int speculateAfter) {
     this.router = router;
@@ -79,6 +90,7 @@ public final class Worker {
     this.caller = new Caller(router, loop, callTransport, scheduler.memory());
     this.programLoader = programLoader;
     this.supervisor = supervisor;
+    this.converter = converter;
     this.snapshots = snapshots;
     this.speculativeReads = new SpeculativeReads(speculateAfter);
     loop.every(loop.timings().workflow().workerTickMillis, this::tick);

@@ -83,7 +83,7 @@ paths:
                   description: >-
                     The Java client adds these, so that a take finds its record in any spelling. Each names takes by their
                     indexes, and describes the record's types as the message `Outline` in `space.proto` does. They may have
-                    16 KiB in all, are ignored until format 8 is on, and do not count when a repeat is compared.
+                    16 KiB in all, and do not count when a repeat is compared.
                   type: array
                   items:
                     type: object
@@ -648,7 +648,7 @@ paths:
                 type: object
                 required: [repeat]
                 properties:
-                  repeat: { type: boolean, description: 'It has another answer. Before format 8, or for a detached call: any earlier one.' }
+                  repeat: { type: boolean, description: 'It has another answer. For a detached call: any earlier one.' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/backups:

@@ -419,7 +419,8 @@ public final class WorkflowState {
         (verdict.hasCheckpoint() ? progress.setCheckpoint(verdict.getCheckpoint()) : progress)
             .build());
     calls.migrate(verdict, time);
-    record.setStart(start().toBuilder().setProgram(migrate.getProgram()));
+    int encoding = Math.max(start().getEncoding(), migrate.getEncoding());
+    record.setStart(start().toBuilder().setProgram(migrate.getProgram()).setEncoding(encoding));
     record.setParked(record.getParked() && !record.hasBlocked() && verdict.getIdle());
     record.setRevision(revision() + 1).clearBlocked().clearConflict();
     if (isPaused()) {
