@@ -30,34 +30,51 @@ class MigratedCallsTest {
   @ValueSource(ints = {10, 1_500})
   void drawsBeforeTheNewCheckpointKeepTheirValuesInARewind(int lines) {
     bank.answer(charge -> charge);
-    cluster.stub(APPROVE, Charge.class).answer(charge -> charge);
     var run = start("draws", lines, 0);
 
-    cluster.redeploy(SameShop.class);
+    cluster.redeploy(ChangedShop.class);
     run.migrate();
     cluster.failOver();
     replan(0, 1);
 
-    assertThat(finish(run)).isEqualTo("SameShop");
+    assertThat(finish(run)).isEqualTo("ChangedShop");
     assertThat(run.status().getRewinds()).isPositive();
     assertThat(bank.requests()).hasSize(1);
   }
 
-  @Test
-  void soDoTheDrawsOfACallThatWasCutOffBeforeTheMigration() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeedThatWasCutOffBeforeTheMigrationIsStillOwed(boolean changed) {
     bank.answer(charge -> charge);
-    cluster.stub(APPROVE, Charge.class).answer(charge -> charge);
-    var run = start("draws", 1_500, 1);
-    replan(1, 2);
-    cluster.put(GO.at("k"), new Plan(0));
+    var run = start("skips", 0, 0);
+    replan(0, 1);
     cluster.skip(Duration.ofMinutes(1));
     assertThat(run.status().getRewinds()).isPositive();
 
-    cluster.redeploy(SameShop.class);
+    cluster.redeploy(changed ? ChangedShop.class : SameShop.class);
     run.migrate();
+    replan(1, 2);
 
-    assertThat(run.result(String.class)).isEqualTo("SameShop");
+    if (changed) {
+      assertThat(run.paused().getReason()).isEqualTo("conflict");
+    } else {
+      assertThat(finish(run)).isEqualTo("SameShop");
+    }
     assertThat(bank.requests()).hasSize(1);
+  }
+
+  @Test
+  void aDeedThatTheNewCodeMakesAsAQuestionIsNoLongerOwed() {
+    bank.answer(charge -> charge);
+    var run = start("quotes", 0, 0);
+
+    cluster.redeploy(ChangedShop.class);
+    run.migrate();
+    cluster.failOver();
+    replan(0, 1);
+
+    assertThat(finish(run)).isEqualTo("ChangedShop");
+    assertThat(bank.requests()).extracting(Charge::reference).containsExactly(0L, 1L);
   }
 
   @Test
@@ -188,16 +205,16 @@ class MigratedCallsTest {
   }
 
   @Test
-  void aPossibleRepeatIsLetGoOnlyIfRepeatsAreAllowed() {
+  void aConflictIsWaivedOnlyIfRepeatsAreAllowed() {
     bank.answer(charge -> charge);
     cluster.put(PLANS.at("k"), new Plan(4));
     var run = start("loops", 0, 3);
     cluster.put(PLANS.at("k"), new Plan(1));
     cluster.put(GO.at("k"), new Plan(0));
-    assertThat(run.paused().getReason()).isEqualTo("possible-repeat");
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
 
     cluster.redeploy(SameShop.class);
-    assertThatThrownBy(run::migrate).hasMessageContaining("may be a repeat");
+    assertThatThrownBy(run::migrate).hasMessageContaining("is in a conflict");
     cluster.skip(Duration.ofMinutes(1));
     assertThat(bank.requests()).extracting(Charge::text).doesNotHaveDuplicates();
 

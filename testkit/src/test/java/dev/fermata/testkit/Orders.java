@@ -42,7 +42,16 @@ final class Orders {
   static void run(Flow flow, Order order, String text) {
     boolean isOld = text.equals("old");
     switch (order.way()) {
-      case "draws" -> draws(flow, order.lines());
+      case "draws" -> draws(flow, order.lines(), isOld);
+      case "quotes" -> {
+        var plan = flow.read(PLANS.at("k")).number();
+        flow.call(isOld ? CHARGE : CHARGE.<Charge>question(), new Charge("", plan));
+      }
+      case "skips" -> {
+        if (flow.read(PLANS.at("k")).number() != 1) {
+          flow.call(CHARGE, new Charge(text, 0));
+        }
+      }
       case "cancels" -> cancels(flow, text);
       case "asks" -> asks(flow, text);
       case "waits" ->
@@ -119,15 +128,25 @@ final class Orders {
     return plans.take().and(plans.where("number", Is.between(0, 99)).take());
   }
 
-  /** Each plan has its own draws before the charge, and needs an answer to get past them. */
-  private static void draws(Flow flow, int lines) {
-    int plan = flow.read(PLANS.at("k")).number();
-    if (plan == 1) {
-      approve(flow, new Charge("gift", flow.random(1_000_000_000)));
-    } else if (plan == 2) {
-      flow.sleep(Duration.ofHours(1));
-      approve(flow, new Charge("late " + flow.random(1_000_000_000), flow.random(1_000_000_000)));
-    }
+  /** The charge's branch hears nothing of the plan, though a rewind runs it again. */
+  private static void draws(Flow flow, int lines, boolean isOld) {
+    var start = flow.privateChannel(Plan.class);
+    var charge = flow.spawn(branch -> drawAndCharge(branch, start, lines));
+    flow.spawn(
+        branch -> {
+          // The new code's branches have other pasts.
+          branch.put(start, new Plan(0));
+          if (!isOld) {
+            branch.put(start, new Plan(0));
+          }
+        });
+    flow.read(PLANS.at("k"));
+    charge.join();
+  }
+
+  private static void drawAndCharge(Flow flow, Channel<Plan> start, int lines) {
+    flow.take(start);
+    flow.sleep(Duration.ofSeconds(1));
     var charge = new Charge(flow.now().toString(), flow.random(1_000_000_000));
     var own = flow.privateChannel(Plan.class);
     for (int line = 0; line < lines; line++) {
@@ -135,12 +154,6 @@ final class Orders {
       flow.take(own);
     }
     flow.call(CHARGE, charge);
-  }
-
-  private static void approve(Flow flow, Charge charge) {
-    if (!flow.call(APPROVE, charge).equals(charge)) {
-      throw flow.abort("wrong-approval");
-    }
   }
 
   private static void cancels(Flow flow, String text) {
@@ -188,12 +201,12 @@ final class Orders {
     }
   }
 
-  /** The charge loses to the approval. After a rewind it is held back during the review. */
+  /** The charge loses to the approval. After a rewind it is lost during the review. */
   private static void races(Flow flow) {
     int plan = flow.read(PLANS.at("k")).number();
     var charge = flow.fork(branch -> branch.call(CHARGE, new Charge("", 0)));
     if (plan > 0) {
-      flow.call(REVIEW, new Charge("", 0));
+      flow.call(REVIEW.<Charge>question(), new Charge("", 0));
     }
     flow.call(APPROVE, new Charge("first", 0));
     charge.cancel();

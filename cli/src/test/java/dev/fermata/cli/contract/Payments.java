@@ -6,9 +6,7 @@ import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.util.TreeSet;
 
-/**
- * An invoice that a rewind adds takes another's reference, which pauses it as a possible repeat.
- */
+/** An invoice that a rewind adds comes before one that is paid, which is a conflict. */
 final class Payments {
   record Batch(String order) {}
 

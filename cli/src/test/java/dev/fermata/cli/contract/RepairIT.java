@@ -80,7 +80,7 @@ class RepairIT {
   }
 
   @Test
-  void aPossibleRepeatIsNotResumedInPassing() throws IOException {
+  void aConflictIsNotWaivedInPassing() throws IOException {
     deploy(Payments.class);
     run("put", "invoices", "batch", "{\"number\": 3}").succeeds();
     rig.http
@@ -89,17 +89,16 @@ class RepairIT {
     Await.require("the first payment", () -> rig.services.calls("batch").size() == 1);
     run("put", "invoices", "batch", "{\"number\": 1}").succeeds();
     run("answer", "batch", "{\"number\": 3}").succeeds();
-    Await.require("the second payment", () -> rig.services.calls("batch").size() == 2);
-    run("answer", "batch", "{\"number\": 1}").succeeds();
     Await.require("the pause", () -> rig.http.get("/v1/workflows/batch").is(200).has("paused"));
+    assertThat(run("inspect", "batch").succeeds()).contains("invoices/batch", "owes", "--waive");
 
-    run("pause", "--all", "--type", "payments").succeeds();
-    assertThat(run("resume", "--all", "--type", "payments").succeeds())
-        .contains("Resumed 0. 1 left paused as possible-repeat.");
-    assertThat(rig.services.calls("batch")).hasSize(2);
+    run("resume", "--all", "--type", "payments").succeeds();
+    Await.require("the pause", () -> rig.http.get("/v1/workflows/batch").is(200).has("paused"));
+    rig.http.delete("/v1/admin/pauses/batch?waive=yes").is(400);
+    assertThat(rig.services.calls("batch")).hasSize(1);
 
-    run("resume", "--all", "--type", "payments", "--reason", "possible-repeat").succeeds();
-    Await.require("the repeat", () -> rig.services.calls("batch").size() == 3);
+    run("resume", "--all", "--type", "payments", "--waive").succeeds();
+    Await.require("the new payment", () -> rig.services.calls("batch").size() == 2);
     run("cancel", "batch").succeeds();
   }
 

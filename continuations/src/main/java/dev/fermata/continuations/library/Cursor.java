@@ -1,7 +1,6 @@
 package dev.fermata.continuations.library;
 
 import dev.fermata.continuations.runtime.Frames;
-import dev.fermata.continuations.runtime.Loop;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
@@ -12,13 +11,12 @@ import org.jspecify.annotations.Nullable;
  * A savable iterator, whose state is a position in its collection. The JDK's iterator is only a
  * cache, which a checkpoint omits. So concurrent modification is detected by the size alone.
  */
-public final class Cursor<E> implements Iterator<E>, View, Loop {
+public final class Cursor<E> implements Iterator<E>, View {
   private final Collection<E> source;
   private int size;
   private int position;
   private boolean removable;
   private transient @Nullable Iterator<E> cached;
-  private transient @Nullable E last;
 
   Cursor(Collection<E> source) {
     this.source = source;
@@ -31,22 +29,8 @@ public final class Cursor<E> implements Iterator<E>, View, Loop {
   }
 
   @Override
-  public @Nullable Object item() {
-    if (!removable || !Ordered.isPlain(source) || source.size() != size) {
-      return null;
-    }
-    if (last == null) {
-      var elements = source.iterator();
-      for (int i = 0; i < position; i++) {
-        last = elements.next();
-      }
-    }
-    return last;
-  }
-
-  @Override
   public boolean hasNext() {
-    return Frames.current().turn(this, position < size);
+    return position < size;
   }
 
   @Override
@@ -63,7 +47,6 @@ public final class Cursor<E> implements Iterator<E>, View, Loop {
     }
     position++;
     removable = true;
-    last = element;
     return element;
   }
 

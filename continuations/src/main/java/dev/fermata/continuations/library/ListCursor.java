@@ -1,7 +1,6 @@
 package dev.fermata.continuations.library;
 
 import dev.fermata.continuations.runtime.Frames;
-import dev.fermata.continuations.runtime.Loop;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.ListIterator;
@@ -10,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A list's iterator that is only an index, and so can be saved. */
-public final class ListCursor<E> implements ListIterator<E>, View, Loop {
+public final class ListCursor<E> implements ListIterator<E>, View {
   private static final int NONE = -1;
 
   private final List<E> list;
@@ -30,13 +29,8 @@ public final class ListCursor<E> implements ListIterator<E>, View, Loop {
   }
 
   @Override
-  public @Nullable Object item() {
-    return last == NONE || !Ordered.isPlain(list) || last >= list.size() ? null : list.get(last);
-  }
-
-  @Override
   public boolean hasNext() {
-    return Frames.current().turn(this, next != list.size());
+    return next != list.size();
   }
 
   @Override

@@ -188,12 +188,6 @@ public final class Ordered {
     return isProgramClass(object.getClass());
   }
 
-  /** Whether it is neither one of the program's own collections, nor a view of one. */
-  static boolean isPlain(Object collection) {
-    Object viewed = Traps.viewedBy(collection);
-    return viewed == null ? !isProgramMade(collection) : isPlain(viewed);
-  }
-
   static boolean isProgramClass(Class<?> type) {
     ClassLoader loader = type.getClassLoader();
     return loader != null && Location.LOADER_NAME.equals(loader.getName());

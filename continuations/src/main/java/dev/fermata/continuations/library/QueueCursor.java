@@ -1,7 +1,6 @@
 package dev.fermata.continuations.library;
 
 import dev.fermata.continuations.runtime.Frames;
-import dev.fermata.continuations.runtime.Loop;
 import java.util.ConcurrentModificationException;
 import java.util.Deque;
 import java.util.Iterator;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A queue's iterator over a snapshot. The JDK's own may miss a change or reorder the queue, and its
  * results then depend on internal state that a checkpoint does not keep.
  */
-public final class QueueCursor<E> implements Iterator<E>, View, Loop {
+public final class QueueCursor<E> implements Iterator<E>, View {
   private final Queue<E> queue;
   private final Object[] snapshot;
   private int position;
@@ -31,13 +30,8 @@ public final class QueueCursor<E> implements Iterator<E>, View, Loop {
   }
 
   @Override
-  public @Nullable Object item() {
-    return position == 0 ? null : snapshot[position - 1];
-  }
-
-  @Override
   public boolean hasNext() {
-    return Frames.current().turn(this, position < snapshot.length);
+    return position < snapshot.length;
   }
 
   @Override

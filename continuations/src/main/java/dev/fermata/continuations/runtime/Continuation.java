@@ -80,14 +80,6 @@ public final class Continuation {
     return primitives == null ? Location.UNKNOWN : entry.site((int) primitives[0]);
   }
 
-  /** The loops within which this continuation waits. */
-  public List<Loop> loops() {
-    if (primitives == null || references == null) {
-      return List.of();
-    }
-    return Arrays.stream(references).filter(Loop.class::isInstance).map(Loop.class::cast).toList();
-  }
-
   public Entry entry() {
     return entry;
   }

@@ -23,8 +23,6 @@ public final class Frames {
   static final String TOO_DEEP =
       "calls nest too deeply (the limit is " + MAX_DEPTH + "). End the recursion, or use a loop.";
 
-  private static final int MAX_LOOPS = 16;
-
   private static final ThreadLocal<Frames> CURRENT =
       ThreadLocal.withInitial(() -> new Frames(null));
 
@@ -42,7 +40,6 @@ public final class Frames {
   /** The run that this one is nested in; null for the state of a thread that is in no run. */
   private final @Nullable Frames outer;
 
-  private final List<Loop> loops = new ArrayList<>();
   private @Nullable Frames inner;
   private @Nullable BiConsumer<String, String> log;
   private Oversight oversight = new Oversight();
@@ -128,7 +125,6 @@ public final class Frames {
   void close() {
     Arrays.fill(references, 0, referenceCount, null);
     primitiveCount = referenceCount = 0;
-    loops.clear();
     unwinding = resuming = atWait = false;
     announcedReceiver = result = exception = null;
     announcedSignature = null;
@@ -136,26 +132,6 @@ public final class Frames {
       outer.spent += spent + FUEL - fuel;
     }
     CURRENT.set(outer);
-  }
-
-  /**
-   * Returns the loops that this run is in. One that it has left early counts until its next wait.
-   */
-  public List<Loop> loops() {
-    return List.copyOf(loops);
-  }
-
-  /** Notes whether a loop takes another turn, and returns that. */
-  public boolean turn(Loop loop, boolean goesOn) {
-    if (!goesOn) {
-      loops.remove(loop);
-    } else if (outer != null && loops.lastIndexOf(loop) < 0) {
-      if (loops.size() == MAX_LOOPS) {
-        loops.removeLast();
-      }
-      loops.add(loop);
-    }
-    return goesOn;
   }
 
   // The budget.
@@ -270,9 +246,6 @@ public final class Frames {
     }
     for (Object reference : savedReferences) {
       push(reference);
-      if (reference instanceof Loop loop) {
-        turn(loop, true);
-      }
     }
     this.result = result;
     this.exception = exception;

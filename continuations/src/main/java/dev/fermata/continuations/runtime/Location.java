@@ -11,25 +11,10 @@ public record Location(String file, int line) {
 
   public static final Location UNKNOWN = new Location("the program", 0);
 
-  private static final int MAX_HASHED_FRAMES = 32;
-
   /** The innermost line of a program on this thread's stack. Slow: meant for error messages. */
   public static Location here() {
     return StackWalker.getInstance()
         .walk(stack -> innermost(stack.map(StackWalker.StackFrame::toStackTraceElement)));
-  }
-
-  /** A hash of the program's innermost lines on this thread's stack. It is the same in any JVM. */
-  public static int hashOfStack() {
-    return StackWalker.getInstance()
-        .walk(
-            stack ->
-                stack
-                    .map(StackWalker.StackFrame::toStackTraceElement)
-                    .filter(frame -> LOADER_NAME.equals(frame.getClassLoaderName()))
-                    .limit(MAX_HASHED_FRAMES)
-                    .mapToInt(frame -> frame.getClassName().hashCode() + frame.getLineNumber())
-                    .reduce(0, (hash, line) -> hash * 1_000_003 + line));
   }
 
   /** The innermost line of a program that was running when {@code thrown} was created. */

@@ -52,6 +52,11 @@ public interface ExecutionHandle {
 
   List<Claim> claims();
 
+  /** False if {@link #claims} may lack some, since a sandbox was killed before it could say. */
+  default boolean knowsAllClaims() {
+    return true;
+  }
+
   boolean needsCheck();
 
   boolean onlyStartsTimers();

@@ -38,6 +38,7 @@ final class RemoteExecution implements ExecutionHandle {
   private SandboxResponse response = SandboxResponse.getDefaultInstance();
 
   private boolean fresh;
+  private boolean knowsAllClaims;
   private Progress undrained = Progress.getDefaultInstance();
 
   RemoteExecution(Sandbox sandbox, Supervision supervision, Program program, History history) {
@@ -63,6 +64,7 @@ final class RemoteExecution implements ExecutionHandle {
     session.ask(
         request,
         answer -> {
+          knowsAllClaims = !answer.hasCrashed() && (!answer.hasOverrun() || answer.getHasAllClaims());
           response = withLastClaims(answer);
           fresh = true;
           undrained = answer.getProgress();
@@ -133,6 +135,11 @@ final class RemoteExecution implements ExecutionHandle {
   @Override
   public List<Claim> claims() {
     return response.getClaimsList().stream().map(Grounded::getClaim).toList();
+  }
+
+  @Override
+  public boolean knowsAllClaims() {
+    return knowsAllClaims;
   }
 
   @Override

@@ -22,9 +22,6 @@ public final class SandboxServer {
   /** At a line where another workflow has just run away, the CPU limit is divided by this. */
   private static final int RUNAWAY_LINE_DIVISOR = 30;
 
-  /** Each read reports this many claims, which the worker checks if this process is then killed. */
-  private static final int CLAIMS_WITH_A_READ = 32;
-
   private final Guard guard;
   private final Function<ByteString, LoadResult> loader;
   private final long maxCpuMillis;
@@ -78,7 +75,7 @@ public final class SandboxServer {
           .setLimit(overrun.isMemory() ? overrun.limit() : maxCpuMillis + " ms of CPU time")
           .setEarly(
               !overrun.isMemory() && request.getRunawayLinesList().contains(overrun.location()));
-      response.addAllClaims(claimsOfStopped());
+      addClaimsOfStopped(response);
     } catch (Execution.DamagedCheckpoint damage) {
       response.setDamaged(String.valueOf(damage.getMessage()));
     } catch (RuntimeException bug) {
@@ -97,15 +94,14 @@ public final class SandboxServer {
         : overrun.location();
   }
 
-  /**
-   * A stop may come at any instruction, so these may be damaged or missing. They only decide
-   * whether to rewind, which is always safe.
-   */
-  private List<Grounded> claimsOfStopped() {
+  /** A stop may come at any instruction, so the claims may be beyond reading. */
+  private void addClaimsOfStopped(SandboxResponse.Builder response) {
     try {
-      return execution == null ? List.of() : grounded(execution, execution.claims());
+      if (execution != null) {
+        response.addAllClaims(grounded(execution, execution.claims())).setHasAllClaims(true);
+      }
     } catch (RuntimeException | OutOfMemoryError _) {
-      return List.of();
+      response.clearClaims();
     }
   }
 
@@ -165,7 +161,8 @@ public final class SandboxServer {
     }
     switch (running.run(request.getWallMillis(), () -> !builtIn && guard.shouldYield())) {
       case Pause.Reading(var find) -> {
-        var claims = running.firstClaims(CLAIMS_WITH_A_READ);
+        // If this process is then killed, the worker still knows where the reads began.
+        var claims = running.firstClaims(1);
         return response.setReading(find).addAllClaims(grounded(running, claims));
       }
       case Pause.Yielded _ -> response.setYielded(true).setTurnOver(turnOver);

@@ -27,7 +27,7 @@ final class ComparisonCost {
   static final long MAX_COMPARISONS = 2_000_000;
 
   /** So few claims and deltas are not worth counting. */
-  static final int FEW = 32;
+  private static final int FEW = 32;
 
   /**
    * The patterns of one channel, grouped as {@link dev.fermata.core.space.PatternMap} groups them.

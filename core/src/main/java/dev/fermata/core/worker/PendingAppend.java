@@ -37,6 +37,11 @@ final class PendingAppend {
     seen.addAll(answers);
   }
 
+  /** Counts a rewind for which no claim is known to be false. */
+  void rewound() {
+    rewinds++;
+  }
+
   void rewound(long event, List<Claim> stale) {
     rewinds++;
     var setback = Setbacks.newBuilder().setCount(1).setEvent(event);
@@ -59,7 +64,7 @@ final class PendingAppend {
 
   void addTo(Append.Builder append) {
     append.addAllSeen(seen).setRewinds(rewinds).setResumes(resumes).setMostReplayed(mostReplayed);
-    if (rewinds > 0) {
+    if (setbacks.getCount() > 0) {
       append.setSetbacks(setbacks);
     }
     append.addAllFalseClaims(falseClaims);

@@ -55,9 +55,6 @@ final class Run {
   /** What a run is given is held as it came, in its journal, in its claims and in its waits. */
   private static final int COPIES = 4;
 
-  /** On a busy channel every view is soon stale, and a true runaway must still be stopped. */
-  private static final int MAX_REWINDS_AT_A_LIMIT = 5;
-
   /** A check at an older position would make a shard undo too many changes in one step. */
   private static final long MAX_VIEW_AGE_MILLIS = 10_000;
 
@@ -128,6 +125,7 @@ final class Run {
   private final Worker worker;
   private final ConflictRetry conflictRetry;
   private final SpaceReads spaceReads;
+  private final Retrial retrial = new Retrial();
 
   private PendingAppend pendingAppend = new PendingAppend();
   private @Nullable ExecutionHandle execution;
@@ -162,9 +160,6 @@ final class Run {
 
   /** The claims whose check it waits for, if any. */
   private List<Claim> claimsInCheck = List.of();
-
-  /** How often it has been rewound in place of being stopped. */
-  private int rewindsAtALimit;
 
   /** Only after a rewind is a position worth fetching for the check before a timer. */
   private boolean wasRewound;
@@ -363,6 +358,15 @@ final class Run {
               find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooOld)));
       return;
     }
+    if (retrial.readsAtPosition()) {
+      Consumer<Found> give = page -> give(execution, retrial.found(page));
+      cancelRequest =
+          worker.snapshots.find(
+              retrial.atPosition(find),
+              then(found -> found.ifPresentOrElse(give, retrial::leavePosition)));
+      return;
+    }
+    retrial.readElsewhere();
     var speculative = spaceReads.guess(find);
     if (speculative == null) {
       spaceReads.ask(find, then(found -> give(execution, found)));
@@ -379,6 +383,7 @@ final class Run {
 
   private void await(ExecutionHandle execution, List<Claim> blockedOn) {
     if (!blockedOn.isEmpty()) {
+      retrial.leavePosition();
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
       boolean recheck = mustRecheck && blocked.getClaimsCount() > 0;
       checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));
@@ -635,6 +640,7 @@ final class Run {
    */
   private void rewind(ExecutionHandle from, List<Claim> stale) {
     trueView = null;
+    retrial.leavePosition();
 
     long event = from.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
@@ -706,6 +712,7 @@ final class Run {
       startNonce = 0;
       expectedBytes = 0;
       refusalsInARow = 0;
+      retrial.appended();
     }
     if (!appended.getAccepted()) {
       drop();
@@ -739,6 +746,7 @@ final class Run {
     inbox.takeAnswers();
     inbox.takeWoken();
     long heardOf = inbox.newest().getRevision();
+    retrial.cut().ifPresent(load::setUntil);
     load.setWorkflow(id).setWorker(worker.router.self().getNode());
     loadPage(load, heardOf, Loaded.newBuilder());
   }
@@ -791,11 +799,13 @@ final class Run {
       continueAfterAPause();
       return;
     }
-    if (load.hasUntil() && loaded.getRevision() != revision) {
-      return;
-    }
     if (loaded.getRevision() != revision) {
-      trueView = null; // Another worker may have rewound it.
+      // Another worker may have rewound it.
+      trueView = null;
+      retrial.abandon();
+      if (load.hasUntil()) {
+        return;
+      }
     }
     revision = loaded.getRevision();
     startNonce = 0;
@@ -835,6 +845,10 @@ final class Run {
                 program ->
                     skippingDamage(
                         () -> {
+                          if (history.getUntil() > 0
+                              && !program.isReadOnly(history.getStart().getType())) {
+                            retrial.loadedEvents();
+                          }
                           execution = supervision.open(program, history);
                           if (load != null) {
                             pendingAppend.resumed(execution.replayed());
@@ -904,51 +918,42 @@ final class Run {
     unlessStale(() -> giveUp(ending));
   }
 
-  /**
-   * Stops a workflow that has gone beyond a limit, unless a false view may have led it there. Then
-   * it is rewound. If its claims are themselves too costly, only the oldest are checked.
-   */
+  /** Stops a workflow that has gone beyond a limit, if its view was true. See {@link Retrial}. */
   private void unlessStale(Runnable stop) {
-    if (execution == null || rewindsAtALimit == MAX_REWINDS_AT_A_LIMIT) {
+    var stopped = execution;
+    if (stopped == null || retrial.isAtOnePosition()) {
       stop.run();
       return;
     }
     conflictRetry.leave();
-    var claims = execution.claims();
-    boolean affordable = ComparisonCost.of(claims, List.of()) <= ComparisonCost.MAX_COMPARISONS;
-    unlessStale(execution, affordable ? claims : firstFew(claims), stop);
-  }
-
-  private void unlessStale(ExecutionHandle stopped, List<Claim> claims, Runnable stop) {
-    if (claims.isEmpty()) {
+    var claims = stopped.claims();
+    Runnable retryUnchecked = () -> retry(stopped, List.of());
+    if (!stopped.knowsAllClaims()
+        || ComparisonCost.of(claims, List.of()) > ComparisonCost.MAX_COMPARISONS) {
+      retryUnchecked.run();
+    } else if (claims.isEmpty()) {
       stop.run();
-      return;
+    } else {
+      var resume = afterCheckOf(claims);
+      cancelRequest =
+          worker.snapshots.verify(
+              claims,
+              stale -> resume.accept(stale.isEmpty() ? stop : () -> retry(stopped, stale)),
+              () -> resume.accept(retryUnchecked));
     }
-    var few = firstFew(claims);
-    Runnable ifTooCostly =
-        few.size() < claims.size() ? () -> unlessStale(stopped, few, stop) : stop;
-    var resume = afterCheckOf(claims);
-    cancelRequest =
-        worker.snapshots.verify(
-            claims,
-            stale -> resume.accept(stale.isEmpty() ? stop : () -> reloadBefore(stopped, stale)),
-            () -> resume.accept(ifTooCostly));
   }
 
-  private static List<Claim> firstFew(List<Claim> claims) {
-    return claims.subList(0, Math.min(claims.size(), ComparisonCost.FEW));
-  }
-
-  /** Rewinds from the home's history, since the execution may be broken, or drained in vain. */
-  private void reloadBefore(ExecutionHandle stopped, List<Claim> stale) {
-    rewindsAtALimit++;
+  /** Starts from the home's history, since the execution may be broken, or drained in vain. */
+  private void retry(ExecutionHandle stopped, List<Claim> stale) {
     trueView = null;
-    long event = stopped.firstEventBehind(stale);
-    if (!spaceReads.refuted(stale)) {
-      pendingAppend.rewound(event, stale);
+    if (stale.isEmpty()) {
+      pendingAppend.rewound();
+    } else if (!spaceReads.refuted(stale)) {
+      pendingAppend.rewound(stopped.firstEventBehind(stale), stale);
     }
     conflictRetry.takeConflict();
-    load(Load.newBuilder().setUntil(event));
+    retrial.begin(stopped.firstEventBehind(stopped.claims()));
+    load(Load.newBuilder());
   }
 
   private void giveUp(Ending ending) {

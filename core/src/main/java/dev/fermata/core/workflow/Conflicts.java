@@ -46,10 +46,13 @@ public final class Conflicts {
   }
 
   /**
-   * @param wanted the new deed, or null if the run has returned
+   * @param sender the branch that waits for a new deed, or null if the run has returned
    */
-  static Stop of(Ledger ledger, KnownCalls calls, @Nullable Intent wanted) {
-    var next = wanted == null ? "commit" : "send the deed " + Descriptions.label(wanted);
+  static Stop of(Ledger ledger, KnownCalls calls, @Nullable Branch sender) {
+    var next =
+        sender != null && sender.waitingFor instanceof Wait.Calling(var deed, _)
+            ? "send the deed %s (%s)".formatted(Descriptions.label(deed), sender.location())
+            : "commit";
     var owed = Descriptions.some(ledger.owed(), deed -> describe(deed, calls));
     return new Stop(
         REASON,

@@ -56,6 +56,13 @@ public final class Tearing {
     return missesThePermit(flow) || note.text().equals("always") ? "endless" : "done";
   }
 
+  /** Its count is stale by the time that it is checked. */
+  @Workflow
+  public static String countsAndRunsAway(Flow flow, Note note) {
+    var _ = flow.count(NOTES.at("busy"));
+    return "endless";
+  }
+
   @Workflow
   public static String costsTooMuch(Flow flow, Note note) {
     if (missesThePermit(flow)) {

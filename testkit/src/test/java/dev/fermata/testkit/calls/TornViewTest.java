@@ -55,6 +55,7 @@ class TornViewTest {
   /** Whether a sandbox is killed at an overrun, and so reports nothing else. */
   private boolean killsSandboxes;
 
+  private long sandboxMillis = 1;
   private final List<String> runawayLines = new ArrayList<>();
 
   TornViewTest() {
@@ -95,6 +96,20 @@ class TornViewTest {
     cluster.pass(Duration.ofSeconds(30));
     assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("runaway");
     assertThat(runawayLines).containsExactly("Tearing.java:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneWhoseViewIsAlwaysStaleAfterOneMoreRun(boolean killed) {
+    killsSandboxes = killed;
+    sandboxMillis = 700;
+    start("countsAndRunsAway", "");
+    for (int i = 0; i < 20; i++) {
+      transact("busy" + i, "{\"put\":" + putAt("busy") + "}");
+    }
+
+    assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("runaway");
+    assertThat(cluster.status("w").getRewinds()).isOne();
   }
 
   @Test
@@ -195,9 +210,9 @@ class TornViewTest {
       var response =
           server.serve(request.toBuilder().addAllRunawayLines(lines).build()).toBuilder();
       if (killsSandboxes && response.hasOverrun()) {
-        response.clearClaims();
+        response.clearClaims().clearHasAllClaims();
       }
-      cluster.scheduler.after(1, () -> then.accept(response.build()));
+      cluster.scheduler.after(sandboxMillis, () -> then.accept(response.build()));
     }
 
     @Override

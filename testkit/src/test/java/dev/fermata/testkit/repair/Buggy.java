@@ -48,7 +48,8 @@ final class Buggy {
 
   @Workflow(pauseOnFailure = true)
   static Verdict dated(Flow flow, Claim claim) {
-    flow.take(BUDGETS.at(claim.name()));
+    flow.fork(branch -> branch.take(BUDGETS.at(claim.name())));
+    flow.tryRead(BUDGETS.at("nobody"));
     throw new IllegalStateException("a bug at " + flow.now());
   }
 }

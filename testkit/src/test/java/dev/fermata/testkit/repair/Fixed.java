@@ -62,7 +62,8 @@ final class Fixed {
 
   @Workflow(pauseOnFailure = true)
   static Verdict dated(Flow flow, Claim claim) {
-    flow.take(BUDGETS.at(claim.name()));
+    flow.fork(branch -> branch.take(BUDGETS.at(claim.name())));
+    flow.tryRead(BUDGETS.at("nobody"));
     return flow.call(APPROVE, new Claim(flow.now().toString(), 0));
   }
 }

@@ -83,7 +83,7 @@ class MigrationTest {
   }
 
   @Test
-  void anAnswerThatARewindCutOffMustBeAskedForInTheSameWords() {
+  void aDeedThatARewindCutOffMustBeMadeInTheSameWords() {
     var run = claim("ann", 2);
     auditor.next().answer(new Verdict(1));
     var approval = boss.next();
@@ -93,29 +93,30 @@ class MigrationTest {
     assertThat(run.status().getEvents()).as("it is back at its take").isZero();
 
     cluster.redeploy(Different.class);
-    assertThatThrownBy(run::migrate).hasMessageContaining("whose answer is recorded");
-    cluster.redeploy(Fixed.class);
     run.migrate();
     cluster.put(BUDGETS.at("ann"), new Budget(5));
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    cluster.redeploy(Fixed.class);
+    run.migrate();
 
     assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(1_002));
     assertAskedOnce();
   }
 
   @Test
-  void aFixMayNotChangeWhatAMatchBeforeACallHasSeen() {
+  void aFixThatChangesWhatAMatchBeforeADeedHasSeenSendsNoOtherDeed() {
     var before = cluster.start("sum", new Claim("before", 0));
     var first = boss.next();
     var after = cluster.start("sum", new Claim("after", 0));
     var second = boss.next();
 
     cluster.redeploy(Fixed.class);
-    assertThatThrownBy(before::migrate).hasMessageContaining("other tuples before a match");
+    before.migrate();
     after.migrate();
     first.answer(new Verdict(1));
     second.answer(new Verdict(2));
 
-    assertThat(before.result(Verdict.class)).isEqualTo(new Verdict(1));
+    assertThat(before.paused().getReason()).isEqualTo("conflict");
     assertThat(after.result(Verdict.class)).isEqualTo(new Verdict(2));
     assertThat(boss.requests()).hasSize(2);
   }

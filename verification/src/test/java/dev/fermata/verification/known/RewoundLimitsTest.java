@@ -16,10 +16,10 @@ class RewoundLimitsTest {
   private final TestCluster cluster = TestCluster.of(Batches.class);
 
   @Test
-  void callsAndTimersUpToTheLimitCommitAfterThreeRewinds() {
-    var run = rewound(3, new Size(100, 190), 1);
+  void callsAndTimersUpToTheLimitCommitAfterFourRewinds() {
+    var run = rewound(4, new Size(100, 190), 1);
 
-    assertThat(run.result(String.class)).isEqualTo("v3");
+    assertThat(run.result(String.class)).isEqualTo("v4");
     run.recording().replaysWith(Batches.class);
   }
 
@@ -37,9 +37,23 @@ class RewoundLimitsTest {
   }
 
   @Test
-  @KnownBug(number = 110, failsWith = "bytes of outside answers")
   void answersUpToTheLimitCommitHoweverOftenTheyAreCutOff() {
-    assertThat(rewound(4, new Size(8, 0), LARGE).result(String.class)).isEqualTo("v4");
+    assertThat(rewound(6, new Size(8, 0), LARGE).result(String.class)).isEqualTo("v6");
+  }
+
+  @Test
+  void aRewoundRunGetsNoMoreAnswersThanAnother() {
+    cluster.stub(Batches.FETCH, Text.class).answer(_ -> new Text("x".repeat(LARGE)));
+    var boss = cluster.stub(Batches.SIGN, Text.class);
+    cluster.put(Batches.SETTING, new Text("v0"));
+    var run = cluster.start("batch", new Size(8, 0));
+    var signature = boss.next();
+    cluster.take(Batches.SETTING, new Text("v0"), 1);
+    cluster.put(Batches.SETTING, new Text("v1"));
+    signature.answer(new Text("signed"));
+    boss.next().answer(new Text("x".repeat(LARGE)));
+
+    assertThat(run.ending().getDetail()).contains("bytes of outside answers");
   }
 
   /** Changes the setting, and fails over, whenever the workflow waits for its last call. */

@@ -7,15 +7,14 @@ import dev.fermata.testkit.TestCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issue about views that were never true. */
-class KnownViewBugsTest {
+/** A view that was never true leads to no verdict, even if its claims are too costly to check. */
+class CostlyViewsTest {
   @Test
   void aFalseViewThatLeadsToCostlyMatchesIsRewound() {
     movePermitAfter(0);
   }
 
   @Test
-  @KnownBug(number = 130, failsWith = "too-costly")
   void alsoIfManyOtherReadsCameFirst() {
     movePermitAfter(40);
   }

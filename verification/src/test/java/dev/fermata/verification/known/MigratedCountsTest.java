@@ -7,10 +7,9 @@ import dev.fermata.testkit.TestCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues about migrations. */
-class KnownMigrationBugsTest {
+/** A journal holds a count's number and not its tuples, so a migration has it counted again. */
+class MigratedCountsTest {
   @Test
-  @KnownBug(number = 163, failsWith = "tuples that the new record accepts")
   void aRecordedCountLeavesOutWhatTheNewRecordRejects() {
     var cluster = TestCluster.of(AnyWeights.class);
     var stock = Channels.named("stock", Weights.Unit.class).at("");
@@ -20,12 +19,7 @@ class KnownMigrationBugsTest {
     cluster.skip(Duration.ofMinutes(1));
 
     cluster.redeploy(SoundWeights.class);
-    try {
-      run.migrate();
-    } catch (AssertionError refusal) {
-      assertThat(refusal).hasMessageContaining("REFUSED");
-      return;
-    }
+    run.migrate();
 
     assertThat(run.result(Long.class)).as("tuples that the new record accepts").isOne();
   }

@@ -1,0 +1,131 @@
+package dev.fermata.testkit.rewinds;
+
+import dev.fermata.api.CallFailed;
+import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+import java.util.List;
+
+/** Programs that read a lot, act on it, and then wait, so that the lot can change beneath them. */
+final class Deeds {
+  record Text(String text) {}
+
+  static final Channels<Text> NOTES = Channels.named("notes", Text.class);
+  static final Channel<Text> LOT = NOTES.at("lot");
+  static final Channel<Text> GO = NOTES.at("go");
+  static final Operation<Text, Text> PAY = Operation.of("bank", "pay", Text.class);
+
+  private Deeds() {}
+
+  /** The lot's text is a list of payments, as in "a,b". */
+  @Workflow
+  static String pays(Flow flow, Text how) {
+    var lot = flow.read(LOT).text();
+    if (lot.equals("sold out")) {
+      throw flow.abort("sold-out");
+    }
+    for (var each : lot.split(",", -1)) {
+      if (!each.isEmpty()) {
+        flow.call(operation(how), new Text(each));
+      }
+    }
+    flow.take(GO);
+    return lot;
+  }
+
+  @Workflow
+  static String paysInParallel(Flow flow, Text how) {
+    var lot = flow.read(LOT).text();
+    flow.forkEach(List.of(lot.split(",", -1)), (branch, it) -> branch.call(PAY, new Text(it)))
+        .join();
+    flow.take(GO);
+    return lot;
+  }
+
+  /** For the lot "a" it gives the call up after a minute. For any other it waits an hour. */
+  @Workflow
+  static String givesUp(Flow flow, Text how) {
+    boolean hurried = flow.read(LOT).text().equals("a");
+    boolean cancels = how.text().contains("cancels");
+    var operation =
+        cancels ? operation(how) : operation(how).within(Duration.ofMinutes(hurried ? 1 : 60));
+    var call = flow.fork(branch -> outcome(branch, operation));
+    if (cancels && hurried) {
+      flow.sleep(Duration.ofMinutes(1));
+      call.cancel();
+    }
+    flow.take(GO);
+    return cancels && hurried ? "cancelled" : call.join();
+  }
+
+  /** The lot reaches the sleeper only by the way that is named. */
+  @Workflow
+  static void sleeps(Flow flow, Text way) {
+    var own = flow.privateChannel(Text.class);
+    var idler = flow.fork(branch -> branch.take(NOTES.at("never")));
+    var reader =
+        flow.spawn(
+            branch -> {
+              branch.read(LOT);
+              branch.put(own, new Text("read"));
+              branch.put(NOTES.at("staged"), new Text("read"));
+              idler.cancel();
+            });
+    switch (way.text()) {
+      case "join" -> reader.join();
+      case "private channel" -> flow.take(own);
+      case "shared channel" -> flow.take(NOTES.at("staged"));
+      case "cancellation" -> {
+        try {
+          idler.join();
+        } catch (IllegalStateException _) {
+          flow.put(own, new Text("cancelled"));
+        }
+      }
+      default -> {}
+    }
+    flow.sleep(Duration.ofHours(1));
+  }
+
+  @Workflow
+  static void stamps(Flow flow, Text when) {
+    var before = flow.fork(Flow::now);
+    flow.read(LOT);
+    var time = when.text().equals("before") ? before.join() : flow.now();
+    flow.call(PAY, new Text(time + " " + flow.random(1_000_000)));
+    flow.take(GO);
+  }
+
+  /** Tells the bank in which order three watchers and a call have ended. */
+  @Workflow
+  static void races(Flow flow, Text unused) {
+    flow.read(LOT);
+    var runners =
+        flow.forkEach(
+            List.of("x", "y", "z", "call"),
+            (branch, it) ->
+                (it.equals("call") ? branch.call(PAY, new Text(it)) : branch.read(NOTES.at(it)))
+                    .text());
+    flow.call(PAY, new Text(String.join(" ", runners.first(4))));
+    flow.take(GO);
+  }
+
+  private static String outcome(Flow flow, Operation<Text, Text> operation) {
+    try {
+      return flow.call(operation, new Text("")).text();
+    } catch (CallFailed failed) {
+      return failed.kind().name();
+    }
+  }
+
+  private static Operation<Text, Text> operation(Text how) {
+    var operation = how.text().contains("GET") ? PAY.<Text>method("GET") : PAY;
+    operation = how.text().contains("question") ? operation.question() : operation;
+    operation = how.text().contains("deed") ? operation.deed() : operation;
+    operation = how.text().contains("keyed") ? operation.keyed() : operation;
+    return how.text().contains("told") ? operation.onCancel("withdraw") : operation;
+  }
+}
