@@ -334,3 +334,28 @@ at their first run, and the other three were slips in the tests. "Conflict" belo
 | `OldBackupIT`, the workflow `priced` | `oneWhoseRequestWouldChangeIsPausedAndSendsNothing` | It went on under the first encoding, which is gone. It must now be paused with its reason, and send nothing. `OldReleasesIT` shows the way out, and the delivery of old after-commit calls. |
 | `DeferredIndexingTest`, `RetentionTest`, `LogFilesTest` | The same | They reach the moved code through `ImageConverter` and `Storage.open`. No assertion has changed. |
 | The audit's parts `upgrade` and `parked` | The same | They stop all nodes, since releases no longer mix. `upgrade` still has a node upgraded early, a kill, and the old build's refusal. The judges are unchanged. |
+## The rule of rewinds: the interpreter, migrations and limits
+
+See [rewinds.md](rewinds.md). `RuleTest` is new.
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `NotesTest` | None | It tested the indexes of notes, which are gone. |
+| `OldAnswerOrderTest` | None | It tested notes on answers that format 6 had stored in another order than the program had them. Such a race can now end otherwise after a rewind, and a deed that tells of it is then a conflict, never a second deed. |
+| `KnownRewindBugsTest.aWorkflowWithNotesOfFormat7…` | `RuleTest.aTimerStartsAfresh…` | No release wrote format 7, and the old test faked its rewind. |
+| `ExecutionTest.aRewindKeepsAnswersTheirOrderTimeAndChance…` | The same, without "Time" | Its last call names the match, and is now a question. The clock is read after the changed match, so the test demands the new time. Answers, order and the random number are checked as before. |
+| `ExecutionTest.aBlockedTakeIsNoObservation…` | The same | The second intent must now also have `reopen`, as it always had on a real cluster. |
+| `ThrowingTest.aBrokenInvariantGetsThrough…` | The same | The hook that it used is gone. It throws from another one beneath the program. |
+| `MigrationCheckTest.aWorkflowWhoseHomeIsOfAnOlderVersion…` | None | Such a node cannot join. |
+| `MigrationCheckTest.noRewoundJournalVouches…` | `noCallOfARunawayCountsAsCutOff` | The same fact, of the baseline. |
+| `MigratedCallsTest.drawsBeforeTheNewCheckpoint…` | The same | The charge is now in a branch that the changed match does not reach, and the new code changes that branch's past. Still one charge. |
+| `MigratedCallsTest.soDoTheDrawsOfACallThatWasCutOff…` | `aDeedThatWasCutOffBeforeTheMigrationIsStillOwed` | Still one charge, with equal code and with changed code. |
+| `MigratedCallsTest.aPossibleRepeatIsLetGo…` | `aConflictIsWaivedOnlyIfRepeatsAreAllowed` | Only the reason and the message differ. |
+| `MigratedCallsTest.aCancelledCallThatTheOldCodeWaitsForToo…` | The same | Its review is a question. |
+| `MigratedForksTest` | None | It demanded that forks be recognised by their lambdas and items. Its payments hold random numbers over a changing list, which is now a conflict. |
+| `MigrationTest.anAnswerThatARewindCutOff…`, `aFixMayNotChangeWhatAMatch…` | `aDeedThatARewindCutOff…`, `aFixThatChangesWhatAMatch…` | The migration was refused. Now it is allowed, and the workflow must be paused as `conflict`. Each service is still asked once. |
+| `MigrationTest.theTimeThatWasReadBeforeAPause…` | The same | The take moved to a sibling, so that the reading is cut off but keeps its past. |
+| `RepairIT.aPossibleRepeatIsNotResumedInPassing` | `aConflictIsNotWaivedInPassing` | No second payment leaves until `--waive`. The old test let one leave first. |
+| `RewoundLimitsTest` | The same, with no mark | Its calls are questions. Four and six rewinds in place of three and four, and a new case that the limit still holds after one. |
+| `KnownViewBugsTest`, `KnownMigrationBugsTest` | `CostlyViewsTest`, `MigratedCountsTest`, with no marks | The second no longer accepts a refusal. |
+| `TornViewTest` | The same | A killed sandbox also loses the new flag `has_all_claims`. One case is new. |

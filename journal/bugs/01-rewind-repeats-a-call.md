@@ -1,5 +1,7 @@
 # 1. A rewind sent a once call twice
 
+**Closed by [the rule of rewinds](../rewinds.md),** which replaced every fix below.
+
 ## How it showed
 
 The outside review found it.

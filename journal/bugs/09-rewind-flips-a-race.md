@@ -1,5 +1,7 @@
 # 9. A rewind changed the winner of a race
 
+**Closed by [the rule of rewinds](../rewinds.md),** which replaced every fix below.
+
 ## How it showed
 
 The outside review found it.

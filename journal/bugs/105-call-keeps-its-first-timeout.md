@@ -1,5 +1,7 @@
 # 105. A call kept its first timeout after a rewind
 
+**Closed by [the rule of rewinds](../rewinds.md),** which replaced every fix below.
+
 Fixed in part.
 
 ## How it showed

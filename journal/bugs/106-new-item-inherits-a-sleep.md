@@ -1,5 +1,7 @@
 # 106. An item that replaced another in a loop inherited its sleep
 
+**Closed by [the rule of rewinds](../rewinds.md),** which replaced every fix below.
+
 Fixed in part.
 
 ## How it showed

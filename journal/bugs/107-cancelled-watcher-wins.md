@@ -1,5 +1,7 @@
 # 107. A watcher that its parent had cancelled can win after a rewind
 
+**Closed by [the rule of rewinds](../rewinds.md),** which replaced every fix below.
+
 ## How it showed
 
 A parent cancels its watcher for a withdrawal, and tells the buyer "shipped". After a rewind it first makes a new call. A withdrawal comes meanwhile, and the watcher tells the buyer "withdrawn".

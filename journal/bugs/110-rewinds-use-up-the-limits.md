@@ -22,7 +22,11 @@ Counting exactly what the present run uses was not chosen. The home would have t
 
 A rewound workflow's table can be four times as large: 80,000 entries and 32 MiB. What a rewind keeps is exempt too, so such a workflow may go beyond the table of limits, up to that size, before it is halted.
 
-## What is left
+## What was left
 
 Once rewinds have cut off three times the limits, the rest counts again. `answersUpToTheLimitCommitHoweverOftenTheyAreCutOff` is expected to fail.
 A higher factor only moves that. A later rewind may come back to any cut-off call, and must not fetch its answer twice, so none can be dropped. They would have to stay in the store and be looked up on demand, which was not tried.
+
+## Closed
+
+That remainder was closed by [the rule of rewinds](../rewinds.md#the-limits): what is cut off and is no deed can be evicted. The test has lost its mark.

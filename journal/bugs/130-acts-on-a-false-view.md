@@ -1,6 +1,6 @@
 # 130. Timers, cancellations and limits rested on views that were never true
 
-Fixed in part.
+Fixed.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ But a rewind does not undo a timer's start or a cancellation either, and the wor
 
 Waiting for holds would not prevent a view that is torn between two reads. A match has since come to wait for some of them, for [bug 109](109-rewound-just-after-an-ack.md).
 
-## What is left
+## What was left
 
 A false view can still lead to one of those three verdicts, if it is the sixth in a row, or if only 32 claims are checked and those are true. Checking all in pieces was not tried,
 since it would cost the shards the very time that the limit saves. Nothing is committed in either case.
@@ -62,3 +62,7 @@ A run whose check needs a shard without a leader now gives way at once if others
 
 `MemoryBudgetTest.thoseWhoseCheckNeedsItGiveWayAtOnce` failed before. The cost: on a node that is short of memory, even a brief election can make such a run wait for its home's reminder, 5 s at first.
 A run that waits to read from such a shard still keeps its room for 2 s, as it always did.
+
+## Closed
+
+That remainder was closed by [a retrial at one position](../rewinds.md#verdicts-at-a-limit), which replaced the five rewinds and the 32 claims.

@@ -1,6 +1,6 @@
 # 163. A migration keeps tuples that the new record rejects
 
-**Fixed in part.** It is open for `count`.
+**Fixed.**
 
 ## How it showed
 
@@ -16,7 +16,7 @@ A replay opens a recorded tuple only if the match returns it. Otherwise the old 
 The check of a migration now opens every tuple that a recorded match has taken or read from the space, and refuses if one does not fit.
 That costs one more decoding of each, in the check alone.
 
-## What is left
+## What was left
 
 A `count` journals its number and the malformed tuples, but not those that fit. So the check has nothing to open. These ways were weighed, and none was built:
 
@@ -28,3 +28,7 @@ A `count` journals its number and the malformed tuples, but not those that fit. 
 ## Tests
 
 `MigratedCallsTest.aRecordedMatchMustBeOneThatTheNewCodeCouldHaveMade`. `KnownMigrationBugsTest` is expected to fail.
+
+## Closed
+
+The third way was built in the end, once [rewinds had become safe](../rewinds.md#migrations). The test is `MigratedCountsTest`.

@@ -1,5 +1,7 @@
 # 24. A timer was early after a rewind
 
+**Closed by [the rule of rewinds](../rewinds.md),** which replaced every fix below.
+
 ## How it showed
 
 The outside review found it.

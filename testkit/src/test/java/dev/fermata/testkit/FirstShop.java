@@ -7,7 +7,7 @@ import dev.fermata.api.Workflow;
 final class FirstShop {
   private FirstShop() {}
 
-  @Workflow
+  @Workflow(pauseOnFailure = true)
   static String order(Flow flow, Orders.Order order) {
     Orders.run(flow, order, "old");
     return "FirstShop";

@@ -64,6 +64,22 @@ class MigratedCallsTest {
   }
 
   @Test
+  void aTimerThatWasCutOffJustBeforeAPauseIsNotTakenForAnOpenOne() {
+    var run = start("stumbles", 0, 0);
+    cluster.skip(Duration.ofHours(2));
+    replan(0, 1);
+    assertThat(run.paused().getReason()).isEqualTo("failed");
+
+    cluster.redeploy(ChangedShop.class);
+    run.migrate();
+    cluster.put(GO.at("k"), new Plan(0));
+    cluster.skip(Duration.ofMinutes(59));
+
+    assertThat(run.isRunning()).isTrue();
+    assertThat(run.result(String.class)).isEqualTo("ChangedShop");
+  }
+
+  @Test
   void aDeedThatTheNewCodeMakesAsAQuestionIsNoLongerOwed() {
     bank.answer(charge -> charge);
     var run = start("quotes", 0, 0);

@@ -52,6 +52,13 @@ final class Orders {
           flow.call(CHARGE, new Charge(text, 0));
         }
       }
+      case "stumbles" -> {
+        boolean stumbles = flow.read(PLANS.at("k")).number() == 1 && isOld;
+        if (stumbles) {
+          throw new IllegalStateException("a bug");
+        }
+        flow.sleep(Duration.ofHours(1));
+      }
       case "cancels" -> cancels(flow, text);
       case "asks" -> asks(flow, text);
       case "waits" ->

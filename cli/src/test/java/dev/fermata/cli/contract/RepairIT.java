@@ -90,7 +90,7 @@ class RepairIT {
     run("put", "invoices", "batch", "{\"number\": 1}").succeeds();
     run("answer", "batch", "{\"number\": 3}").succeeds();
     Await.require("the pause", () -> rig.http.get("/v1/workflows/batch").is(200).has("paused"));
-    assertThat(run("inspect", "batch").succeeds()).contains("invoices/batch", "owes", "--waive");
+    assertThat(run("show", "batch").succeeds()).contains("invoices/batch", "owes", "--waive");
 
     run("resume", "--all", "--type", "payments").succeeds();
     Await.require("the pause", () -> rig.http.get("/v1/workflows/batch").is(200).has("paused"));

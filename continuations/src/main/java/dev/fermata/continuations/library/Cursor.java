@@ -1,6 +1,5 @@
 package dev.fermata.continuations.library;
 
-import dev.fermata.continuations.runtime.Frames;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;

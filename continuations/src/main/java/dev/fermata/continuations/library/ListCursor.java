@@ -1,12 +1,10 @@
 package dev.fermata.continuations.library;
 
-import dev.fermata.continuations.runtime.Frames;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** A list's iterator that is only an index, and so can be saved. */
 public final class ListCursor<E> implements ListIterator<E>, View {

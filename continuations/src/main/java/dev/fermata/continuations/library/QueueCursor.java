@@ -1,12 +1,10 @@
 package dev.fermata.continuations.library;
 
-import dev.fermata.continuations.runtime.Frames;
 import java.util.ConcurrentModificationException;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A queue's iterator over a snapshot. The JDK's own may miss a change or reorder the queue, and its

@@ -2,7 +2,6 @@ package dev.fermata.continuations.runtime;
 
 import java.lang.reflect.InvocationTargetException;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -64,7 +64,8 @@ final class RemoteExecution implements ExecutionHandle {
     session.ask(
         request,
         answer -> {
-          knowsAllClaims = !answer.hasCrashed() && (!answer.hasOverrun() || answer.getHasAllClaims());
+          knowsAllClaims =
+              !answer.hasCrashed() && (!answer.hasOverrun() || answer.getHasAllClaims());
           response = withLastClaims(answer);
           fresh = true;
           undrained = answer.getProgress();

@@ -2,7 +2,6 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Claim;
-import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -18,6 +18,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MigrationTest {
   private final TestCluster cluster = TestCluster.of(Buggy.class);
@@ -82,8 +83,9 @@ class MigrationTest {
     assertAskedOnce();
   }
 
-  @Test
-  void aDeedThatARewindCutOffMustBeMadeInTheSameWords() {
+  @ParameterizedTest
+  @ValueSource(classes = {Fixed.class, Different.class})
+  void aDeedThatARewindCutOffMustBeMadeInTheSameWords(Class<?> fix) {
     var run = claim("ann", 2);
     auditor.next().answer(new Verdict(1));
     var approval = boss.next();
@@ -92,14 +94,15 @@ class MigrationTest {
     cluster.skip(Duration.ofSeconds(5));
     assertThat(run.status().getEvents()).as("it is back at its take").isZero();
 
-    cluster.redeploy(Different.class);
+    cluster.redeploy(fix);
     run.migrate();
     cluster.put(BUDGETS.at("ann"), new Budget(5));
-    assertThat(run.paused().getReason()).isEqualTo("conflict");
-    cluster.redeploy(Fixed.class);
-    run.migrate();
 
-    assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(1_002));
+    if (fix == Fixed.class) {
+      assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(1_002));
+    } else {
+      assertThat(run.paused().getReason()).isEqualTo("conflict");
+    }
     assertAskedOnce();
   }
 

@@ -4,6 +4,7 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Http;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
@@ -13,6 +14,10 @@ import java.util.List;
 final class Deeds {
   record Text(String text) {}
 
+  record Search(@Http.Query("text") String text) {}
+
+  static final Operation<Search, Text> FIND =
+      Operation.of("bank", "find", Text.class).method("GET");
   static final Channels<Text> NOTES = Channels.named("notes", Text.class);
   static final Channel<Text> LOT = NOTES.at("lot");
   static final Channel<Text> GO = NOTES.at("go");
@@ -34,6 +39,13 @@ final class Deeds {
     }
     flow.take(GO);
     return lot;
+  }
+
+  @Workflow
+  static void finds(Flow flow, Text how) {
+    var search = new Search(flow.read(LOT).text());
+    flow.call(how.text().equals("deed") ? FIND.<Search>deed() : FIND, search);
+    flow.take(GO);
   }
 
   @Workflow
@@ -122,9 +134,7 @@ final class Deeds {
   }
 
   private static Operation<Text, Text> operation(Text how) {
-    var operation = how.text().contains("GET") ? PAY.<Text>method("GET") : PAY;
-    operation = how.text().contains("question") ? operation.question() : operation;
-    operation = how.text().contains("deed") ? operation.deed() : operation;
+    var operation = how.text().contains("question") ? PAY.<Text>question() : PAY;
     operation = how.text().contains("keyed") ? operation.keyed() : operation;
     return how.text().contains("told") ? operation.onCancel("withdraw") : operation;
   }

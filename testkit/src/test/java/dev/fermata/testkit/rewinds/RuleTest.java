@@ -144,14 +144,14 @@ class RuleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"question, 2", "GET, 2", "deed GET, 1", "keyed, 1"})
-  void onlyAQuestionIsAskedAnew(String how, int requests) {
-    var service = how.contains("GET") ? cluster.stub(PAY.<Text>method("GET"), Text.class) : bank;
-    service.answer(_ -> new Text(""));
-    var run = start("pays", how, "a");
+  @CsvSource({"pays, question, 2", "pays, keyed, 1", "finds, plain, 2", "finds, deed, 1"})
+  void onlyAQuestionIsAskedAnewAndAGetIsOneByDefault(String type, String how, int requests) {
+    var finder = cluster.stub(Deeds.FIND, Deeds.Search.class).answer(_ -> new Text(""));
+    bank.answer(it -> it);
+    var run = start(type, how, "a");
     changeLot("b");
 
-    assertThat(service.requests()).hasSize(requests);
+    assertThat(bank.keys().size() + finder.keys().size()).isEqualTo(requests);
     assertThat(run.status().hasPaused()).isEqualTo(requests == 1);
   }
 

@@ -15,8 +15,10 @@ final class Batches {
   record Text(String text) {}
 
   static final Channel<Text> SETTING = Channels.named("setting", Text.class).at("");
-  static final Operation<Text, Text> FETCH = Operation.of("docs", "fetch", Text.class).keyed().question();
-  static final Operation<Text, Text> SIGN = Operation.of("boss", "sign", Text.class).keyed().question();
+  static final Operation<Text, Text> FETCH =
+      Operation.of("docs", "fetch", Text.class).keyed().question();
+  static final Operation<Text, Text> SIGN =
+      Operation.of("boss", "sign", Text.class).keyed().question();
 
   private Batches() {}
 
