@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.matching.Want;
@@ -10,17 +12,22 @@ import dev.fermata.core.workflow.matching.Want;
  */
 final class FirstCount {
   private final JournalTail journal;
+  private final boolean hasCalled;
   private long firstSnapshot = Long.MAX_VALUE;
   private long event = Long.MAX_VALUE;
 
-  FirstCount(JournalTail journal) {
+  FirstCount(JournalTail journal, History history) {
     this.journal = journal;
+    hasCalled = history.getFactsList().stream().anyMatch(it -> it.getKind() != Intent.Kind.TIMER);
   }
 
   /** Sees each event of a replay. */
   void note(Branch branch, Event next) {
     if (next.getFinding().hasSnapshot()) {
-      // A read-only workflow then takes a new snapshot, since the old one may be long gone.
+      if (hasCalled) {
+        return; // A service may know its figures, so a read-only workflow keeps its snapshot.
+      }
+      // Otherwise it takes a new one, since the old one may be long gone.
       firstSnapshot = Math.min(firstSnapshot, journal.position());
     }
     if (next.getFinding().getCount() > 0

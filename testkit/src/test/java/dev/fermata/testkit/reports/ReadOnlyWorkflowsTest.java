@@ -106,6 +106,20 @@ class ReadOnlyWorkflowsTest {
   }
 
   @Test
+  void aMigrationKeepsTheSnapshotThatAServiceHasSeen() {
+    var boss = cluster.stub(REVIEW, Total.class);
+    cluster.put(SALES.at("north"), new Sale(5));
+    var report = cluster.start("report", SHOPS);
+    var review = boss.next();
+    cluster.put(SALES.at("north"), new Sale(7));
+    cluster.redeploy(Sales.class, Extra.class);
+    report.migrate();
+    review.answer(review.request());
+
+    assertThat(report.result(Total.class)).isEqualTo(new Total(5, 1));
+  }
+
+  @Test
   void aMigrationCannotChangeWhetherItIsReadOnly() {
     var boss = cluster.stub(REVIEW, Total.class);
     var report = cluster.start("report", SHOPS);
