@@ -36,6 +36,23 @@ final class Questions {
   }
 
   @Workflow
+  static String listensAboutAPrice(Flow flow, Text unused) {
+    return pass(flow, flow.read(PRICES).text() + " " + reply(flow) + " " + reply(flow));
+  }
+
+  /** At the other price, nobody takes the second reply. */
+  @Workflow
+  static String listensLess(Flow flow, Text unused) {
+    boolean twice = flow.read(PRICES).text().equals("old");
+    return pass(flow, reply(flow) + (twice ? " " + reply(flow) : ""));
+  }
+
+  @Workflow
+  static String remindsAboutAPrice(Flow flow, Text unused) {
+    return flow.read(PRICES).text() + " " + reminds(flow, unused);
+  }
+
+  @Workflow
   static String reminds(Flow flow, Text unused) {
     int reminders = 0;
     while (flow.take(REPLIES, PATIENCE).isEmpty()) {

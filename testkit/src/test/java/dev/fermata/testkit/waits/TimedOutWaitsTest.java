@@ -1,5 +1,6 @@
 package dev.fermata.testkit.waits;
 
+import static dev.fermata.testkit.waits.Questions.PRICES;
 import static dev.fermata.testkit.waits.Questions.REPLIES;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,6 +143,83 @@ class TimedOutWaitsTest {
     cluster.skip(ofMinutes(11));
 
     assertThat(run.result(String.class)).isEqualTo("yes none");
+  }
+
+  @Test
+  void theEarlierWaitGetsTheSpareTupleAndNotTheOneThatWasTaken() {
+    var run = afterTimeouts("asksTwice", 1);
+    reply("yes");
+    reply("spare");
+
+    assertThat(pass(run)).isEqualTo("spare yes");
+  }
+
+  @Test
+  void aRewindToAnEarlierMatchLeavesATupleWithTheWaitThatTookIt() {
+    var run = atTheOldPrice("listensAboutAPrice", 1);
+    reply("yes");
+    changeThePrice();
+    gate.next().answer(new Text(""));
+    cluster.skip(ofMinutes(11));
+
+    assertThat(run.result(String.class)).isEqualTo("new none yes");
+  }
+
+  @Test
+  void aRestartedWaitTakesAnyOtherTupleAtOnce() {
+    var run = atTheOldPrice("listensAboutAPrice", 1);
+    reply("yes");
+    changeThePrice();
+    gate.next().answer(new Text(""));
+    cluster.skip(ofMinutes(1));
+    reply("spare");
+
+    assertThat(run.isRunning()).isFalse();
+    assertThat(run.result(String.class)).isEqualTo("new spare yes");
+  }
+
+  @Test
+  void aTupleThatNoLaterWaitTakesAnyMoreIsSpare() {
+    var run = atTheOldPrice("listensLess", 1);
+    reply("yes");
+    changeThePrice();
+    gate.next().answer(new Text(""));
+    cluster.skip(ofMinutes(11));
+
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  @Test
+  void aRestartedWaitIgnoresTheReplyToADeedThatItOwes() {
+    var run = atTheOldPrice("asksAboutAPrice", 1);
+    changeThePrice();
+    reply("yes");
+    cluster.skip(ofMinutes(11));
+
+    assertThat(pass(run)).isEqualTo("new none yes");
+    assertThat(mail.requests()).hasSize(2);
+  }
+
+  @Test
+  void aRewoundLoopStillCommitsTheRemindersThatItSent() {
+    var run = atTheOldPrice("remindsAboutAPrice", 3);
+    changeThePrice();
+    reply("yes");
+    cluster.skip(ofMinutes(31));
+
+    assertThat(run.result(String.class)).isEqualTo("new 3 reminders");
+    assertThat(mail.requests()).hasSize(3);
+  }
+
+  private Run atTheOldPrice(String type, int timeouts) {
+    cluster.put(PRICES, new Text("old"));
+    return afterTimeouts(type, timeouts);
+  }
+
+  private void changeThePrice() {
+    cluster.put(PRICES, new Text("new"));
+    cluster.take(PRICES, new Text("old"), 1);
+    cluster.skip(ofMinutes(1));
   }
 
   private Run afterTimeouts(String type, int timeouts) {

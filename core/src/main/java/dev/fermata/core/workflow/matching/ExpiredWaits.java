@@ -79,6 +79,10 @@ final class ExpiredWaits {
     }
   }
 
+  boolean anyOn(ChannelId channel) {
+    return channels.contains(channel);
+  }
+
   List<Grounded> unconfirmed() {
     return unconfirmed;
   }

@@ -25,10 +25,12 @@ final class Matcher {
   private final PageCache pageCache;
   private final List<Want> wants;
   private final Fit fit;
+  private final Withheld withheld;
   private final Finding.Builder finding = Finding.newBuilder();
 
-  Matcher(Deltas privateTuples, PageCache pageCache, List<Want> wants, Fit fit) {
+  Matcher(Deltas privateTuples, PageCache pageCache, List<Want> wants, Fit fit, Withheld withheld) {
     this.fit = fit;
+    this.withheld = withheld;
     this.privateTuples = privateTuples;
     this.pageCache = pageCache;
     this.wants = wants;
@@ -212,19 +214,19 @@ final class Matcher {
     Predicate<ByteString> fits = tuple -> fit.test(index, tuple);
     var filter = fit.filterOf(index);
     if (filter == null) {
-      return pageCache.gather(want, enough, fits);
+      return pageCache.gather(want, enough, fits, withheld);
     }
     if (enough < Long.MAX_VALUE) {
       // Most tuples are stored as they are read, and an index finds those.
       var likely = new Candidates();
-      pageCache.gather(want, enough, fits).counts().entrySet().stream()
+      pageCache.gather(want, enough, fits, withheld).counts().entrySet().stream()
           .filter(it -> filter.passes().test(it.getKey()))
           .forEach(it -> likely.add(it.getKey(), it.getValue()));
       if (likely.total() >= enough) {
         return likely;
       }
     }
-    return pageCache.gatherAll(filter, fits);
+    return pageCache.gatherAll(filter, fits, withheld);
   }
 
   private static SeenCopies seenCopies(int want, ByteString tuple, long copies, long seen) {

@@ -81,6 +81,15 @@ public final class OwnChannels {
     return staging.net.of(channel, tuple);
   }
 
+  /** How many committed copies of this tuple the workflow needs for its takes. */
+  public long taken(ChannelId channel, ByteString tuple) {
+    return Math.max(-expiredWaits.taken.net.of(channel, tuple), -staged(channel, tuple));
+  }
+
+  public boolean hasTimedOutOn(ChannelId channel) {
+    return expiredWaits.anyOn(channel);
+  }
+
   public List<Delta> stagedPuts(ChannelId channel) {
     var puts = new ArrayList<Delta>();
     var put = Delta.newBuilder().setChannel(channel);
@@ -117,8 +126,8 @@ public final class OwnChannels {
   }
 
   /** Returns what these wants would find now. Nothing is claimed until {@link #apply}. */
-  public Finding match(List<Want> wants, Fit fit) throws PageWanted {
-    var finding = new Matcher(privateTuples, pageCache, wants, fit).match();
+  public Finding match(List<Want> wants, Fit fit, Withheld withheld) throws PageWanted {
+    var finding = new Matcher(privateTuples, pageCache, wants, fit, withheld).match();
     pageCache.matchEnded();
     if (!isReadOnly() || wants.stream().noneMatch(Want::shared)) {
       return finding;
@@ -148,10 +157,10 @@ public final class OwnChannels {
   /**
    * Like {@link #apply}, for the last read of a wait that has timed out.
    *
-   * @param replayed whether the read is from the journal, and so has been checked
+   * @param confirmed whether a check has found before that the wait is right to time out
    */
   public void applyAfterTimeout(
-      Finding finding, List<Want> wants, Observer observer, long event, boolean replayed) {
+      Finding finding, List<Want> wants, Observer observer, long event, boolean confirmed) {
     if (finding.getAlternative() > 0 || finding.hasSnapshot()) {
       apply(finding, wants, observer, event);
       return;
@@ -164,7 +173,7 @@ public final class OwnChannels {
         var pattern = patternOf(ceiling, wants);
         var absence = atMost(pattern, most, ceiling.getSeen(), marginsOf(observer));
         expiredWaits.add(pattern, most, want.takes(), event);
-        if (!replayed) {
+        if (!confirmed) {
           claims.confirmTimeout(pattern, absence.getMax(), event);
         }
       }
@@ -179,15 +188,17 @@ public final class OwnChannels {
   }
 
   /** Returns claims on the space under which a failed match would fail again. */
-  public List<Claim> blockedOn(Finding failed, List<Want> wants) {
-    if (hasSnapshot()) {
+  public List<Claim> blockedOn(Finding failed, List<Want> wants, Withheld withheld) {
+    if (hasSnapshot() || withheld == Withheld.EVERYTHING) {
       return List.of();
     }
     // A new tuple may be of no use to a filtered take, which must not keep it from waking others.
     boolean filtered = failed.getCeilingsList().stream().anyMatch(SeenCopies::hasScope);
     var taken = wants.stream().filter(it -> it.takes() && !filtered).map(Want::pattern).toList();
     return claimsBehind(failed, wants, (_, _, _) -> 0).stream()
-        .map(claim -> claim.toBuilder().setForTake(taken.contains(claim.getPattern())).build())
+        .map(claim -> claim.toBuilder().setForTake(taken.contains(claim.getPattern())))
+        .map(it -> it.hasMax() ? it.setMax(it.getMax() + withheld.metOf(it.getPattern())) : it)
+        .map(Claim.Builder::build)
         .toList();
   }
 

@@ -207,15 +207,16 @@ public final class PageCache {
   }
 
   /** Gathers at least {@code enough} copies, staged ones first, or else all that there are. */
-  Candidates gather(Want want, long enough, Predicate<ByteString> fits) throws PageWanted {
+  Candidates gather(Want want, long enough, Predicate<ByteString> fits, Withheld withheld)
+      throws PageWanted {
     var pattern = want.pattern();
     var found = staging.net.gatherAdded(pattern, enough);
-    if (found.total() >= enough) {
+    if (found.total() >= enough || withheld == Withheld.EVERYTHING) {
       return found;
     }
     var cursor = cursors.computeIfAbsent(pattern, _ -> new Cursor());
     if (cursor.ended || found.total() + cursor.copies >= enough) {
-      scan(cursor, want, enough, fits, found);
+      scan(cursor, want, enough, fits, withheld, found);
     }
     if (found.total() >= enough || (cursor.ended && !cursor.steered)) {
       return found;
@@ -230,7 +231,8 @@ public final class PageCache {
   }
 
   /** Fetches all that the filter's coarse pattern matches, and gathers the tuples that pass. */
-  Candidates gatherAll(Fit.Filter filter, Predicate<ByteString> fits) throws PageWanted {
+  Candidates gatherAll(Fit.Filter filter, Predicate<ByteString> fits, Withheld withheld)
+      throws PageWanted {
     var coarse = filter.coarse();
     var cursor = cursors.computeIfAbsent(coarse, _ -> new Cursor());
     if (cursor.steered) {
@@ -256,7 +258,8 @@ public final class PageCache {
           } else if (count > 0 && left > 0 && !fits.test(tuple)) {
             found.passOver(tuple, left);
           } else {
-            found.add(tuple, left);
+            found.add(
+                tuple, left - withheld.among(coarse.getChannel(), tuple, Math.min(left, count)));
           }
         });
     found.scope = scope.build();
@@ -264,7 +267,12 @@ public final class PageCache {
   }
 
   private void scan(
-      Cursor cursor, Want want, long enough, Predicate<ByteString> fits, Candidates found) {
+      Cursor cursor,
+      Want want,
+      long enough,
+      Predicate<ByteString> fits,
+      Withheld withheld,
+      Candidates found) {
     if (cursor.asOfReturns != staging.returns()) {
       cursor.asOfReturns = staging.returns();
       cursor.firstLeft = 0;
@@ -275,7 +283,8 @@ public final class PageCache {
       if (left > 0 && !found.counts().containsKey(row.getTuple()) && !fits.test(row.getTuple())) {
         found.passOver(row.getTuple(), left);
       } else {
-        found.add(row.getTuple(), left);
+        long committed = Math.min(left, row.getCount());
+        found.add(row.getTuple(), left - withheld.among(want.channel(), row.getTuple(), committed));
       }
       if (left <= 0 && i == cursor.firstLeft) {
         cursor.firstLeft++;
