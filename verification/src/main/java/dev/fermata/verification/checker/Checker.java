@@ -155,6 +155,7 @@ public final class Checker {
     } else if (ended.calls().stream().anyMatch(model::followsCommit)) {
       ended.violates(Rule.TRUE_RESULT, "it aborted, and yet made a call that waits for the commit");
     }
+    model.judgeRequests(ended);
     int repeated = repeats.judge(ended, model);
     var views =
         ended.calls().stream()

@@ -14,6 +14,19 @@ public interface Model {
    */
   WorkflowEffects judge(WorkflowEvidence ended);
 
+  /** Judges what the services saw, also of a workflow that was cancelled. */
+  default void judgeRequests(WorkflowEvidence ended) {}
+
+  /** Whether an equal request under another key may be another call, and so no repeat. */
+  default boolean mayBeAskedAnew(Call call) {
+    return false;
+  }
+
+  /** Whether one run may give this call up, and a later one want it again. */
+  default boolean mayBeGivenUp(Call call) {
+    return false;
+  }
+
   /** Whether the program makes this call as a once call, and not as a keyed one. */
   default boolean isOnce(WorkflowEvidence ended, Call call) {
     return false;

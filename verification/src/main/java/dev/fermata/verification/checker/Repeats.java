@@ -13,7 +13,8 @@ record Repeats(Faults faults, long inFlightMicros) {
     var latest = new HashMap<List<String>, Call>();
     var failures = new HashMap<List<String>, Integer>();
     for (var call : ended.calls()) {
-      var name = List.of(call.operation(), call.subject());
+      var name =
+          List.of(call.operation(), call.subject(), model.mayBeAskedAnew(call) ? call.key() : "");
       var earlier = latest.put(name, call);
       if (earlier != null) {
         boolean recorded = earlier.handling().isRetriable() && !mayHaveBeenLost(earlier, call);
@@ -34,7 +35,7 @@ record Repeats(Faults faults, long inFlightMicros) {
       ended.violates(Rule.SENT_ONCE, "a once call came twice: %s, then %s", earlier, repeat);
     } else if (!isSameRequest(earlier, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s came again, changed: %s", earlier, repeat);
-    } else if (!mayRetry && !mayHaveBeenLost(earlier, repeat)) {
+    } else if (!mayRetry && !model.mayBeGivenUp(repeat) && !mayHaveBeenLost(earlier, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s was not lost, yet came again: %s", earlier, repeat);
     } else if (wasDecidedAfterRecording(ended, model, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s came after its answer was recorded", repeat);

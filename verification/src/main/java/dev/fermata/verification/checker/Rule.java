@@ -17,6 +17,13 @@ public enum Rule {
    * unchanged, and never once it was recorded.
    */
   FETCHED_ONCE,
+  /**
+   * Unless an operator has waived them, all of a workflow's deeds are those of one run, and the run
+   * that commits has made them all, in an order that really happened.
+   */
+  ONE_RUN,
+  /** A timer lasts its whole length after all that led to it, however often it was rewound. */
+  NEVER_EARLY,
   /** No retry comes sooner than {@code Retry-After} allows. */
   RETRY_AFTER,
   /** Each call that a commit has promised, and each notice that is owed, reaches its service. */

@@ -6,6 +6,7 @@ import dev.fermata.verification.history.Event.Handling;
 import dev.fermata.verification.history.Event.Outcome;
 import dev.fermata.verification.history.Event.Reply;
 import dev.fermata.verification.history.Event.Submission;
+import dev.fermata.verification.history.Event.Waiver;
 import dev.fermata.verification.history.Json;
 import dev.fermata.verification.history.WorkflowHistory;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class WorkflowEvidence {
   private final JsonNode input;
   private final List<Call> calls;
   private final List<Reply> replies;
+  private final List<Waiver> waivers;
   private final Faults faults;
   private final List<Violation> violations = new ArrayList<>();
   private long readyAt;
@@ -35,6 +37,7 @@ public final class WorkflowEvidence {
     this.input = Json.parse(submission.input());
     this.calls = story.calls();
     this.replies = story.replies();
+    this.waivers = story.waivers();
     this.faults = faults;
     this.readyAt = submission.beganAt();
   }
@@ -53,6 +56,16 @@ public final class WorkflowEvidence {
 
   public JsonNode result() {
     return Json.parse(Objects.requireNonNullElse(outcome.result(), "null"));
+  }
+
+  /** The requests that services saw, in order of arrival. */
+  public List<Call> calls() {
+    return calls;
+  }
+
+  /** How often an operator had set out to waive its deeds by this time. */
+  public long waiversBy(long time) {
+    return waivers.stream().filter(waiver -> waiver.beganAt() <= time).count();
   }
 
   /** The requests of one operation that services saw, in order of arrival. */
@@ -123,10 +136,6 @@ public final class WorkflowEvidence {
   public WorkflowEffects abortedWithoutReason() {
     violates(Rule.BUSINESS_REASON, "nothing explains its abort with '%s'", outcome.reason());
     return WorkflowEffects.NONE;
-  }
-
-  List<Call> calls() {
-    return calls;
   }
 
   /** The workflow can't have committed before it was submitted and had the answers it used. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Submission.class),
   @JsonSubTypes.Type(Event.Refusal.class),
   @JsonSubTypes.Type(Event.Cancellation.class),
+  @JsonSubTypes.Type(Event.Waiver.class),
   @JsonSubTypes.Type(Event.Outcome.class),
   @JsonSubTypes.Type(Event.Read.class),
   @JsonSubTypes.Type(Event.ChangePage.class),
@@ -49,6 +50,9 @@ public sealed interface Event {
 
   /** A client set out to cancel a workflow. */
   record Cancellation(String workflow, long beganAt) implements OfWorkflow {}
+
+  /** An operator set out, once, to let a workflow go on without the deeds that it owes. */
+  record Waiver(String workflow, long beganAt) implements OfWorkflow {}
 
   /** A client saw a final status: a commit if there is no reason, otherwise an abort. */
   record Outcome(

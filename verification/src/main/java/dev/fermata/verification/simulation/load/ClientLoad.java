@@ -57,6 +57,8 @@ public final class ClientLoad {
   // These behave as those above, but one more class makes them other programs.
   private static final ByteString NEXT_TIDEWELL =
       Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class, Marker.class));
+  private static final ByteString NEXT_IMPROVISATIONS =
+      Program.pack(List.of(Improvisations.class, Marker.class));
   private static final ByteString NEXT_TRIALS =
       Program.pack(Stream.concat(TRIAL_CLASSES.stream(), Stream.of(Marker.class)).toList());
 
@@ -122,7 +124,8 @@ public final class ClientLoad {
         random.between(0, millis),
         () -> deploy(TRIALS, Map.of("archive", "http://archive")));
     repairs.deployWithin(millis);
-    for (var jar : random.some(List.of(NEXT_TIDEWELL, NEXT_TRIALS, TIDEWELL))) {
+    for (var jar :
+        random.some(List.of(NEXT_TIDEWELL, NEXT_TRIALS, TIDEWELL, NEXT_IMPROVISATIONS))) {
       clients.later("a deploy", random.between(0, millis), () -> repairs.rollOut(jar));
     }
     for (var channel : inputs.someBusyChannels()) {
@@ -225,7 +228,9 @@ public final class ClientLoad {
   }
 
   private Submission place(String name, InputGenerator.Item item) {
-    var input = Json.canonical(Json.write(item.input()));
+    var value =
+        item.input() instanceof InputGenerator.Dated it ? it.at(world.micros()) : item.input();
+    var input = Json.canonical(Json.write(value));
     return place(new Event.Submission(name, item.type(), input, world.micros()));
   }
 

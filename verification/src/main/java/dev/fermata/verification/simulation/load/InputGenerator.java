@@ -16,6 +16,7 @@ import dev.fermata.verification.simulation.programs.SideEffects;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -26,6 +27,11 @@ import java.util.stream.Stream;
 final class InputGenerator {
   /** A type of workflow and its input. */
   record Item(String type, Object input) {}
+
+  /** An input that says when it was submitted. */
+  interface Dated {
+    Object at(long micros);
+  }
 
   private record Put(String channel, String key, Object tuple, long count) {}
 
@@ -48,6 +54,8 @@ final class InputGenerator {
           "coins",
           "forgeries",
           "permits",
+          "cues",
+          "signals",
           "notes");
   private static final Map<String, Object> UNIT = Map.of();
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -108,6 +116,9 @@ final class InputGenerator {
                 one(
                     () ->
                         new Item("promise", new SideEffects.Promise(key(), random.chance(0.2)))))));
+    if (random.chance(0.25)) {
+      kinds.addAll(Collections.nCopies(kinds.size(), this::improvisationAndItsRewinds));
+    }
     this.kinds = kinds;
   }
 
@@ -120,6 +131,9 @@ final class InputGenerator {
       puts.add(new Put("coins", key, UNIT, random.between(3, 12)));
       puts.add(new Put("counters", key, new Counters.Counter(0), 1));
       puts.add(new Put("rota", key, UNIT, 1));
+    }
+    for (var key : Improvisations.KEYS) {
+      puts.add(new Put("cues", key, new Improvisations.Cue(key, 3, 0), 1));
     }
     return putting(puts);
   }
@@ -208,25 +222,20 @@ final class InputGenerator {
   }
 
   private List<Item> improvisationAndItsRewinds() {
-    var pair = pair();
-    var score = new Improvisations.Score(pair.getFirst(), parts(2));
-    var items = new ArrayList<>(List.of(new Item("improvise", score)));
-    for (int i = 0; i < 2; i++) {
-      var way = random.shuffled(pair);
-      var transfer = new Accounts.Transfer(way.getFirst(), way.getLast(), random.between(1, 3));
-      items.add(new Item("transfer", transfer));
+    var score = Composer.compose(random, jobs++);
+    var items = new ArrayList<>(List.of(new Item(ImprovisationModel.TYPE, score)));
+    for (int i = random.between(0, 2); i > 0; i--) {
+      var key = random.pick(Improvisations.KEYS);
+      int present = random.between(0, (1 << Improvisations.ITEMS) - 1);
+      items.add(new Item("recue", (Dated) now -> new Improvisations.Cue(key, present, now)));
+    }
+    for (int i = random.between(0, score.waits()); i > 0; i--) {
+      var key = Improvisations.KEYS.getFirst();
+      Dated put =
+          now -> putting("signals", key, new Improvisations.Signal(score.id(), now)).input();
+      items.add(new Item(Event.Submission.TRANSACTION, put));
     }
     return items;
-  }
-
-  private List<Improvisations.Part> parts(int depth) {
-    var parts = new ArrayList<Improvisations.Part>();
-    for (int id = depth == 0 ? 0 : random.between(1, depth + 1); id > 0; id--) {
-      var figure = random.pick(List.of(Improvisations.Figure.values()));
-      int item = random.between(0, Improvisations.ITEMS - 1);
-      parts.add(new Improvisations.Part(id, figure, item, parts(depth - 1)));
-    }
-    return parts;
   }
 
   Item report(long pauseMillis) {
@@ -262,7 +271,7 @@ final class InputGenerator {
             "receive",
             "plead",
             "summarize",
-            "improvise")
+            ImprovisationModel.TYPE)
         .contains(type);
   }
 

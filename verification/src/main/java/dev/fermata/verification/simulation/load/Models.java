@@ -8,7 +8,6 @@ import dev.fermata.verification.history.Event;
 import dev.fermata.verification.history.Json;
 import dev.fermata.verification.simulation.programs.Accounts;
 import dev.fermata.verification.simulation.programs.Counters;
-import dev.fermata.verification.simulation.programs.Improvisations;
 import dev.fermata.verification.simulation.programs.Permits;
 import dev.fermata.verification.simulation.programs.Queues;
 import dev.fermata.verification.simulation.programs.Reports;
@@ -30,7 +29,8 @@ public final class Models {
   public static Map<String, Model> byType() {
     var models = new TreeMap<String, Model>();
     models.put("bump", new Increments());
-    models.put("improvise", new Improvised());
+    models.put(ImprovisationModel.TYPE, new ImprovisationModel());
+    models.put("recue", committed(ImprovisationModel::recue));
     models.put("swap", Models::swap);
     models.put("lodge", committed(Models::lodge));
     models.put("serve", committed(Models::serve));
@@ -92,24 +92,6 @@ public final class Models {
       } else if (confirmed || !(mishandled || ended.wasDisturbed())) {
         ended.violates(Rule.TRUE_RESULT, "it missed the answer to %s", calls);
       }
-    }
-  }
-
-  /** All its calls are once calls, so {@link Rule#SENT_ONCE} finds any that a rewind repeats. */
-  private static final class Improvised implements Model {
-    @Override
-    public WorkflowEffects judge(WorkflowEvidence ended) {
-      if (!ended.outcome().committed()) {
-        return ended.abortedWithoutReason();
-      }
-      var account = Event.Query.all("coins", input(ended, Improvisations.Score.class).account());
-      long coins = result(ended, Improvisations.Played.class).coins();
-      return WorkflowEffects.observing(exactly(coins, account));
-    }
-
-    @Override
-    public boolean isOnce(WorkflowEvidence ended, Event.Call call) {
-      return true;
     }
   }
 

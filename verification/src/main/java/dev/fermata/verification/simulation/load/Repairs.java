@@ -7,9 +7,13 @@ import dev.fermata.core.migration.MigrationResult.Kind;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.history.Event;
 import dev.fermata.verification.history.Json;
+import dev.fermata.verification.simulation.programs.Improvisations;
 import dev.fermata.verification.simulation.programs.Permits;
 import dev.fermata.verification.simulation.programs.PermitsV1;
 import dev.fermata.verification.simulation.programs.PermitsV2;
@@ -29,9 +33,10 @@ import java.util.function.BooleanSupplier;
 
 /**
  * An operator who pauses, resumes and migrates workflows at awkward times, and who deploys a fix
- * for those that are paused on a bug. The checker then shows that no call was repeated. Checked
- * here: a paused workflow does not end, a migrated one does not end on its old code, and a program
- * that behaves the same is never refused.
+ * for those that are paused on a bug, and waives or cancels those in a conflict. The checker then
+ * shows that no call was repeated. Checked here: a paused workflow does not end, a migrated one
+ * does not end on its old code, and a program that behaves the same is never refused, unless it has
+ * a reason for a conflict.
  */
 final class Repairs {
   static final String TYPE = "apply";
@@ -53,12 +58,16 @@ final class Repairs {
   /** Those that were said to run a later version than the first. */
   private final Set<Submission> moved = new HashSet<>();
 
+  /** Those in a conflict that it is about to settle. */
+  private final Set<Submission> considered = new HashSet<>();
+
   private final List<Submission> movable = new ArrayList<>();
 
   /** The first version was deployed at the first try, so no repeat of that can come later. */
   private boolean firstDeployIsOver;
 
   private boolean firstVersionIsReplaced;
+  private boolean mayBeReworded;
   private boolean fixIsWanted = true;
 
   Repairs(World world, Clients clients, BooleanSupplier isRestored) {
@@ -88,6 +97,8 @@ final class Repairs {
       for (int times = random.between(0, 3); times > 0; times--) {
         clients.later("a migration", random.scale(2, 4_000), () -> migrate(order));
       }
+    } else if (order.submission.type().equals(ImprovisationModel.TYPE) && random.chance(0.6)) {
+      movable.add(order);
     } else if (random.chance(interventionRate)) {
       // A migration resumes a workflow, so one that is to be paused is never migrated.
       if (random.chance(0.25)) {
@@ -114,6 +125,10 @@ final class Repairs {
         replace(FIXED);
       }
       migrate(order);
+    } else if (paused.getReason().equals(Conflicts.REASON) && mayConflict(order)) {
+      if (!held.contains(order) && considered.add(order)) {
+        clients.later("a conflict", random.scale(1, 500), () -> settle(order));
+      }
     } else if (!isExpected(paused.getReason())) {
       world.fail(Check.HONEST_ANSWERS, "%s was paused: %s".formatted(order.id, paused.getDetail()));
     } else if (!held.contains(order)) {
@@ -139,6 +154,51 @@ final class Repairs {
         && Json.parse(outcome.result(), Permits.Granted.class).version() == 1) {
       world.fail(Check.HONEST_ANSWERS, order.id + " was migrated, yet committed on its old code");
     }
+  }
+
+  /** Any other conflict has no reason. */
+  private boolean mayConflict(Submission order) {
+    return switch (order.submission.type()) {
+      case TYPE -> mayBeReworded;
+      case ImprovisationModel.TYPE ->
+          !Json.parse(order.submission.input(), Improvisations.Score.class).tame();
+      default -> false;
+    };
+  }
+
+  /** A plain resume must only lead to the same conflict. */
+  private void settle(Submission order) {
+    considered.remove(order);
+    if (order.outcome() != null || held.contains(order)) {
+      return;
+    }
+    if (order.submission.type().equals(TYPE) || random.chance(0.2)) {
+      order.cancel();
+      return;
+    }
+    clients.<Stamp>ask(
+        (lane, then) -> lane.admin().newStamp(then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Stamp>(var stamp)) {
+            resume(order, stamp, random.chance(0.8));
+          }
+        });
+  }
+
+  private void resume(Submission order, Stamp stamp, boolean waives) {
+    if (waives) {
+      world.reach(CoveragePoint.WAIVER);
+      world.record(new Event.Waiver(order.submission.workflow(), world.micros()));
+    }
+    clients.<Status>ask(
+        (lane, then) -> {
+          if (waives) {
+            lane.clientService().waive(order.id, Conflicts.REASON, stamp, then);
+          } else {
+            lane.clientService().resume(order.id, Conflicts.REASON, stamp, then);
+          }
+        },
+        _ -> {});
   }
 
   private void pause(Submission order) {
@@ -208,7 +268,8 @@ final class Repairs {
   private void onMigrated(Submission order, MigrationResult result, boolean mustLeaveFirstVersion) {
     world.trace(() -> result);
     if (!order.submission.type().equals(TYPE)) {
-      if (result.kind() == Kind.REFUSED) {
+      boolean conflicts = result.detail().startsWith("The new code is in a conflict.");
+      if (result.kind() == Kind.REFUSED && !(conflicts && mayConflict(order))) {
         requireFailure(order, result);
       }
       return;
@@ -225,6 +286,7 @@ final class Repairs {
   }
 
   private void replace(ByteString jar) {
+    mayBeReworded |= jar.equals(REWORDED);
     deploy(jar, () -> firstVersionIsReplaced = true);
   }
 

@@ -230,6 +230,9 @@ public final class Services {
   private static ByteString answerTo(Event.Call call) {
     boolean yes = call.value() != 0;
     var answer = Json.object().put("ref", call.ref()).put("amount", call.value());
+    // A response may be handed over at the start of its millisecond, and a reply may overtake it.
+    boolean atOnce = call.handling() == Event.Handling.ANSWERED;
+    answer.put("madeAt", atOnce ? call.answeredAt() - 1_000 : call.arrivedAt());
     return ByteString.copyFromUtf8(Json.write(answer.put("ok", yes).put("approved", yes)));
   }
 

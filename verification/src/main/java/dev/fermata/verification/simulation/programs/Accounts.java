@@ -60,6 +60,7 @@ public final class Accounts {
   /** Tells a service all that it has seen, in a subject such as "true 3 0". */
   @Workflow
   public static Declared declare(Flow flow, Declaration declaration) {
+    var began = flow.now().toString();
     var account = COINS.at(declaration.account());
     boolean covered = flow.tryTake(account, declaration.stake());
     var subject = String.valueOf(covered);
@@ -68,7 +69,7 @@ public final class Accounts {
       coins.add(flow.count(COINS.at(other)));
       subject += " " + coins.getLast();
     }
-    Oracle.ask(flow, Oracle.ASK, subject);
+    Oracle.askAt(flow, Oracle.CONSULT, subject, began);
     if (covered) {
       flow.put(account, new Coin(), declaration.stake());
     }

@@ -26,6 +26,7 @@ public final class Counters {
   public static Incremented bump(Flow flow, Increment order) {
     var from = new ArrayList<Long>();
     var refs = new ArrayList<String>();
+    var began = flow.now().toString();
     var scratch = flow.privateChannel(Counter.class);
     for (var key : order.keys()) {
       for (int round = 0; round < order.extraSteps(); round++) {
@@ -36,7 +37,7 @@ public final class Counters {
       flow.put(COUNTERS.at(key), new Counter(value + 1));
       from.add(value);
       if (order.asks()) {
-        refs.add(Oracle.ask(flow, Oracle.ASK_ONCE, key));
+        refs.add(Oracle.askAt(flow, Oracle.ASK_ONCE, key, began));
       }
     }
     return new Incremented(from, refs);

@@ -17,6 +17,7 @@ public final class Oracle {
   static final Operation<Question, Answer> ASK_ONCE = Operation.of("oracle", "once", Answer.class);
   static final Operation<Question, Answer> ASK =
       Operation.of("oracle", "keyed", Answer.class).keyed();
+  static final Operation<Question, Answer> CONSULT = ASK.question();
   static final Operation<Question, Answer> NOTIFY =
       Operation.of("oracle", "notify", Answer.class).keyed();
 
@@ -32,7 +33,13 @@ public final class Oracle {
 
   static String ask(
       Flow flow, Operation<Question, Answer> operation, String subject, String wording) {
-    var detail = wording + flow.now() + " " + flow.random(Long.MAX_VALUE);
+    return askAt(flow, operation, subject, wording + flow.now());
+  }
+
+  /** For a call after a match. A reading of the clock from before that outlasts a rewind. */
+  static String askAt(
+      Flow flow, Operation<Question, Answer> operation, String subject, String time) {
+    var detail = time + " " + flow.random(Long.MAX_VALUE);
     try {
       return flow.call(operation, new Question(subject, detail)).ref();
     } catch (CallFailed e) {

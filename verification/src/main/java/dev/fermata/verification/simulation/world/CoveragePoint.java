@@ -22,6 +22,8 @@ public enum CoveragePoint {
   CHECKPOINT,
   RESUME,
   REWIND,
+  CONFLICT,
+  WAIVER,
   BLOCKED_TAKE,
   TIMEOUT,
   RECLAIMED_CALL,

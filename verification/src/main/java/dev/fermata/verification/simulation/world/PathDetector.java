@@ -10,6 +10,7 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.workflow.Conflicts;
 import java.util.function.Consumer;
 
 /** Works out from an applied command which {@link CoveragePoint}s it has reached. */
@@ -72,7 +73,8 @@ final class PathDetector {
 
   private void append(Append append) {
     when(append.hasAttempt(), CoveragePoint.ATTEMPT);
-    when(append.hasPaused(), CoveragePoint.PAUSED_ON_FAILURE);
+    when(append.getPaused().getReason().equals("failed"), CoveragePoint.PAUSED_ON_FAILURE);
+    when(append.getPaused().getReason().equals(Conflicts.REASON), CoveragePoint.CONFLICT);
     when(append.getHeldCallsCount() > 0, CoveragePoint.HELD_CALL);
     when(append.hasBlocked(), CoveragePoint.BLOCKED_TAKE);
     when(append.getProgress().getIntentsCount() > 0, CoveragePoint.INTENT);
