@@ -359,3 +359,9 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `RewoundLimitsTest` | The same, with no mark | Its calls are questions. Four and six rewinds in place of three and four, and a new case that the limit still holds after one. |
 | `KnownViewBugsTest`, `KnownMigrationBugsTest` | `CostlyViewsTest`, `MigratedCountsTest`, with no marks | The second no longer accepts a refusal. |
 | `TornViewTest` | The same | A killed sandbox also loses the new flag `has_all_claims`. One case is new. |
+## A split asks for room
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `KnownSplitRoomTest` | `SplitRoomTest.aSplitStopsShortOfFillingADisk`, with no mark | The same data, disk and assertion, for each of the three nodes. It also demands that the split waits, and ends once there is room. |
+| `ReshardingSpaceIT.theSpaceThatASplitTakesIsGivenBack` | The same, with no mark | Unchanged. |

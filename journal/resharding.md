@@ -34,7 +34,7 @@ To everything else a split is a failover of both halves, which every component a
 flight and long polls needed no code of their own.
 
 - A request that follows an old map is refused with the new number of shards, so routers need not wait for the control group.
-- Both halves keep the recent changes, so a paged read goes on across a split: its cursor lists the parts of the shard that it was in.
+- Each half keeps its recent changes, so a paged read goes on across a split: its cursor lists the parts of the shard that it was in.
 - All new groups are added in one change of the view.
 
 ## Beginning a new shard
@@ -86,4 +86,3 @@ shown that the machine's load was its cause. The full size has not been run sinc
 - A split waits while a replica of the new shard is down, until that is replaced or [its node is lost](bugs/resharding-waits-for-a-dead-node.md).
 - The pause takes several round trips. Where they add up to 600 ms, the split is put off again and again. This was read, not tried.
 - Shards are split one at a time, and a shard without a majority holds up the splits of those that commit with it.
-- Both halves keep the finished histories of both until retention purges them.

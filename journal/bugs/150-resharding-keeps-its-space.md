@@ -1,6 +1,6 @@
 # 150. A resharding does not give its disk space back
 
-**Fixed in part.** What a sweep deletes is now freed. The rest is [open](#what-is-left).
+**Fixed,** in two steps.
 
 ## How it showed
 
@@ -40,10 +40,37 @@ It then compacts that state in full, with all its files of large values, and lea
 Each replica reads and writes its state once more after each split. So does a replica that is later copied from a shard that was once split, and each such replica after the upgrade.
 On a tight disk a copy may wait for a compaction. Damage that no read had met is found sooner, and the replica then loses its unflushed writes and replays them.
 
+## The second step: changes, finished workflows and room
+
+**The sweep now covers every table that grows.** It rewrites each segment of changes without the other half's deltas, and each batch of finished workflows without the other half's ids and histories.
+A command names only the segments and batches, since all replicas derive the same bytes from them. The sweep ends at those that existed when its leader began, so a busy shard cannot outrun it.
+A shard's next split waits for its sweep, or each copy would bring along what is about to be deleted.
+
+| State of one node in `SplitRoomTest`, 1 to 8 shards | Before | After, without this | With it |
+| --- | --- | --- | --- |
+| 20 tuples of 20 KB | 1.21 MB | 4.02 MB | under 1.33 MB |
+| 300 finished workflows | 0.24 MB | 1.77 MB | under 0.27 MB |
+
+Filtering while copying would spare the new shard's half of this work. But the old shard needs the sweep anyway, and the copy would have to know what keys mean.
+Closing the open segment at the split's entry looked natural, and was dropped: it would change what an entry of an older log does. The sweep takes that segment if it has been closed by then.
+
+**A split asks for room.** While a new shard has no keys, each of its replicas tells its leader how large its disk lets the state become (`Filling`). The copy's first step says how large the parent is,
+and is refused unless every voter that is up has room for that and a quarter. Any later step is refused if a disk has run out. The parent tries again every 3 s.
+
+| Option | Verdict |
+| --- | --- |
+| A full replica just stops taking entries | The others would go on without it, so the shard would get keys with one replica short, and leave a useless part of a copy on a tight disk. |
+| The control group refuses the resharding | It knows no sizes, and they change during the hours of a resharding. |
+| Every follower refuses entries on a tight disk | It would also refuse the sweep that frees the room, and stall groups that run today. |
+| **The new shard's leader asks its voters** | Chosen. |
+
+A node that was down is not asked. When it returns, the copy comes to it as entries that the others have committed. It takes those only while it has room, reports that it has none as for any copy, and keeps running.
+
+`SplitRoomTest` has both, and seven of its eight cases fail without them. `ReshardingSpaceIT.theSpaceThatASplitTakesIsGivenBack` now passes on a real node.
+
 ## What is left
 
-- **Both halves keep the earlier changes and finished workflows**, until their retentions end. Even then, only later writes free that space. In the table above, the changes are nearly all of the growth that remains.
-  `ReshardingSpaceIT.theSpaceThatASplitTakesIsGivenBack` is expected to fail. The sweep could rewrite each segment without the other half's deltas. That was not tried: it needs a new command in the log,
-  changes what snapshots and the feed are read from, and adds writes that the shard's next split must copy.
-- **A split does not ask for room.** The scene in which a node returns on a disk that is 70% full still fails in the same way. `KnownSplitRoomTest` is expected to fail. No fix has been tried.
-  A shard's next split does not wait for its compaction either, and a disk without room for a compaction keeps the deleted values until it has some.
+- A disk needs room for the state once more, and a quarter, to compact it. Without that it keeps the deleted values until it has some, and the next split waits for room too.
+- A split that waits for room is seen only in the log. Its new shard is not moved to another node.
+- A shard whose sweep had ended under an earlier release keeps the other half's changes and histories until their retentions end, or until it splits again.
+- `fermata status` counts the outcomes that a batch keeps at their average size, and the journals of large workflows that were given away until they would have been purged.

@@ -23,6 +23,10 @@ final class FollowerProgress {
   long start;
   boolean proven;
   boolean repairing;
+
+  /** See {@link Filling#roomBytes}. It is unlimited until the follower says otherwise. */
+  long roomBytes = Long.MAX_VALUE;
+
   @Nullable Admission admission;
 
   long answeredRound;

@@ -71,6 +71,8 @@ final class Guard implements Engine.Listener {
     /** Whether the state is damaged, or is a fresh copy that has not caught up with the log. */
     boolean isRepairing();
 
+    Filling filling();
+
     /** See {@link Log#setNewGroup}. */
     boolean isNewGroup();
 
@@ -244,6 +246,9 @@ final class Guard implements Engine.Listener {
   private void accept(String leader, AppendEntriesSuccessResponse success) {
     Envelope.Builder answer = envelopes.answer(handling, success.getTerm());
     answer.setRepairing(owner.isRepairing());
+    if (!owner.filling().isOver()) {
+      answer.setRoomBytes(owner.filling().roomBytes());
+    }
     if (handling.hasPing()) {
       answer.setStanding(log.durableStanding()).setPong(Signal.getDefaultInstance());
       envelopes.sendNow(leader, answer.setFencesUnsynced(!log.areFencesDurable()), false);

@@ -211,6 +211,9 @@ final class Leadership {
       follower.answeredRound = round;
       follower.proven = proven;
       follower.repairing = reply.getRepairing();
+      if (reply.hasRoomBytes()) {
+        follower.roomBytes = reply.getRoomBytes();
+      }
     }
     if (!proven && follower.admission == null) {
       follower.admission = new Admission(log.last(), guard.envelopes.round(), false);
@@ -324,6 +327,18 @@ final class Leadership {
     return engine.voters().stream()
         .allMatch(
             name -> name.equals(host.self) || excused.contains(name) || follower(name).proven);
+  }
+
+  /** The voters that are up, and have no room for this much state, or for what the leader has. */
+  List<String> votersWithoutRoomFor(long bytes) {
+    long needed = Math.max(bytes, host.disk.stateBytes(guard.group));
+    return engine.voters().stream()
+        .filter(
+            name ->
+                name.equals(host.self)
+                    ? guard.owner.filling().roomBytes() < needed
+                    : follower(name).isUp(host) && follower(name).roomBytes < needed)
+        .toList();
   }
 
   long replicationLag() {

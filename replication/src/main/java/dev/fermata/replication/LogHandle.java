@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   private final StateHead opened;
   private final Recovery recovery;
   private final Consumer<LogHead> erase;
+  private final Filling filling;
   private @Nullable Replica<C, R> replica;
   private boolean retired;
 
@@ -50,6 +52,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
     this.opened = opened;
     this.recovery = recovery;
     this.erase = erase;
+    this.filling = new Filling(host, group);
   }
 
   void start() {
@@ -57,7 +60,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
     host.loop.soon(
         () -> {
           if (!retired) {
-            replica = new Replica<>(host, group, recovery, applier, this::applierOn);
+            replica = new Replica<>(host, group, recovery, filling, applier, this::applierOn);
             // The machine may have retired its group while the log was replayed.
             if (retired) {
               replica.close();
@@ -127,6 +130,22 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   public boolean areVotersProvenExcept(List<String> excused) {
     ProposalBatcher<C, R> batcher = batcher();
     return batcher != null && batcher.leadership.areVotersProvenExcept(excused);
+  }
+
+  @Override
+  public void fillsUntil(Predicate<Store> isWhole) {
+    filling.goOnUntil(isWhole);
+  }
+
+  @Override
+  public List<String> votersWithoutRoomFor(long bytes) {
+    ProposalBatcher<C, R> batcher = batcher();
+    return batcher == null ? List.of() : batcher.leadership.votersWithoutRoomFor(bytes);
+  }
+
+  @Override
+  public long stateBytes() {
+    return host.disk.stateBytes(group);
   }
 
   @Override

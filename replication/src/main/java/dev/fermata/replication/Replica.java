@@ -12,6 +12,7 @@ import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.microraft.Engine;
+import dev.fermata.replication.schema.Append;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.LogHead;
@@ -52,6 +53,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final CopySender sender;
   private final StateRepair repair;
   private final CopyAdmission admission;
+  private final Filling filling;
   private final FlushSchedule flushes;
   private final long startedAt;
   private Applier<C, R> applier;
@@ -86,10 +88,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       Host host,
       int group,
       Recovery recovery,
+      Filling filling,
       Applier<C, R> applier,
       Function<StateHead, Applier<C, R>> appliers) {
     this.host = host;
     this.group = group;
+    this.filling = filling;
     this.applier = applier;
     this.appliers = appliers;
     startedAt = host.now();
@@ -148,10 +152,20 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       unapplied.onDiff(envelope.getDiff());
     } else if (envelope.hasTakeOver() && !isFitToLead()) {
       // Ignored. The leader's transfer times out, and it goes on leading.
-    } else if (!stopped && (envelope.getAppend().getEntriesCount() == 0 || !isCongested())) {
+    } else if (!stopped && hasRoomFor(envelope.getAppend())) {
       guard.receive(from, envelope);
       catchUp();
     }
+  }
+
+  private boolean hasRoomFor(Append append) {
+    return append.getEntriesCount() == 0
+        || !(isCongested() || filling.refuses(append, applier.store, unwrittenBytes()));
+  }
+
+  @Override
+  public Filling filling() {
+    return filling;
   }
 
   void tick() {
@@ -586,9 +600,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   boolean lacksRoom() {
-    return !stopped
-        && admission.lacksRoom()
-        && (needsCopyAt == committed.index() || applier.store.isUnreadable());
+    boolean needsCopy = needsCopyAt == committed.index() || applier.store.isUnreadable();
+    return !stopped && (needsCopy ? admission.lacksRoom() : filling.lacksRoom());
   }
 
   private String waitingFor() {
@@ -642,11 +655,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   @Override
   public boolean isCongested() {
-    long unwritten =
-        applier.store.isUnreadable()
-            ? 0
-            : Math.max(applier.store.unsavedBytes(), unapplied.bytes());
-    return Math.max(log.unsyncedBytes(), unwritten) > CONGESTED_BYTES;
+    return Math.max(log.unsyncedBytes(), unwrittenBytes()) > CONGESTED_BYTES;
+  }
+
+  private long unwrittenBytes() {
+    return applier.store.isUnreadable()
+        ? 0
+        : Math.max(applier.store.unsavedBytes(), unapplied.bytes());
   }
 
   @Override
@@ -749,6 +764,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       applier.store.sweep();
     }
     admission.onCopyInstalled();
+    filling.onCopyInstalled();
     applier.store.onFailedRead(this::resume);
     unapplied = new UnappliedEntries(host, applier, log, this::resume);
     lastCommandAtMillis = host.loop.millis();

@@ -8,7 +8,6 @@ import dev.fermata.client.Transaction;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Plan;
 import dev.fermata.verification.driver.Await;
-import dev.fermata.verification.known.KnownBug;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,8 +28,8 @@ class ReshardingSpaceIT {
   private static final long BLOB_BYTES = 20_000_000;
 
   /**
-   * A shard holds each blob three times: twice for its tuple, and once for the change feed, which
-   * both halves keep. So two halves need four times the blobs, and uncompacted they take six.
+   * A shard holds each blob three times: twice for its tuple, and once for the change feed. So two
+   * halves need three times the blobs, and uncompacted they take six.
    */
   @Test
   void everyReplicaFreesTheTuplesThatASplitGaveAway(@TempDir Path dir) {
@@ -50,7 +49,6 @@ class ReshardingSpaceIT {
   }
 
   @Test
-  @KnownBug(number = 150, failsWith = "bytes of state after the resharding", always = false)
   void theSpaceThatASplitTakesIsGivenBack(@TempDir Path dir) {
     try (var cluster = LocalCluster.up(Plan.of(dir).nodes(1).shards(1).replicas(1).port(0));
         var client = Client.of(cluster.urls())) {

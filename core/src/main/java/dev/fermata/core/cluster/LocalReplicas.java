@@ -260,6 +260,9 @@ public final class LocalReplicas {
             commands,
             machines.andThen(reconciler::watching));
     log.holdLoneVoter("the other nodes");
+    if (info.getBootstrapVersion() > 0) {
+      log.fillsUntil(state -> Shard.hasKeys(Groups.shardOfGroup(group), state));
+    }
     localReplicas.put(group, new LocalReplica(log, reconciler, info));
     router.replicaOpened(group, log);
     if (trustedWhenOpened.remove(group)) {

@@ -3,6 +3,7 @@ package dev.fermata.core.port;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,26 @@ public interface Log<C, R> {
   /** On the leader: whether every other voter, but for these, was proven when it last answered. */
   default boolean areVotersProvenExcept(List<String> excused) {
     return true;
+  }
+
+  /**
+   * Says that the group's first commands bring a large state, which is whole once it passes this
+   * test. Until then the replica takes no commands that the group has committed without it, if its
+   * disk has no room for them.
+   */
+  default void fillsUntil(Predicate<Store> isWhole) {}
+
+  /**
+   * For a leader whose state is not {@link #fillsUntil whole} yet: the voters whose disks have no
+   * room for a state of this size, or for the one that it has so far.
+   */
+  default List<String> votersWithoutRoomFor(long bytes) {
+    return List.of();
+  }
+
+  /** About how much of the disk this replica's state takes. */
+  default long stateBytes() {
+    return 0;
   }
 
   /** The node that this replica believes to be the leader. Cheap, unlike {@link #report}. */

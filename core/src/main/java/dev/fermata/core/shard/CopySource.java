@@ -82,7 +82,9 @@ final class CopySource {
   void start() {
     shard.store.observer = this::written;
     busy = true;
-    send(CopyStep.newBuilder().setClear(true));
+    // A quarter more, since the copy passes through a log, and is not compacted yet.
+    long size = shard.log.stateBytes();
+    send(CopyStep.newBuilder().setClear(true).setBytes(size + size / 4));
   }
 
   /**

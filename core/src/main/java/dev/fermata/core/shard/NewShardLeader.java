@@ -62,12 +62,28 @@ final class NewShardLeader implements Server {
     if (closed) {
       return;
     }
-    if (step.hasActivate() || step.getSequence() > 0 || areVotersReady()) {
+    if (step.hasActivate()) {
       proposeInOrder(step, reply);
+    } else if (step.getSequence() > 0 || areVotersReady()) {
+      proposeIfThereIsRoom(step, reply);
     } else if (pollsLeft > 0) {
       shard.loop.after(
           shard.loop.timings().rpc().retryPauseMillis, () -> serve(step, pollsLeft - 1, reply));
     } else {
+      reply.accept(CopyProgress.getDefaultInstance());
+    }
+  }
+
+  /** Refuses a copy that would not fit on some voter's disk, or that has used up its room. */
+  private void proposeIfThereIsRoom(CopyStep step, Consumer<CopyProgress> reply) {
+    var full = shard.log.votersWithoutRoomFor(step.getBytes());
+    if (full.isEmpty()) {
+      proposeInOrder(step, reply);
+    } else {
+      LOG.warn(
+          "shard {}: the resharding waits until there is more room on the disks of {}",
+          shard.number,
+          full);
       reply.accept(CopyProgress.getDefaultInstance());
     }
   }

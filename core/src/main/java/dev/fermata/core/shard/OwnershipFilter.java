@@ -82,8 +82,8 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
   }
 
   /**
-   * Removes the other half's rows from a response. Recent deltas are not swept, so a page at an old
-   * position may have such rows for a while.
+   * Removes the other half's rows from a response. A page at an old position may have such rows
+   * even after the sweep, from deltas that are cached.
    */
   private Response withoutOtherHalf(Response response) {
     var filtered = response.toBuilder();
@@ -111,7 +111,7 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
     return filtered.build();
   }
 
-  /** Both halves keep all changes from before the split, and each reports only its own keys. */
+  /** Until the sweep, both halves have all earlier changes. Each reports only its own keys. */
   private List<AppliedCommit> ownParts(List<AppliedCommit> commits) {
     return commits.stream()
         .map(

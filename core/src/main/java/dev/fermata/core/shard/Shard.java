@@ -210,6 +210,11 @@ public final class Shard implements StateMachine<Command, Object> {
     return owned != null && owned.getSweepFrom().isEmpty() ? owned.getShards() : 0;
   }
 
+  /** Whether the state of a shard that resharding has added has got its keys. */
+  public static boolean hasKeys(int shard, Store state) {
+    return OwnedKeys.read(state::get, shard) != null;
+  }
+
   /** The write mode that was last logged. */
   WriteMode writeMode() {
     var stored = store.get(WRITE_MODE);

@@ -2,18 +2,20 @@ package dev.fermata.core.shard;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
+import dev.fermata.core.home.state.Retention;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.schema.SplitCommand;
 import dev.fermata.core.schema.Sweep;
 import dev.fermata.core.space.channel.Tables;
 import java.util.Arrays;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes, a slice at a time, the channels and workflows that a split has given to the other half.
- * The leader searches for them, and each command lists what it deletes, so that all replicas delete
- * the same keys.
+ * Deletes, a slice at a time, the channels, changes and workflows that a split has given to the
+ * other half. The leader searches for them, and each command lists what it deletes, so that all
+ * replicas delete the same keys.
  */
 final class SplitCleaner {
   static final ByteString FIRST_KEY = ByteString.copyFrom(Tables.CHANNELS.bytes());
@@ -25,6 +27,22 @@ final class SplitCleaner {
   /** This is lower than the limit on keys, since one workflow may have many. */
   private static final int SLICE_WORKFLOWS = 32;
 
+  /** Each has up to 64 workflows. */
+  private static final int SLICE_BATCHES = 4;
+
+  /** The parts of the store that are swept, in the order of their keys. */
+  private enum Part {
+    CHANNELS,
+    CHANGES,
+    WORKFLOWS,
+    FINISHED
+  }
+
+  private record Range(Part part, byte[] from, byte[] to) {}
+
+  /** They end before what was written after this leader began, so that the sweep ends. */
+  private final List<Range> ranges;
+
   private final Shard shard;
   private final Term term;
   private boolean closed;
@@ -32,6 +50,12 @@ final class SplitCleaner {
   SplitCleaner(Shard shard, Term term) {
     this.shard = shard;
     this.term = term;
+    this.ranges =
+        List.of(
+            new Range(Part.CHANNELS, Tables.CHANNELS.bytes(), Tables.endOfChannels()),
+            new Range(Part.CHANGES, Tables.RECENT.bytes(), shard.space.recent.endOfSegments()),
+            new Range(Part.WORKFLOWS, WorkflowTable.firstRecord(), WorkflowTable.endOfRecords()),
+            new Range(Part.FINISHED, Retention.firstBatch(), shard.home.endOfBatches()));
   }
 
   static void apply(Sweep sweep, Shard shard) {
@@ -39,7 +63,9 @@ final class SplitCleaner {
       return;
     }
     sweep.getChannelEntriesList().forEach(key -> shard.store.delete(key.toByteArray()));
+    sweep.getSegmentsList().forEach(it -> shard.space.recent.keepOnly(it, shard.owned::owns));
     sweep.getWorkflowsList().forEach(shard.home::discard);
+    sweep.getBatchesList().forEach(it -> shard.home.keepOnly(it, shard.owned::owns));
     shard.owned.sweptUpTo(sweep.getNext());
   }
 
@@ -60,11 +86,12 @@ final class SplitCleaner {
     }
     var sweep = Sweep.newBuilder().setShards(shard.owned.shards());
     var from = shard.owned.sweepFrom().toByteArray();
-    if (Arrays.compareUnsigned(from, Tables.endOfChannels()) < 0) {
-      sweep.setNext(ByteString.copyFrom(WorkflowTable.firstRecord()));
-      search(from, Tables.endOfChannels(), sweep);
-    } else {
-      search(from, WorkflowTable.endOfRecords(), sweep);
+    var left = ranges.stream().filter(it -> Arrays.compareUnsigned(from, it.to) < 0).toList();
+    if (left.size() > 1) {
+      sweep.setNext(ByteString.copyFrom(left.get(1).from));
+    }
+    if (!left.isEmpty()) {
+      search(from, left.getFirst(), sweep);
     }
     term.propose(
         SplitCommand.newBuilder().setSweep(sweep).build(),
@@ -76,26 +103,39 @@ final class SplitCleaner {
         });
   }
 
-  private void search(byte[] from, byte[] to, Sweep.Builder sweep) {
-    boolean channels = Arrays.equals(to, Tables.endOfChannels());
+  private void search(byte[] from, Range range, Sweep.Builder sweep) {
     long[] seen = {0, 0};
     shard.store.scan(
         from,
-        to,
+        range.to,
         (key, value) -> {
           if (seen[0]++ == SLICE_KEYS
               || seen[1] >= SLICE_BYTES
-              || sweep.getWorkflowsCount() == SLICE_WORKFLOWS) {
+              || sweep.getWorkflowsCount() == SLICE_WORKFLOWS
+              || sweep.getBatchesCount() == SLICE_BATCHES) {
             sweep.setNext(ByteString.copyFrom(key));
             return false;
           }
           seen[1] += value.length;
-          if (channels && !shard.owned.owns(Tables.channelKeyOf(key))) {
-            sweep.addChannelEntries(ByteString.copyFrom(key));
-          } else if (!channels && !shard.owned.owns(WorkflowTable.idOfRecord(key))) {
-            sweep.addWorkflows(WorkflowTable.idOfRecord(key));
-          }
+          list(range.part, key, sweep);
           return true;
         });
+  }
+
+  private void list(Part part, byte[] key, Sweep.Builder sweep) {
+    switch (part) {
+      case CHANNELS -> {
+        if (!shard.owned.owns(Tables.channelKeyOf(key))) {
+          sweep.addChannelEntries(ByteString.copyFrom(key));
+        }
+      }
+      case CHANGES -> sweep.addSegments(Tables.RECENT.partsAfter(key).number());
+      case WORKFLOWS -> {
+        if (!shard.owned.owns(WorkflowTable.idOfRecord(key))) {
+          sweep.addWorkflows(WorkflowTable.idOfRecord(key));
+        }
+      }
+      case FINISHED -> sweep.addBatches(Retention.numberOfBatch(key));
+    }
   }
 }

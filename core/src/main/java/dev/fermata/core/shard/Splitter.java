@@ -158,11 +158,11 @@ final class Splitter implements Server {
     var map = ShardMap.of(view);
     if (phase == Phase.SERVING && shard.owned.shards() > map.count()) {
       activate(map.withCount(shard.owned.shards()));
-    } else if (phase == Phase.SERVING && map.parentOf(map.count()) == shard.number) {
+    } else if (phase == Phase.SERVING && isNextToSplit(map)) {
       beginCopy(map.withCount(map.count() + 1));
     } else if (phase == Phase.COPYING && copy != null && copy.isClosed()) {
       LOG.warn(
-          "shard {}: shard {} lacks a replica, or has not kept up with its copy",
+          "shard {}: shard {} lacks a replica or room, or has not kept up with its copy",
           shard.number,
           child());
       phase = Phase.SERVING;
@@ -170,6 +170,11 @@ final class Splitter implements Server {
     } else if (phase == Phase.COPYING && copy != null) {
       copy.resume();
     }
+  }
+
+  /** The sweep of its last split comes first, or the copy would bring along what that deletes. */
+  private boolean isNextToSplit(ShardMap map) {
+    return map.parentOf(map.count()) == shard.number && shard.owned.sweepFrom().isEmpty();
   }
 
   private void beginCopy(ShardMap next) {

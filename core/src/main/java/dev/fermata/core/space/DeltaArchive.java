@@ -115,6 +115,13 @@ public final class DeltaArchive {
     changed = true;
   }
 
+  /** One of its segments has been rewritten, and is smaller by this much. */
+  void onShrunk(long bytes) {
+    state.setBytes(state.getBytes() - bytes);
+    oldest = null;
+    changed = true;
+  }
+
   /** Drops the oldest segments that are beyond the retention at this shard time. */
   void trim(long time) {
     for (int i = 0; i < MAX_DROPS_PER_COMMAND && state.getFirst() < end(); i++) {

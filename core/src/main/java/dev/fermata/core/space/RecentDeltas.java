@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,7 @@ public final class RecentDeltas {
   /** A stored segment. */
   private static final class Segment {
     final long number;
-    final SegmentSummary summary;
+    SegmentSummary summary;
 
     /** The sorted hashes of its channels and their names, once a snapshot has had to read it. */
     int @Nullable [] hashes;
@@ -315,6 +316,50 @@ public final class RecentDeltas {
       archive.switchOn(segments.isEmpty() ? 0 : segments.getFirst().number, highest);
     }
     archive.retain(retention);
+  }
+
+  /** A key that follows those of all segments so far, the open one included. */
+  public byte[] endOfSegments() {
+    return Tables.RECENT.and(openNumber() + 1).bytes();
+  }
+
+  /**
+   * Rewrites a stored segment without the deltas of other keys, which a split has given away. What
+   * is cached of the segment may keep them, since those keys are never served.
+   */
+  public void keepOnly(long number, Predicate<String> keys) {
+    var record = store.get(Tables.RECENT.and(number).bytes());
+    if (record == null) {
+      return; // Its retention has ended.
+    }
+    var kept = withOnly(keys, Stored.parse(DeltaSegment.parser(), record)).toByteArray();
+    if (kept.length == record.length) {
+      return;
+    }
+    store.put(Tables.RECENT.and(number).bytes(), kept);
+    var key = Tables.SUMMARIES.and(number).bytes();
+    var before = Stored.parse(SegmentSummary.parser(), requireNonNull(store.get(key)));
+    var after = before.toBuilder().setBytes(Math.min(before.getBytes(), kept.length)).build();
+    store.put(key, after.toByteArray());
+    if (number < archive.end()) {
+      archive.onShrunk(before.getBytes() - after.getBytes());
+    } else {
+      segments.stream().filter(it -> it.number == number).forEach(it -> it.summary = after);
+    }
+  }
+
+  private static DeltaSegment withOnly(Predicate<String> keys, DeltaSegment segment) {
+    var kept = segment.toBuilder().clearCommits();
+    for (var commit : segment.getCommitsList()) {
+      var deltas =
+          commit.getDeltasList().stream()
+              .filter(it -> keys.test(it.getChannel().getKey()))
+              .toList();
+      if (!deltas.isEmpty()) {
+        kept.addCommits(commit.toBuilder().clearDeltas().addAllDeltas(deltas));
+      }
+    }
+    return kept.build();
   }
 
   void trim(long time) {

@@ -340,6 +340,11 @@ public final class Storage implements NodeRecords, AutoCloseable {
     }
 
     @Override
+    public long stateBytes(int group) {
+      return state.bytes(group);
+    }
+
+    @Override
     public long spareBytes() {
       return Storage.this.spareBytes();
     }

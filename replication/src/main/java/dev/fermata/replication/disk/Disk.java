@@ -113,6 +113,9 @@ public interface Disk {
    */
   long roomForLog(int group);
 
+  /** How much of the disk a group's state takes, in all its generations. */
+  long stateBytes(int group);
+
   /** How much more may be written before the disk is too full for comfort. It may be negative. */
   long spareBytes();
 

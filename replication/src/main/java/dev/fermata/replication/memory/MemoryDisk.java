@@ -483,6 +483,11 @@ public final class MemoryDisk {
 
     @Override
     public long roomForLog(int group) {
+      return stateBytes(group);
+    }
+
+    @Override
+    public long stateBytes(int group) {
       return state.bytes(
           new Generation(group, 0).firstKey(), new Generation(group + 1, 0).firstKey());
     }

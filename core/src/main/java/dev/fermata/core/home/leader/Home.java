@@ -152,6 +152,15 @@ public final class Home {
     workflows.discard(workflow);
   }
 
+  /** See {@link Retention#keepOnly}. */
+  public void keepOnly(long batch, Predicate<String> ids) {
+    retention.keepOnly(batch, ids);
+  }
+
+  public byte[] endOfBatches() {
+    return retention.endOfBatches();
+  }
+
   public boolean hasAttempts() {
     return !attempts.isEmpty();
   }

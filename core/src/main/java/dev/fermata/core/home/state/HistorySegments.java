@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The histories of finished workflows, appended to numbered segments. The histories in a segment
- * are compressed together, are never rewritten, and are purged by deleting one key, without reading
- * any of them. Only the newest segment is open, and in memory.
+ * are compressed together, are rewritten only after a split, and are purged by deleting one key,
+ * without reading any of them. Only the newest segment is open, and in memory.
  */
 final class HistorySegments {
   private static final long NONE = -1;
@@ -45,6 +45,20 @@ final class HistorySegments {
     return segment.isEmpty()
         ? null
         : segment.substring(span.getOffset(), span.getOffset() + span.getLength()).toByteArray();
+  }
+
+  /** Deletes a segment, and returns what it held. */
+  ByteString take(long number) {
+    var segment = number == openNumber ? open : stored(number);
+    delete(number);
+    return segment;
+  }
+
+  /** Stores a segment in place of one that was taken. */
+  void put(long number, ByteString segment) {
+    if (!segment.isEmpty()) {
+      store.put(Table.HISTORIES.key(number), segment.toByteArray());
+    }
   }
 
   void delete(long number) {

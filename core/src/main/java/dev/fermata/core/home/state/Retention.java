@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Retained;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Purges finished workflows, by age and by size. Workflows are listed in numbered batches, in the
@@ -94,6 +95,46 @@ public final class Retention {
     for (int i = 0; i < MAX_BATCHES_AT_ONCE && outcomesAreDue(purge); i++) {
       purgeOutcomes(retained.getOutcomes(), time);
     }
+  }
+
+  public static byte[] firstBatch() {
+    return Table.BATCHES.key(0);
+  }
+
+  /** A key that follows those of all batches so far, the open one included. */
+  public byte[] endOfBatches() {
+    return Table.BATCHES.key(retained.getOpen() + 1);
+  }
+
+  public static long numberOfBatch(byte[] key) {
+    return Table.numberOf(key);
+  }
+
+  /** Rewrites a batch and its histories without the workflows that a split has given away. */
+  public void keepOnly(long number, Predicate<String> ids) {
+    if (number == retained.getOpen() && size(open) > 0) {
+      close();
+    }
+    if (number < retained.getOutcomes() || number >= retained.getOpen()) {
+      return;
+    }
+    var batch = read(number);
+    var kept = batch.toBuilder().clearWorkflows().clearArchived().clearLocators();
+    batch.getWorkflowsList().stream().filter(ids).forEach(kept::addWorkflows);
+    for (int i = 0; i < batch.getArchivedCount(); i++) {
+      if (ids.test(batch.getArchived(i))) {
+        kept.addArchived(batch.getArchived(i)).addLocators(batch.getLocators(i));
+      }
+    }
+    if (size(kept) == size(batch.toBuilder())) {
+      return;
+    }
+    long freed = workflows.keepHistories(number, kept.getArchivedList());
+    kept.setJournalBytes(batch.getJournalBytes() - freed);
+    // The others' outcomes are deleted by now, so they are taken to have been of average size.
+    kept.setOutcomeBytes(batch.getOutcomeBytes() * size(kept) / size(batch.toBuilder()));
+    store.put(Table.BATCHES.key(number), kept.build().toByteArray());
+    count(-freed, kept.getOutcomeBytes() - batch.getOutcomeBytes());
   }
 
   public void save() {

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.state;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
@@ -415,6 +416,29 @@ public final class WorkflowTable {
       histories.delete(segment);
       ids.forEach(this::uncache);
     }
+  }
+
+  /** Rewrites a closed segment with only these workflows' histories. Returns the bytes freed. */
+  long keepHistories(long segment, List<String> ids) {
+    var before = histories.take(segment);
+    if (before.isEmpty()) {
+      return 0;
+    }
+    var after = ByteString.EMPTY;
+    for (var id : ids) {
+      var key = Table.RECORDS.key(id);
+      var record = Stored.parse(WorkflowRecord.parser(), Objects.requireNonNull(store.get(key)));
+      var span = record.getHistory();
+      // One that was listed again had its history in an earlier segment.
+      if (span.getSegment() == segment) {
+        var moved = record.toBuilder().setHistory(span.toBuilder().setOffset(after.size()));
+        store.put(key, moved.build().toByteArray());
+        after =
+            after.concat(before.substring(span.getOffset(), span.getOffset() + span.getLength()));
+      }
+    }
+    histories.put(segment, after);
+    return before.size() - after.size();
   }
 
   /** Deletes a workflow whose journal has been purged. */
