@@ -313,7 +313,7 @@ final class ElectionGuard {
         log.standing() != Standing.LOST && engine.commit() == StateStore.GENESIS;
     return count(Standing.LOST) >= engine.majority()
         && !initialMember
-        && !guard.owner.isNewGroup()
+        && !guard.owner.trust().isNewGroup()
         && !isTrusted()
         && host.enforces(Rule.LOST_MAJORITY_WAITS);
   }

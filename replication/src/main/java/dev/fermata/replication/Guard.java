@@ -73,11 +73,7 @@ final class Guard implements Engine.Listener {
 
     Filling filling();
 
-    /** See {@link Log#setNewGroup}. */
-    boolean isNewGroup();
-
-    /** See {@link Log#holdLoneVoter}; empty if there is no hold. */
-    String awaitedIfAlone();
+    DiskTrust trust();
 
     /** The current leadership, if any. Ask here, since a replaced guard still has its old one. */
     @Nullable Leadership leadership();
@@ -212,7 +208,7 @@ final class Guard implements Engine.Listener {
   boolean isHeldAsLoneVoter() {
     return engine.isLoneVoter()
         && log.standing() == Standing.UNPROVEN
-        && !owner.awaitedIfAlone().isEmpty();
+        && !owner.trust().awaitedIfAlone().isEmpty();
   }
 
   @Override

@@ -66,7 +66,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
               replica.close();
             } else {
               sweep(applier.store);
-              replica.holdLoneVoter(awaited);
+              replica.trust().holdLoneVoter(awaited);
 
               replica.start();
             }
@@ -211,7 +211,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   @Override
   public void setNewGroup(boolean isNew) {
     if (replica != null) {
-      replica.setNewGroup(isNew);
+      replica.trust().setNewGroup(isNew);
     }
   }
 
@@ -219,7 +219,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   public void holdLoneVoter(String whom) {
     awaited = whom;
     if (replica != null) {
-      replica.holdLoneVoter(whom);
+      replica.trust().holdLoneVoter(whom);
     }
   }
 
@@ -231,14 +231,14 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   @Override
   public void releaseLoneVoter(long committedElsewhere) {
     if (replica != null && isHeldAsLoneVoter()) {
-      replica.releaseLoneVoter(committedElsewhere);
+      replica.trust().releaseLoneVoter(committedElsewhere);
     }
   }
 
   @Override
   public void distrustLoneVoter(String why) {
     if (replica != null && isHeldAsLoneVoter()) {
-      replica.distrust(why);
+      replica.trust().distrust(why);
     }
   }
 
@@ -252,7 +252,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
     host.loop.soon(
         () -> {
           if (replica != null && !retired) {
-            replica.trustDisk();
+            replica.trust().trustDisk();
           }
         });
   }

@@ -9,17 +9,13 @@ import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
-import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
-import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Append;
-import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StateHead;
-import dev.fermata.replication.store.CopyReceiver;
 import dev.fermata.replication.store.CopySender;
 import dev.fermata.replication.store.DurableLog;
 import dev.fermata.replication.store.Keys;
@@ -28,13 +24,17 @@ import dev.fermata.replication.store.StateStore;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One running replica of a group. It connects the {@link Guard}, the log and the state machine. */
+/**
+ * One running replica of a group. It connects the {@link Guard} to the {@link LocalState}, and
+ * tells the state machine when it leads. {@link CopyIntake} fetches copies of the state, and {@link
+ * DiskTrust} judges the disk where no leader can.
+ *
+ * <p>Invariants: the machine leads only while this replica does, on a readable state that has every
+ * entry of earlier terms. While the replica is stopped, its guard gets no message and no tick, so
+ * it acknowledges nothing.
+ */
 final class Replica<C extends MessageLite, R> implements Guard.Owner {
-  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-
   /**
    * A replica without a usable state does not campaign until the group has had no leader for this
    * many Raft timeouts. It must campaign eventually, since it may have the best log while no peer
@@ -43,37 +43,18 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
    */
   private static final int TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE = 5;
 
-  private static final long CONGESTED_BYTES = 32 << 20;
-
+  private final DiskTrust trust;
   private final Host host;
   private final int group;
-  private final Function<StateHead, Applier<C, R>> appliers;
+  private final LocalState<C, R> state;
   private final DurableLog log;
-  private String damage;
-  private final CopySender sender;
   private final StateRepair repair;
-  private final CopyAdmission admission;
+  private final CopySender sender;
+  private final CopyIntake copies;
   private final Filling filling;
-  private final FlushSchedule flushes;
-  private final long startedAt;
-  private Applier<C, R> applier;
-  private UnappliedEntries unapplied;
+
   private Guard guard;
-  private @Nullable CopyReceiver receiver;
   private @Nullable ProposalBatcher<C, R> batcher;
-  private long lastCommandAtMillis;
-
-  /** The end of the committed log. Only during a repair do the unapplied entries end before it. */
-  private LogPosition committed;
-
-  /** The committed index at which a leader last said that this replica needs a copy, or 0. */
-  private long needsCopyAt;
-
-  private boolean deletingOldState;
-  private boolean loadingEntries;
-  private boolean newGroup;
-
-  private String awaitedIfAlone = "";
   private boolean givesHeadStart;
   private long campaignsWithoutStateAt;
 
@@ -94,42 +75,20 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     this.host = host;
     this.group = group;
     this.filling = filling;
-    this.applier = applier;
-    this.appliers = appliers;
-    startedAt = host.now();
-    campaignsWithoutStateAt =
-        startedAt + TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE * host.timings.raft().leaderTimeoutMillis;
-    repair = new StateRepair(host, group);
-    admission = new CopyAdmission(host, group);
-    flushes = new FlushSchedule(host);
-    committed = applier.position();
-    log = recovery.replay(this::replay, this::onDurable);
+    postponeCampaignWithoutState();
+    state =
+        new LocalState<>(
+            host, group, recovery, applier, appliers, () -> stopped, this::resume, this::onDurable);
+    log = state.log;
+    repair = state.repair;
     sender = new CopySender(host, group, log::fences);
-    applier.store.onFailedRead(this::resume);
-    unapplied = new UnappliedEntries(host, applier, log, this::resume);
-    lastCommandAtMillis = host.loop.millis();
-    damage = recovery.damage();
+    copies = new CopyIntake(host, group, state, this::install);
+    trust = new DiskTrust(host, group, log, this::guard, recovery.damage());
     guard = new Guard(host, group, log, this);
-    // These would go on without a peer that could show them what they lack.
-    boolean trustsItself = isLoneVoter() || host.settings.trustDiskAfterMillis() > 0;
-    if (log.standing() == Standing.UNPROVEN && trustsItself && host.disk.headPrecedesGap(group)) {
-      distrust("its node's log has lost records, which may have been its latest");
-    }
+    trust.onOpened();
     if (recovery.bootstraps() && !guard.engine.voters().getFirst().equals(host.self)) {
       guard.elections.holdBack(host.timings.raft().headStartMillis);
       givesHeadStart = true;
-    }
-  }
-
-  private void replay(Entry entry) {
-    committed = committed.after(entry);
-    flushes.onCommitted(entry.getSerializedSize());
-    try {
-      if (!applier.store.isUnreadable()) {
-        applier.apply(entry);
-      }
-    } catch (DamagedStoreException _) {
-      // The store is now unreadable, and the first tick begins its repair.
     }
   }
 
@@ -141,16 +100,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   void receive(String from, Envelope envelope) {
     if (envelope.hasFetch()) {
       sender.onFetch(from, envelope.getFetch());
-    } else if (envelope.hasChunk() && receiver != null) {
-      if (admission.runsOutOfRoom()) {
-        abandonCopy();
-      } else {
-        guard.incarnations.mergeFences(envelope);
-        receiver.onChunk(from, envelope.getChunk());
-      }
+    } else if (envelope.hasChunk() && copies.source() != null) {
+      copies.onChunk(from, envelope, guard.incarnations);
     } else if (envelope.hasDiff()) {
-      unapplied.onDiff(envelope.getDiff());
-    } else if (envelope.hasTakeOver() && !isFitToLead()) {
+      state.unapplied().onDiff(envelope.getDiff());
+    } else if (envelope.hasTakeOver() && !state.isFitToLead()) {
       // Ignored. The leader's transfer times out, and it goes on leading.
     } else if (!stopped && hasRoomFor(envelope.getAppend())) {
       guard.receive(from, envelope);
@@ -160,7 +114,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private boolean hasRoomFor(Append append) {
     return append.getEntriesCount() == 0
-        || !(isCongested() || filling.refuses(append, applier.store, unwrittenBytes()));
+        || !(isCongested() || filling.refuses(append, state.store(), state.unwrittenBytes()));
   }
 
   @Override
@@ -170,23 +124,18 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   void tick() {
     sender.tick();
-    if (receiver != null && receiver.isStuck(hasBetterSourceThan(receiver))) {
-      abandonCopy();
-    } else if (receiver != null) {
-      receiver.tick();
-    }
+    copies.tick(leader());
     if (!stopped) {
       if (guard.engine.isNearlyFull()
           && leadership() == null
           && host.enforces(Rule.ROOM_FOR_NEW_TERMS)) {
         restartEngine();
       }
-      trustDiskIfDue();
-      bootstrapAloneIfNew();
+      trust.tick();
       log.tick();
       handleDamage();
-      copyLeadersLineage();
-      withState(this::saveAndFlushIfDue);
+      copies.copyLeadersLineage(leader());
+      withState(() -> state.saveAndFlushIfDue(batcher, this::trim));
       guard.tick();
       catchUp();
       if (batcher != null) {
@@ -195,58 +144,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
   }
 
-  /**
-   * Whether another node would be a better source for a copy. A new member often knows of no
-   * leader, because MicroRaft forgets a leader that is not in its list of members. Without another
-   * leader, a repair tries the next voter only if this one has not answered at all.
-   */
-  private boolean hasBetterSourceThan(CopyReceiver copy) {
-    String leader = leader();
-    return (leader == null || leader.equals(host.self))
-        ? repair.isNeeded() && !copy.hasBegun()
-        : !leader.equals(copy.source);
-  }
-
-  private void saveAndFlushIfDue() {
-    StateStore store = applier.store;
-    if (store.isUnreadable()) {
-      return;
-    }
-    if (applier.isSaveDue()) {
-      applier.save(log, batcher == null ? null : batcher::share, this::resume);
-    }
-    long saved = store.savedIndex();
-    if (!flushes.startsPeriod()) {
-      return;
-    }
-    if (saved > store.flushedIndex() && flushes.tryBegin()) {
-      host.disk.flushState(group, () -> onFlushed(store, saved));
-    } else {
-      trim();
-    }
-  }
-
-  private void onFlushed(StateStore store, long index) {
-    flushes.end();
-    if (!stopped && store == applier.store) {
-      repair.check(store);
-      if (!store.isUnreadable()) {
-        store.onFlushed(index);
-        trim();
-      }
-    }
-  }
-
   private void handleDamage() {
-    if (host.disk.takeLogLoss(group)) {
-      log.rewriteRecent();
-      flushes.requestFlush();
-    }
-    repair.check(applier.store);
-    if (leader() != null || isFitToLead()) {
+    state.checkForDamage();
+    if (leader() != null || state.isFitToLead()) {
       postponeCampaignWithoutState();
     }
-    if (!isFitToLead() && host.now() < campaignsWithoutStateAt) {
+    if (!state.isFitToLead() && host.now() < campaignsWithoutStateAt) {
       guard.elections.holdBack(2 * RaftTimings.TICK_MILLIS);
     }
     if (!repair.isNeeded()) {
@@ -257,47 +160,21 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (batcher != null) {
       batcher.changeMembers(membershipChanger -> others.forEach(membershipChanger::handOver));
     }
-    if (!sources.isEmpty() && mayBeginCopy(false)) {
-      long atLeast = repair.lowestUsefulIndex(log.floor());
-      var source = repair.nextSource(sources, leader());
-      repair.stopCompacting();
-      var standIns = repair.standIns(sources, source);
-      receiver = new CopyReceiver(host, group, source, standIns, atLeast, this::install);
+    if (!sources.isEmpty()) {
+      copies.repairFrom(sources, leader());
     }
-    if (!sources.isEmpty() && applier.store.beginsToRestoreWrites()) {
-      afterAllSaves(List.of(), applier.store::restoreWrites);
+    if (!sources.isEmpty() && state.store().beginsToRestoreWrites()) {
+      state.afterAllSaves(List.of(), state.store()::restoreWrites);
     }
-    if (!sources.isEmpty() && leadership() == null && repair.beginsToReopen(applier.store)) {
-      StateStore failed = applier.store;
-      afterAllSaves(List.of(), () -> reopen(failed));
+    if (!sources.isEmpty() && leadership() == null && repair.beginsToReopen(state.store())) {
+      StateStore failed = state.store();
+      state.afterAllSaves(List.of(), () -> reopenUnlessLeading(failed));
     }
   }
 
-  private void copyLeadersLineage() {
-    String leader = leader();
-    boolean follows = leader != null && !leader.equals(host.self);
-    if (follows && unapplied.isOfAnotherLineage() && mayBeginCopy(false)) {
-      receiver = new CopyReceiver(host, group, leader, List.of(), log.floor(), this::install);
-    }
-  }
-
-  /** Saves wait for the log too, so none that has begun comes after these changes. */
-  private void afterAllSaves(List<Change> changes, Runnable then) {
-    log.whenDurable(() -> host.disk.writeState(changes, then));
-  }
-
-  /** Goes on from the last save with a new machine, as a restart of the process would. */
-  private void reopen(StateStore failed) {
-    if (stopped || applier.store != failed || batcher != null) {
-      return;
-    }
-    StateHead head = failed.savedHead();
-    if (head != null) {
-      applier = appliers.apply(head);
-      applier.store.succeed(failed);
-      applier.store.onFailedRead(this::resume);
-      unapplied = unapplied.reopenedFor(applier);
-      resume();
+  private void reopenUnlessLeading(StateStore failed) {
+    if (batcher == null) {
+      state.reopen(failed);
     }
   }
 
@@ -316,67 +193,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     }
   }
 
-  private boolean canLead() {
-    return !applier.store.isUnreadable() && unapplied.last() == committed.index();
-  }
-
-  private boolean isFitToLead() {
-    return canLead() && !repair.hasReopened();
-  }
-
   @Override
   public boolean isRepairing() {
-    return repair.isNeeded() || !canLead();
-  }
-
-  /**
-   * Proves an unproven disk after the configured wait. The wait counts from the replica's start,
-   * the only time at which a running disk becomes unproven. A disk that is known to be lost, or
-   * shows damage, is never trusted.
-   */
-  private void trustDiskIfDue() {
-    long after = host.settings.trustDiskAfterMillis();
-    if (after > 0
-        && log.standing() == Standing.UNPROVEN
-        && !host.disk.logHasGap()
-        && host.now() - startedAt >= after) {
-      LOG.warn(
-          "Group {}: trusting this disk without proof after {} ms. If it is an old copy,"
-              + " acknowledged commits may be lost",
-          group,
-          after);
-      host.count(ReplicaEvent.DISK_TRUSTED);
-      log.prove();
-    }
-  }
-
-  /**
-   * Bootstraps a new group of one voter, which holds no election that {@link ElectionGuard} could
-   * allow.
-   */
-  private void bootstrapAloneIfNew() {
-    boolean blank = log.standing() == Standing.LOST && log.last() == StateStore.GENESIS;
-    if (newGroup && blank && guard.engine.isLoneVoter()) {
-      trustDisk();
-    }
-  }
-
-  void setNewGroup(boolean isNew) {
-    newGroup = isNew;
-  }
-
-  @Override
-  public boolean isNewGroup() {
-    return newGroup;
-  }
-
-  void holdLoneVoter(String awaited) {
-    awaitedIfAlone = awaited;
-  }
-
-  @Override
-  public String awaitedIfAlone() {
-    return awaitedIfAlone;
+    return repair.isNeeded() || !state.canLead();
   }
 
   boolean isLoneVoter() {
@@ -384,26 +203,16 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   boolean isHeldAsLoneVoter() {
-    return !stopped && canLead() && guard.isHeldAsLoneVoter();
-  }
-
-  void releaseLoneVoter(long committedElsewhere) {
-    awaitedIfAlone = "";
-    if (committedElsewhere > log.last()) {
-      distrust("its disk is older than another replica's");
-    }
-  }
-
-  void distrust(String why) {
-    damage = why;
-    LOG.warn("This replica of group {} must be refilled before it counts: {}", group, why);
-    log.markLost();
+    return !stopped && state.canLead() && guard.isHeldAsLoneVoter();
   }
 
   List<C> uncommittedCommands() {
-    return log.recent().from(committed.index() + 1, Integer.MAX_VALUE, Integer.MAX_VALUE).stream()
+    return log
+        .recent()
+        .from(state.committed().index() + 1, Integer.MAX_VALUE, Integer.MAX_VALUE)
+        .stream()
         .flatMap(entry -> entry.getCommandsList().stream())
-        .map(applier::parse)
+        .map(state.applier()::parse)
         .toList();
   }
 
@@ -418,7 +227,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public void onTokenLeft() {
     stopped = true;
-    abandonCopy();
+    copies.abandon();
   }
 
   void suspect(String node) {
@@ -451,21 +260,21 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     guard.engine.finishCall();
     if (givesHeadStart && leader() != null) {
       givesHeadStart = false;
-      guard.elections.holdBack(
-          0); // Keeps no head start for the next election, as a new shard may have keys by then.
+      // Keeps no head start for the next election, as a new shard may have keys by then.
+      guard.elections.holdBack(0);
     }
-    boolean unreadable = applier.store.isUnreadable();
+    boolean unreadable = state.store().isUnreadable();
     Leadership leadership = leadership();
     if (batcher != null && (batcher.leadership != leadership || unreadable)) {
       follow();
     }
-    while (!stopped && committed.index() < guard.engine.commit()) {
-      commitNextEntry();
+    while (!stopped && state.committed().index() < guard.engine.commit()) {
+      state.commitNextEntry(batcher);
     }
     if (unreadable) {
       if (leadership != null
           && !guard.engine.isLoneVoter()
-          && committed.index() >= leadership.firstIndex) {
+          && state.committed().index() >= leadership.firstIndex) {
         // Its log is on a majority now, so a replica with a state can win the next election.
         postponeCampaignWithoutState();
         guard.elections.holdBack(2 * RaftTimings.TICK_MILLIS);
@@ -474,107 +283,34 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       return;
     }
     if (!stopped) {
-      boolean behind = unapplied.last() < committed.index();
-      unapplied.work(leadership != null || appliesWithoutDiffs(behind));
-      if (behind) {
-        loadUnapplied();
-      }
+      state.work(leadership != null, leader() != null);
     }
     if (leadership != null && !stopped) {
       lead(leadership);
     }
   }
 
-  /**
-   * A replica without a leader applies its entries now. It may be elected, and voting takes about
-   * as long as applying does. But a damaged one waits for diffs if it can, since applying reads.
-   */
-  private boolean appliesWithoutDiffs(boolean behind) {
-    return repair.isNeeded() ? behind && hasLoadedEnough() : behind || leader() == null;
-  }
-
-  private boolean hasLoadedEnough() {
-    return unapplied.bytes()
-        > (repair.isNeeded() ? 2 * Applier.SAVE_BYTES : host.settings.batchBytes());
-  }
-
-  private Entry passNextEntry() {
-    Entry entry = log.recent().get(committed.index() + 1);
-    committed = committed.after(entry);
-    log.setCommit(committed.index());
-    return entry;
-  }
-
-  private void commitNextEntry() {
-    boolean follows = canLead();
-    Entry entry = passNextEntry();
-    flushes.onCommitted(entry.getSerializedSize());
-    if (entry.getCommandsCount() > 0) {
-      lastCommandAtMillis = host.loop.millis();
-    }
-    if (batcher != null) {
-      batcher.apply(committed.index(), entry);
-    } else if (follows) {
-      unapplied.add(entry);
-    }
-  }
-
-  /** Gives a repaired state the next batch of the committed entries that it lacks. */
-  private void loadUnapplied() {
-    if (loadingEntries || hasLoadedEnough() || isCongested()) {
-      return;
-    }
-    long first = unapplied.last() + 1;
-    int count = (int) Math.min(committed.index() - unapplied.last(), Engine.MAX_APPEND_ENTRIES);
-    if (log.recent().has(first)) {
-      log.recent().from(first, host.settings.batchBytes(), count).forEach(unapplied::add);
-      host.loop.after(0, this::resume);
-      return;
-    }
-    UnappliedEntries waiting = unapplied;
-    long last = Math.min(first + count - 1, log.durableIndex());
-    loadingEntries = true;
-    host.loop.offload(() -> log.read(first, last), entries -> onLoaded(waiting, entries));
-  }
-
-  private void onLoaded(UnappliedEntries waiting, List<Entry> entries) {
-    loadingEntries = false;
-    if (stopped || waiting != unapplied || applier.store.isUnreadable()) {
-      return;
-    }
-    if (entries.isEmpty()) {
-      repair.onMissingEntry(unapplied.last() + 1);
-      applier.store.giveUp("the log lacks the entries that follow it");
-    }
-    withState(() -> entries.forEach(unapplied::add));
-    resume();
-  }
-
   private void lead(Leadership leadership) {
     if (batcher != null) {
       batcher.afterApply();
-    } else if (applier.index() >= leadership.firstIndex
-        && unapplied.isCaughtUp()
+    } else if (state.applier().index() >= leadership.firstIndex
+        && state.unapplied().isCaughtUp()
         && log.isTermDurable()) {
-      batcher = new ProposalBatcher<>(guard, leadership, applier);
-      applier.machine().lead(leadership.term);
+      batcher = new ProposalBatcher<>(guard, leadership, state.applier());
+      state.applier().machine().lead(leadership.term);
     }
   }
 
   private void follow() {
     if (batcher != null) {
       batcher = null;
-      applier.machine().follow();
+      state.applier().machine().follow();
     }
   }
 
   /** Null unless the state machine has been told that it leads. */
   @Nullable ProposalBatcher<C, R> batcher() {
     return batcher;
-  }
-
-  long quietMillis() {
-    return host.loop.millis() - lastCommandAtMillis;
   }
 
   @Nullable String leader() {
@@ -589,7 +325,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         List.copyOf(members.getVotersList()),
         List.copyOf(members.getLearnersList()),
         log.durableStanding() == Standing.PROVEN,
-        committed.index(),
+        state.committed().index(),
         waitingFor(),
         repair.description(),
         log.fences().getLowestMap());
@@ -600,68 +336,57 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   boolean lacksRoom() {
-    boolean needsCopy = needsCopyAt == committed.index() || applier.store.isUnreadable();
-    return !stopped && (needsCopy ? admission.lacksRoom() : filling.lacksRoom());
+    boolean needsCopy = copies.isOutOfDate() || state.store().isUnreadable();
+    return !stopped && (needsCopy ? copies.lacksRoom() : filling.lacksRoom());
   }
 
   private String waitingFor() {
-    boolean unreadable = applier.store.isUnreadable();
-    if (receiver != null
+    boolean unreadable = state.store().isUnreadable();
+    if (copies.source() != null
         && (unreadable || !repair.isNeeded() || (repair.hasReopened() && batcher == null))) {
-      return "copying the state from " + receiver.source;
+      return "copying the state from " + copies.source();
     }
     if (lacksRoom()) {
       return "it needs a copy of the state, and its disk has no room for one";
     }
-    if (!stopped && needsCopyAt == committed.index()) {
+    if (!stopped && copies.isOutOfDate()) {
       return "waiting for its turn to copy the state";
     }
-    if (!stopped && !canLead()) {
+    if (!stopped && !state.canLead()) {
       return unreadable
           ? "its state cannot be read, and no other replica has sent one; if there is none, restore a backup"
           : "applying its log to a repaired state";
     }
-    return stopped ? "installing a copy of the state" : WaitReason.reason(guard, damage);
+    return stopped ? "installing a copy of the state" : WaitReason.reason(guard, trust.damage());
   }
 
   LogHead remains() {
     return log.remains();
   }
 
-  void trustDisk() {
-    guard.elections.trustDisk();
-    if (log.incarnation() < log.fenceOf(host.self)) {
-      guard.incarnations.renew(log.term());
-    }
-    log.prove();
-  }
-
   private void trim() {
-    if (receiver != null && (repair.isNeeded() || unapplied.isOfAnotherLineage())) {
-      return; // The copy that is coming will need these entries.
+    if (!copies.needsTheLog()) {
+      state.trim(Math.min(sender.wantedAbove(), guard.wantedAbove));
     }
-    long wanted =
-        host.enforces(Rule.KEEP_LOG_FOR_COPIES)
-            ? Math.min(sender.wantedAbove(), guard.wantedAbove)
-            : Long.MAX_VALUE;
-    boolean careful = host.enforces(Rule.TRIM_ONLY_FLUSHED);
-    log.trim(careful ? applier.store.flushedIndex() : applier.index(), wanted);
   }
 
-  @Override
-  public Point applied() {
-    return committed.point();
+  long quietMillis() {
+    return state.quietMillis();
   }
 
   @Override
   public boolean isCongested() {
-    return Math.max(log.unsyncedBytes(), unwrittenBytes()) > CONGESTED_BYTES;
+    return state.isCongested();
   }
 
-  private long unwrittenBytes() {
-    return applier.store.isUnreadable()
-        ? 0
-        : Math.max(applier.store.unsavedBytes(), unapplied.bytes());
+  @Override
+  public DiskTrust trust() {
+    return trust;
+  }
+
+  @Override
+  public Point applied() {
+    return state.committed().point();
   }
 
   @Override
@@ -674,43 +399,18 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
    */
   @Override
   public void onUnreadable(long index) {
-    log.trimUpTo(Math.min(index, applier.store.flushedIndex()));
+    log.trimUpTo(Math.min(index, state.store().flushedIndex()));
   }
 
   @Override
   public void onSuperseded() {
-    damage = "its node has since run on another machine or disk";
+    trust.onSuperseded();
     restartEngine();
   }
 
   @Override
   public void needsCopyFrom(String leader, long heldByMajority) {
-    repair.onCopyOffered(leader);
-    needsCopyAt = committed.index();
-    // A majority holds an entry after this whole log, and so all that the state holds.
-    boolean expendable =
-        heldByMajority > log.last() && applier.store.savedIndex() > StateStore.GENESIS;
-    if (mayBeginCopy(expendable && !applier.store.isUnreadable())) {
-      receiver = new CopyReceiver(host, group, leader, List.of(), 0, this::install);
-    }
-  }
-
-  private boolean mayBeginCopy(boolean oldStateIsExpendable) {
-    if (receiver != null || deletingOldState) {
-      return false;
-    }
-    var verdict = admission.ask(oldStateIsExpendable);
-    if (verdict == CopyAdmission.Verdict.DELETE_THE_OLD_STATE) {
-      deleteOldState();
-    }
-    return verdict == CopyAdmission.Verdict.BEGIN;
-  }
-
-  /** The replica keeps its log and its vote, and is repaired like one whose state is damaged. */
-  private void deleteOldState() {
-    applier.store.giveUp("it was out of date, and was deleted to make room for a copy");
-    deletingOldState = true;
-    afterAllSaves(List.of(Keys.deleteGroup(group)), () -> deletingOldState = false);
+    copies.catchUpFrom(leader, heldByMajority);
   }
 
   /**
@@ -718,58 +418,30 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
    * but only after the switch is durable.
    */
   private void install(StateHead copy) {
-    long index = copy.getApplied().getIndex();
-    boolean inLog =
-        index <= committed.index()
-            || (log.recent().has(index)
-                && log.recent().get(index).getTerm() == copy.getApplied().getTerm());
-    boolean changesLineage = copy.getLineage() != applier.store.lineage() && leadership() == null;
-    boolean useful =
-        inLog
-            ? (repair.isNeeded() || changesLineage)
-                && index >= repair.lowestUsefulIndex(log.floor())
-            : leadership() == null;
-    if (receiver == null || !useful) {
-      unapplied.forgetLeadersLineage();
-      abandonCopy();
+    boolean inLog = state.logReaches(copy);
+    if (!copies.finish(copy, inLog, leadership() != null)) {
       return;
     }
-    receiver.finish();
-    receiver = null;
     stopped = true;
     follow();
-    applier.store.close();
+    state.store().close();
     List<Change> switchOver = List.of(new Change.Put(Keys.head(group), Checksummed.seal(copy)));
     Runnable flush = () -> host.disk.flushState(group, () -> restartOn(copy, inLog));
-    afterAllSaves(switchOver, flush);
+    state.afterAllSaves(switchOver, flush);
   }
 
   private void restartOn(StateHead copy, boolean inLog) {
-    if (closed) {
-      return;
+    if (!closed) {
+      state.switchTo(copy, inLog);
+      copies.onInstalled();
+      filling.onCopyInstalled();
+      stopped = closed;
+      restartEngine();
     }
-    if (inLog) {
-      while (committed.index() < copy.getApplied().getIndex()) {
-        passNextEntry();
-      }
-    } else {
-      log.restartAfter(copy.getApplied());
-      committed = LogPosition.of(copy.getApplied());
-    }
-    repair.onCopyInstalled();
-    applier = appliers.apply(copy);
-    // A damaged copy may have lost the write of its head. The disk's head then names an older
-    // state.
-    if (applier.store.checkForDamage() == null) {
-      applier.store.sweep();
-    }
-    admission.onCopyInstalled();
-    filling.onCopyInstalled();
-    applier.store.onFailedRead(this::resume);
-    unapplied = new UnappliedEntries(host, applier, log, this::resume);
-    lastCommandAtMillis = host.loop.millis();
-    stopped = closed;
-    restartEngine();
+  }
+
+  private Guard guard() {
+    return guard;
   }
 
   private void restartEngine() {
@@ -777,22 +449,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     start();
   }
 
-  private void abandonCopy() {
-    if (receiver != null) {
-      receiver.abandon();
-      receiver = null;
-      admission.release();
-    }
-  }
-
   void close() {
     closed = true;
     stopped = true;
     log.close();
-    applier.store.close();
+    state.store().close();
     sender.close();
-    abandonCopy();
-    admission.release();
+    copies.close();
     host.loop.soon(this::follow);
   }
 }

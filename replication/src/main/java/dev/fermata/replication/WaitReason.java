@@ -36,7 +36,7 @@ final class WaitReason {
     }
     if (guard.isHeldAsLoneVoter()) {
       return "%s, from before the group moved; waiting to hear from %s, or for 'fermata unsafe-trust-disk'"
-          .formatted(doubt, guard.owner.awaitedIfAlone());
+          .formatted(doubt, guard.owner.trust().awaitedIfAlone());
     }
     if (engine.isLoneVoter() && guard.log.standing() == Standing.LOST) {
       return doubt

@@ -12,7 +12,7 @@ public final class PendingRequest {
   final Request request;
   final long holdMillis;
   final Consumer<Response> answered;
-  private final Router router;
+  private final OpenRequests requests;
 
   /** The target group, which changes if a split moves the request's key. */
   int group;
@@ -29,13 +29,13 @@ public final class PendingRequest {
   boolean uncertain;
 
   PendingRequest(
-      Router router,
+      OpenRequests requests,
       long id,
       int group,
       Request request,
       long holdMillis,
       Consumer<Response> answered) {
-    this.router = router;
+    this.requests = requests;
     this.id = id;
     this.group = group;
     this.request = request;
@@ -65,7 +65,7 @@ public final class PendingRequest {
 
   /** Stops retrying. The request may still take effect. */
   public void cancel() {
-    router.cancel(this);
+    requests.cancel(this);
   }
 
   /**

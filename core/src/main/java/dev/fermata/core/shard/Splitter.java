@@ -32,8 +32,16 @@ import org.slf4j.LoggerFactory;
  * leader starts the copy again, and after it any leader activates the new shard. To everything else
  * a split looks like a failover of both halves.
  *
- * <p>Invariant: at the split's entry the two stores are equal, and neither has an attempt or a
- * hold. See journal/resharding.md.
+ * <p>Invariants (see journal/resharding.md):
+ *
+ * <ul>
+ *   <li>At the split's entry the two stores are equal, and neither has an attempt or a hold.
+ *   <li>No leader is open from before the last writes are sent until that entry is applied, or the
+ *       split is postponed. So nothing is written that the copy lacks.
+ *   <li>The new shard is activated only after that entry, so a key never has two owners.
+ *   <li>Each leader and each copy has a higher number than all before it, in any term. So the other
+ *       shards refuse what an earlier one still sends.
+ * </ul>
  */
 final class Splitter implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
@@ -266,6 +274,7 @@ final class Splitter implements Server {
   }
 
   private void logSplit() {
+    invariant(leader == null, "shard %s splits while it serves", shard.number);
     phase = Phase.LOGGING_SPLIT;
     postponements = 0;
     pauseLimit.cancel();
