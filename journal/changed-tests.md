@@ -365,3 +365,14 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | --- | --- | --- |
 | `KnownSplitRoomTest` | `SplitRoomTest.aSplitStopsShortOfFillingADisk`, with no mark | The same data, disk and assertion, for each of the three nodes. It also demands that the split waits, and ends once there is room. |
 | `ReshardingSpaceIT.theSpaceThatASplitTakesIsGivenBack` | The same, with no mark | Unchanged. |
+
+## Keys of notices, and restores that pause
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `RetryTest.aServiceThatHasAcceptedACallIsToldOfItsTimeout`, `WireMockIT.aWebhookIsAnsweredOrElseWithdrawn`, the simulation's `Pleas` and the audit's `rough-notices` demanded that a notice has its call's key | It must name that call, by `Fermata-Call` or its token, and have another key | The old demand was [the bug](deeds-made-twice.md). A notice for another call still fails. |
+| `BackupIT`, `OldBackupIT`, `OldReleasesIT`, and the audit's scene of backups and its `restore` parts | They restore with `--last-state` | That is the old behaviour, with the same assertions. `RestoredDeedsTest` and the simulation take the new default. |
+| The simulation failed on any pause as `restored` or `key-expired` | Its operator resumes the first in a restored cluster, and the second if clocks have jumped by over 23 hours | Anywhere else they still fail the run, and the checker judges all calls as before. |
+| `StarterTest`, `ShopIT`, `DurabilityIT` and the audit's Spring scene made calls by hand | They send `Fermata-Call` | As a node does. No assertion changed. |
+| `AnswerCommandTest` expected `Idempotency-Key` in an error | `Fermata-Call` | The same refusals. That header names a call now. |
+| `ReplyTokenTest` | The same | A method is renamed. |

@@ -15,7 +15,7 @@ A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found
 | [T5](T05-dropped-voter.md) | A dropped voter cannot stand in | Fixed if it returns on a proven disk before the second loss. No fix is possible otherwise. Known issue 61. |
 | [T6](T06-one-voter-short.md) | A shard is one voter short while it replaces a node | Fixed for five replicas. For three, what is left is T5. |
 | [T7](T07-late-keyed-call.md) | A keyed call can arrive after its answer was recorded | Narrowed, and no fix is possible for the rest. Known issue 79. |
-| [T8](T08-calls-after-a-restore.md) | After a restore, later calls are made again | The operator's choice, and no fix is possible. |
+| [T8](T08-calls-after-a-restore.md) | After a restore, later calls are made again | A workflow now [pauses first](../deeds-made-twice.md#the-pause-after-a-restore). |
 | [T9](T09-repeats-on-request.md) | `#believe-refusals` and `--allow-repeats` repeat calls | The operator's choice. |
 | [T10](T10-ack-after-a-lost-majority.md) | An ack can come just after a shard has lost its majority | No promise is broken, and no fix is possible. |
 | T11 | A program that holds something unsavable is replayed from zero | Fixed: see [bug 63](../bugs/63-replay-from-zero.md). |

@@ -60,12 +60,17 @@ public final class CallFailed extends RuntimeException {
   }
 
   /**
-   * Whether the service may have carried out the call in spite of this failure. That is ruled out
-   * only by a refusal below 500 or with 501, and only if no earlier attempt was lost or got another
-   * status from 500 up. A proxy reports a lost answer as 502, 503 or 504.
+   * Whether the service may have carried out the call in spite of this failure. It is false only
+   * for a refusal that says that nothing was done, with no attempt of unknown outcome before it. A
+   * 5xx other than 501 does not say so, since a proxy reports a lost answer as 502, 503 or 504. Nor
+   * do 302 and 303, which point to the result of a request.
    */
   public boolean mayHaveActed() {
-    return kind != Kind.REFUSED || afterUnknownOutcome || (status >= 500 && status != 501);
+    return kind != Kind.REFUSED
+        || afterUnknownOutcome
+        || status == 302
+        || status == 303
+        || (status >= 500 && status != 501);
   }
 
   /** The HTTP status of a refusal, or else 0. */

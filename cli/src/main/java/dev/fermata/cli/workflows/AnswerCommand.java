@@ -47,7 +47,7 @@ public final class AnswerCommand implements Callable<Integer> {
 
   @Option(
       names = "--call",
-      description = "SERVICE/OPERATION or the Idempotency-Key, if several calls are open.")
+      description = "SERVICE/OPERATION or the Fermata-Call, if several calls are open.")
   private @Nullable String call;
 
   @Option(names = "--status", description = "The HTTP status. One that is not 2xx is a failure.")
@@ -114,7 +114,7 @@ public final class AnswerCommand implements Callable<Integer> {
       if (call == null || call.contains("/")) {
         throw new IllegalStateException(
             Table.text(id)
-                + " has too many waiting branches to list. Give --call the call's Idempotency-Key.");
+                + " has too many waiting branches to list. Give --call the call's Fermata-Call.");
       }
       if (matching.isEmpty()) {
         return JsonNodeFactory.instance.objectNode().put("call", call).put("subject", call);

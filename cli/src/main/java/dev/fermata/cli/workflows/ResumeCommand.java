@@ -5,6 +5,7 @@ import dev.fermata.cli.options.Output;
 import dev.fermata.client.Client;
 import dev.fermata.client.Status;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
@@ -18,8 +19,8 @@ import picocli.CommandLine.Option;
     description = {
       "Lets paused workflows run again, on the program that they have. One whose trouble is still"
           + " there is paused again. To give it a fix, use 'fermata migrate'.",
-      "One that is paused as restored may then repeat a call. So --all leaves those out, unless"
-          + " that is the --reason.",
+      "One that is paused as restored or key-expired may then repeat a deed. So --all leaves"
+          + " those out, unless that is the --reason.",
       "It fails if one that was named has ended."
     },
     footer = {
@@ -30,7 +31,7 @@ import picocli.CommandLine.Option;
     })
 public final class ResumeCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;
-  private static final String RESTORED = "restored";
+  private static final Set<String> MAY_REPEAT_A_DEED = Set.of("restored", "key-expired");
   private static final String CONFLICT = "conflict";
 
   /**
@@ -75,7 +76,7 @@ public final class ResumeCommand implements Callable<Integer> {
       leftPaused.merge(reason, 1L, Long::sum);
       return false;
     }
-    if (reason == null || selection.namesReason() || !reason.equals(RESTORED)) {
+    if (reason == null || selection.namesReason() || !MAY_REPEAT_A_DEED.contains(reason)) {
       return true;
     }
     leftPaused.merge(reason, 1L, Long::sum);

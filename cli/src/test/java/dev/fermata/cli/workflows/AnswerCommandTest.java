@@ -24,9 +24,9 @@ class AnswerCommandTest {
   @Test
   void theOnlyCallThatIsShownIsChosenOnlyIfNoneCanBeHidden() {
     assertThat(choose(300, "w")).isEqualTo("shown-call");
-    assertThatThrownBy(() -> choose(400, "w")).hasMessageContaining("Idempotency-Key");
+    assertThatThrownBy(() -> choose(400, "w")).hasMessageContaining("Fermata-Call");
     assertThatThrownBy(() -> choose(400, "w", "--call", "till/price"))
-        .hasMessageContaining("Idempotency-Key");
+        .hasMessageContaining("Fermata-Call");
   }
 
   /** Without the key, a repeat would answer whichever call is open by then. */

@@ -44,15 +44,15 @@ public record WorkflowExport(
         : TracedReplay.of(program, history, MAX_ENTRIES).summary(deadlines);
   }
 
-  /** The key of the call, open or answered, whose {@code Idempotency-Key} begins like this. */
-  public @Nullable ByteString findCall(String idempotencyKey) {
-    if (history == null || idempotencyKey.length() < WorkflowSummary.CALL_NAME_CHARS) {
+  /** The key of the call, open or answered, whose {@code Fermata-Call} begins like this. */
+  public @Nullable ByteString findCall(String name) {
+    if (history == null || name.length() < WorkflowSummary.CALL_NAME_CHARS) {
       return null;
     }
     return Stream.concat(
             history.getOpenCallsList().stream(),
             history.getAnswersList().stream().map(Answer::getCall))
-        .filter(call -> IdempotencyKeys.of(call).startsWith(idempotencyKey))
+        .filter(call -> IdempotencyKeys.of(call).startsWith(name))
         .findFirst()
         .orElse(null);
   }

@@ -9,8 +9,12 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.RetryPolicy;
 import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
+import java.util.Locale;
 
 /** Reads a call's {@link RetryPolicy}: which statuses are retried, how often, and how soon. */
 public final class Retries {
@@ -21,6 +25,14 @@ public final class Retries {
   private static final long MAX_IN_PROGRESS_MILLIS = Duration.ofMinutes(10).toMillis();
   private static final int CONFLICT = 409;
   private static final int NOT_IMPLEMENTED = 501;
+
+  /** The three forms that RFC 9110 has for a date. */
+  private static final DateTimeFormatter HTTP_DATE =
+      new DateTimeFormatterBuilder()
+          .appendOptional(RFC_1123_DATE_TIME)
+          .appendPattern("[EEEE, dd-MMM-yy HH:mm:ss 'GMT'][EEE MMM ppd HH:mm:ss yyyy]")
+          .toFormatter(Locale.US)
+          .withZone(ZoneOffset.UTC);
 
   private Retries() {}
 
@@ -123,7 +135,7 @@ public final class Retries {
 
   private static long parseDate(String text, long otherwise) {
     try {
-      return ZonedDateTime.parse(text, RFC_1123_DATE_TIME).toInstant().toEpochMilli();
+      return ZonedDateTime.parse(text, HTTP_DATE).toInstant().toEpochMilli();
     } catch (DateTimeException _) {
       return otherwise;
     }

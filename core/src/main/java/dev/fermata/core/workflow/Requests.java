@@ -91,7 +91,11 @@ final class Requests {
     options
         .keys()
         .business()
-        .ifPresent(key -> intent.setIdempotencyKey(businessKey(operation, key.apply(request))));
+        .ifPresent(
+            key ->
+                intent
+                    .setSharedKey(true)
+                    .setIdempotencyKey(businessKey(operation, key.apply(request))));
     return options.retry().equals(Retry.standard())
         ? intent
         : intent.setRetry(policy(options.retry()));

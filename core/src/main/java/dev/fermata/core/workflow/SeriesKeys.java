@@ -45,7 +45,11 @@ final class SeriesKeys {
       return intent;
     }
     var shared = crypt(Cipher.DECRYPT_MODE, start, intent.getCall());
-    return intent.toBuilder().setIdempotencyKey(IdempotencyKeys.of(shared)).build();
+    boolean isFirstAttempt = start.getRun().getSeries().equals(start.getWorkflow());
+    return intent.toBuilder()
+        .setIdempotencyKey(IdempotencyKeys.of(shared))
+        .setSharedKey(!isFirstAttempt)
+        .build();
   }
 
   @SuppressWarnings("InsecureCryptoUsage") // A key is one block, and equal ones must stay equal.

@@ -49,7 +49,7 @@ public record WorkflowSummary(
    * @param request what it sent, if it is a call
    * @param at the file and line of the program
    * @param deadline when it stops waiting, if it still waits and has a time limit
-   * @param call the start of an open call's {@code Idempotency-Key}, by which an operator names it
+   * @param call the start of an open call's {@code Fermata-Call}, by which an operator names it
    */
   public record Need(
       String verb,

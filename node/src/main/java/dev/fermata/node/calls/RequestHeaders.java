@@ -34,6 +34,8 @@ final class RequestHeaders {
   private static final Name TYPE = new Name("Content-Type");
   private static final Name LENGTH = new Name("Content-Length");
   private static final Name AUTHORIZATION = new Name("Authorization");
+  private static final Name AGENT = new Name("User-Agent");
+  private static final Name CODINGS = new Name("Accept-Encoding");
   private static final Set<String> BODILESS = Set.of("GET", "HEAD", "DELETE");
 
   final Target target;
@@ -60,7 +62,9 @@ final class RequestHeaders {
    */
   static boolean isUnindexed(CharSequence name, CharSequence value) {
     return !PseudoHeaderName.hasPseudoHeaderFormat(name)
-        && !AsciiString.contentEquals(CONTENT_TYPE, name);
+        && !AsciiString.contentEquals(CONTENT_TYPE, name)
+        && !AsciiString.contentEquals(AGENT.lowerCase, name)
+        && !AsciiString.contentEquals(CODINGS.lowerCase, name);
   }
 
   /** Encodes the request line and headers for HTTP/1.1. */
@@ -107,6 +111,13 @@ final class RequestHeaders {
     if (pendingCall.accessToken != null) {
       add.accept(AUTHORIZATION, "Bearer " + pendingCall.accessToken);
     }
+    // Firewalls refuse a request that names no agent, and without the second any coding is allowed.
+    if (!isGiven(AGENT, pendingCall)) {
+      add.accept(AGENT, "Fermata");
+    }
+    if (!isGiven(CODINGS, pendingCall)) {
+      add.accept(CODINGS, "identity");
+    }
     if (!post.trace().isEmpty()) {
       add.accept(TRACE, Target.printable(post.trace()));
     }
@@ -126,6 +137,15 @@ final class RequestHeaders {
     if (!post.body().isEmpty() || !BODILESS.contains(post.method())) {
       add.accept(LENGTH, Integer.toString(post.body().size()));
     }
+  }
+
+  private boolean isGiven(Name name, PendingCall pendingCall) {
+    for (var header : pendingCall.post.http().getHeadersList()) {
+      if (name.lowerCase.contentEquals(header.getName())) {
+        return true;
+      }
+    }
+    return !credentials.isEmpty() && isCredential(name.spelled, pendingCall);
   }
 
   private boolean isCredential(String name, PendingCall pendingCall) {

@@ -80,7 +80,7 @@ record RepairRoutes(
   private void answer(Exchange exchange) {
     var key = exchange.parameter("key");
     if (key == null) {
-      throw new IllegalArgumentException("Name the call with ?key=, its Idempotency-Key.");
+      throw new IllegalArgumentException("Name the call with ?key=, its Fermata-Call.");
     }
     int status = Parameters.replyStatus(exchange.parameter("status"));
     var body = exchange.body();

@@ -217,7 +217,9 @@ paths:
     post:
       operationId: reply
       summary: Answer a call that a service accepted with 202
-      description: It is 410 if the call has timed out, was lost or cancelled, or its workflow has ended.
+      description: >
+        It is 400 for a success that the program could not read, which is not recorded. It is 410 if the call
+        has timed out, was lost or cancelled, or its workflow has ended.
       parameters:
         - name: token
           in: path
@@ -633,7 +635,7 @@ paths:
         - name: key
           in: query
           required: true
-          description: The call's `Idempotency-Key`, or its start as an inspection shows it.
+          description: The call's `Fermata-Call`, or its start as an inspection shows it.
           schema: { type: string }
         - { name: status, in: query, schema: { type: integer, minimum: 200, maximum: 599, default: 200 } }
       requestBody:
@@ -1124,7 +1126,7 @@ components:
         subject: { type: string }
         request: { type: [string, 'null'] }
         deadline: { type: [string, 'null'], format: date-time, description: When the wait times out. }
-        call: { type: [string, 'null'], description: The start of an open call's `Idempotency-Key`. }
+        call: { type: [string, 'null'], description: The start of an open call's `Fermata-Call`. }
         at: { type: string, examples: ['Purchase.java:97'] }
 
     Activity:

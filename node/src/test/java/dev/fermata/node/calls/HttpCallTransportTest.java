@@ -131,6 +131,8 @@ class HttpCallTransportTest {
     assertThat(request.getHeader("Idempotency-Key")).isEqualTo("key");
     assertThat(request.getHeader("Fermata-Workflow")).isEqualTo("p%C3%B6-1");
     assertThat(request.getHeader("Fermata-Reply-Token")).isEqualTo("token");
+    assertThat(request.getHeader("User-Agent")).isEqualTo("Fermata");
+    assertThat(request.getHeader("Accept-Encoding")).isEqualTo("identity");
     assertThat(request.authority().port()).isEqualTo(port);
     assertThat(request.version() == HttpVersion.HTTP_2).isEqualTo(scheme.equals("h2c"));
     assertThat(seen.getLast().connection()).isSameAs(request.connection());

@@ -81,6 +81,11 @@ final class Bank {
     cluster.<Status>done(then -> cluster.lane().clientService().transact(id, body, then));
   }
 
+  void take(String id, String channel) {
+    var body = json("{'take': [{'channel': '%s', 'key': '', 'match': {}}]}".formatted(channel));
+    cluster.<Status>done(then -> cluster.lane().clientService().transact(id, body, then));
+  }
+
   void resume(String id) {
     cluster.<Status>done(then -> cluster.lane().clientService().resume(id, then));
   }

@@ -1,6 +1,7 @@
 package dev.fermata.testkit.calls;
 
 import dev.fermata.api.CallFailed;
+import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Retry;
@@ -25,6 +26,8 @@ public final class Banking {
       Operation.of("bank", "pay", Paid.class).keyedBy(Order::id).within(Duration.ofHours(1));
   private static final Operation<Order, Paid> REFUND =
       Operation.of("bank", "refund", Paid.class).keyedBy(Order::id);
+
+  private static final Channels<Order> STOPS = Channels.named("stops", Order.class);
 
   private Banking() {}
 
@@ -57,6 +60,19 @@ public final class Banking {
   public static String delegate(Flow flow, Order order) {
     flow.sleep(Duration.ofSeconds(30));
     return flow.startAfterCommit("pay", order);
+  }
+
+  /** A signal cancels the payment. If the signal is taken away, a rewind wants it again. */
+  @Workflow
+  public static String payUnlessStopped(Flow flow, Order order) {
+    var payment = flow.fork(branch -> pay(branch, order));
+    flow.sleep(Duration.ofSeconds(1));
+    if (flow.tryRead(STOPS.at("")).isEmpty()) {
+      return payment.join();
+    }
+    payment.cancel();
+    flow.sleep(Duration.ofMinutes(2));
+    return "stopped";
   }
 
   /** Two equal deeds and a question, and then a failure. */

@@ -101,6 +101,25 @@ class IdempotencyKeysTest {
   }
 
   @Test
+  void aDeedThatARewindWantsAgainKeepsItsAgeAndItsDoubt() {
+    cluster.latencyMillis = 600_000;
+    bank.put("stop", "stops", "{'id': '', 'how': ''}", 1);
+    bank.start("w", "payUnlessStopped", "o1", "brief");
+    cluster.pass(ofSeconds(30));
+    cluster.failOver();
+    bank.take("go on", "stops");
+    cluster.pass(ofMinutes(3));
+    assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("key-expired");
+    assertThat(cluster.arrivals).hasSize(1);
+
+    cluster.latencyMillis = 1;
+    bank.respond(409, 200);
+    bank.resume("w");
+    assertThat(cluster.result("w")).isEqualTo("paid");
+    assertThat(bank.keys()).hasSize(3).containsOnly(bank.keys().getFirst());
+  }
+
+  @Test
   void theEndOfAnotherPauseDoesNotSendIt() {
     bank.respond(LOST, UNSENT);
     bank.start("w", "pay", "o1", "brief");

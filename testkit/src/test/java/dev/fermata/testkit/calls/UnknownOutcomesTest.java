@@ -33,6 +33,9 @@ class UnknownOutcomesTest {
     "keyed, 429 402, REFUSED 402 no",
     "single, 502, REFUSED 502 maybe",
     "once, 504, REFUSED 504 maybe",
+    "once, 303, REFUSED 303 maybe",
+    "by order, 409 409 200, paid",
+    "by order, 402, REFUSED 402 no",
     "once, 501, REFUSED 501 no",
     "once, -2 409, REFUSED 409 no",
     "once, -1, LOST 0 maybe",
@@ -72,6 +75,18 @@ class UnknownOutcomesTest {
     cluster.pass(ofMinutes(50));
     bank.respond(200);
     assertThat(cluster.result("patient")).isEqualTo("paid");
+  }
+
+  @Test
+  void aConsumersLaterAttemptMayFindTheDeedOfAnEarlierOneInProgress() {
+    bank.respond(409, 409, 409, 200);
+    bank.define(
+        "c", "{'kind': 'consumer', 'type': 'payAndFail', 'channel': 'jobs', 'attempts': 2}");
+    bank.put("job", "jobs", "{'id': 'o1', 'how': ''}", 1);
+    cluster.pass(ofSeconds(20));
+
+    assertThat(cluster.arrivals.stream().map(it -> it.post().workflow()).distinct()).hasSize(2);
+    assertThat(bank.keys()).hasSize(1 + 2 + 3);
   }
 
   /** Its timeout is that of one attempt, and does not shorten the wait. */

@@ -4,8 +4,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.migration.MigrationResult;
+import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.workflow.Program;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +51,19 @@ class UnreadableRepliesTest {
 
     assertThat(reply(200, "{'ref': 'r2'}")).isEqualTo(new Outcome.Done<>(Receipt.RECORDED));
     assertThat(cluster.result("w")).isEqualTo("r2");
+  }
+
+  @Test
+  void afterAMigrationTheNewCodeDecides() {
+    var jar = Program.pack(List.of(Rebanking.class));
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
+    var options = new Migrator.Options(false, false);
+    cluster.<List<MigrationResult>>done(
+        then -> cluster.lane().migrator().migrate(List.of("w"), options, then));
+
+    assertThat(reply(200, "{'ref': 'r1'}")).isInstanceOf(Outcome.Refused.class);
+    assertThat(reply(200, "{'booking': 'b1'}")).isInstanceOf(Outcome.Done.class);
+    assertThat(cluster.result("w")).isEqualTo("b1");
   }
 
   @Test

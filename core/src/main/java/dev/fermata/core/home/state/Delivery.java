@@ -391,6 +391,7 @@ final class Delivery {
     failedStatuses += responded && !inProgress && !attempt.getTokenRejected() ? 1 : 0;
     outcomeUnknown |=
         responded ? Retries.leavesOutcomeUnknown(report.getStatus()) : !attempt.getUnsent();
+    outcomeUnknown |= inProgress;
     inProgressSince = inProgress && inProgressSince == 0 ? time : inProgressSince;
     tokenRejected = responded ? attempt.getTokenRejected() : tokenRejected;
     earlyRetry = attempt.getEarlyRetries() && !detached && failedAttempts < EARLY_ATTEMPTS;
@@ -408,7 +409,7 @@ final class Delivery {
 
   /** Whether the status says that an earlier attempt is still under way, and is waited for. */
   private boolean isInProgress(int status, long time) {
-    return isInDoubt()
+    return (isInDoubt() || intent.getSharedKey())
         && Retries.mayMeanInProgress(intent, status)
         && Retries.outwaits(intent, inProgressSince == 0 ? 0 : time - inProgressSince);
   }

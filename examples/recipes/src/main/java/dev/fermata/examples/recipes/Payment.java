@@ -4,7 +4,6 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
-import dev.fermata.api.Retry;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
@@ -23,7 +22,6 @@ public final class Payment {
   static final Operation<Charge, Authorization> AUTHORIZE =
       Operation.of("bank", "authorizations", Authorization.class)
           .keyed()
-          .retrying(Retry.upTo(8).on(409, 429, 500, 502, 503, 504))
           .within(Duration.ofMinutes(5));
   static final Operation<Authorization, Captured> CAPTURE =
       Operation.of("bank", "authorizations/{id}/capture", Captured.class);
