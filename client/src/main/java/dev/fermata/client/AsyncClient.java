@@ -39,11 +39,16 @@ public final class AsyncClient {
   private record Page(String position, List<List<EqualRows>> results, @Nullable String next) {}
 
   /** A node shows tuples that differ only in a number's scale as one row, and lists them in it. */
-  private record EqualRows(String key, JsonNode tuple, long count, @Nullable List<Row> spellings) {
+  private record EqualRows(
+      String key, JsonNode tuple, long count, @Nullable List<Spelling> spellings) {
     List<Row> asStored() {
-      return spellings == null ? List.of(new Row(key, tuple, count)) : spellings;
+      return spellings == null
+          ? List.of(new Row(key, tuple, count))
+          : spellings.stream().map(it -> new Row(key, it.stored(), it.copies())).toList();
     }
   }
+
+  private record Spelling(JsonNode stored, long copies) {}
 
   private static final Duration LONG_POLL = Duration.ofSeconds(20);
   private static final int PAGE_ROWS = 10_000;

@@ -1,5 +1,6 @@
 package dev.fermata.continuations.library;
 
+import java.lang.reflect.Field;
 import java.math.RoundingMode;
 import java.time.DayOfWeek;
 import java.time.Month;
@@ -7,7 +8,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import sun.misc.Unsafe;
 
 /**
  * Makes the JDK hash an enum's constant by its name, as {@link Hashes} does. Otherwise a JDK list
@@ -15,25 +15,10 @@ import sun.misc.Unsafe;
  *
  * <p>{@code Enum} caches its hash in a private field, which no supported API can set.
  */
-@SuppressWarnings({"removal", "SunApi"})
 public final class EnumHashes {
   /** The JDK's enums that are values, and that it does not hash for purposes of its own. */
   private static final List<Class<? extends Enum<?>>> OF_THE_JDK =
       List.of(DayOfWeek.class, Month.class, ChronoUnit.class, TimeUnit.class, RoundingMode.class);
-
-  private static final Unsafe UNSAFE;
-  private static final long HASH_OFFSET;
-
-  static {
-    try {
-      var instance = Unsafe.class.getDeclaredField("theUnsafe");
-      instance.setAccessible(true);
-      UNSAFE = (Unsafe) instance.get(null);
-      HASH_OFFSET = UNSAFE.objectFieldOffset(Enum.class.getDeclaredField("hash"));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this JDK's enums do not cache their hashes", e);
-    }
-  }
 
   private EnumHashes() {}
 
@@ -42,7 +27,21 @@ public final class EnumHashes {
    * keeps its hash, since some table may hold it.
    */
   public static void byName(Enum<?> constant) {
-    var _ = UNSAFE.compareAndSwapInt(constant, HASH_OFFSET, 0, constant.name().hashCode());
+    try {
+      // javac warns of any direct use of this class, and no annotation silences that.
+      var type = Class.forName("sun.misc.Unsafe");
+      var instance = type.getDeclaredField("theUnsafe");
+      instance.setAccessible(true);
+      var unsafe = instance.get(null);
+      var offset =
+          type.getMethod("objectFieldOffset", Field.class)
+              .invoke(unsafe, Enum.class.getDeclaredField("hash"));
+      var _ =
+          type.getMethod("compareAndSwapInt", Object.class, long.class, int.class, int.class)
+              .invoke(unsafe, constant, offset, 0, constant.name().hashCode());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this JDK's enums do not cache their hashes", e);
+    }
   }
 
   /** Call it before any program runs. */

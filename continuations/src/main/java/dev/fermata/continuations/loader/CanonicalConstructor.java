@@ -100,7 +100,8 @@ public record CanonicalConstructor(Set<String> stored, Set<String> untouched) {
     @Override
     public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
       var source = new InsnNode(NOP);
-      if (namesByLocal.get(local) instanceof String name) {
+      var name = namesByLocal.get(local);
+      if (name != null) {
         arguments.put(source, name);
       }
       return new SourceValue(type.getSize(), source);
@@ -156,7 +157,8 @@ public record CanonicalConstructor(Set<String> stored, Set<String> untouched) {
 
     private void touch(SourceValue value) {
       for (var source : value.insns) {
-        if (arguments.get(source) instanceof String name) {
+        var name = arguments.get(source);
+        if (name != null) {
           touched.add(name);
         } else if (source.getOpcode() == NOP) {
           touched.addAll(namesByLocal.values()); // The record itself leads to all of them.

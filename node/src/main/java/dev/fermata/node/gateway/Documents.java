@@ -183,7 +183,10 @@ final class Documents {
     if (equal.size() > 1) {
       json.writeArrayFieldStart("spellings");
       for (var row : equal) {
-        writeEqualRows(json, List.of(row));
+        json.writeStartObject();
+        writeRaw(json, "stored", row.getTuple());
+        json.writeNumberField("copies", row.getCount());
+        json.writeEndObject();
       }
       json.writeEndArray();
     }

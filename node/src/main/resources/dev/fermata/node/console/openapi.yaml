@@ -158,11 +158,10 @@ paths:
                             description: Only if the row stands for tuples that differ in a number's trailing zeros. Each is listed as it was put.
                             items:
                               type: object
-                              required: [key, tuple, count]
+                              required: [stored, copies]
                               properties:
-                                key: { type: string }
-                                tuple: { type: object, additionalProperties: true }
-                                count: { type: integer, minimum: 1 }
+                                stored: { type: object, additionalProperties: true }
+                                copies: { type: integer, minimum: 1 }
                   next: { type: [string, 'null'] }
         default: { $ref: '#/components/responses/Problem' }
 

@@ -65,10 +65,12 @@ public final class Constructors {
     }
     var rest = path.subList(1, path.size());
     return switch (type) {
-      case RecordOf record ->
-          record.shape().component(path.getFirst()) instanceof RecordShape.Component it
-              && (CHANGED.get(record.type()).contains(it.field().getName())
-                  || mayChange(record.typeOf(it), rest));
+      case RecordOf record -> {
+        var it = record.shape().component(path.getFirst());
+        yield it != null
+            && (CHANGED.get(record.type()).contains(it.field().getName())
+                || mayChange(record.typeOf(it), rest));
+      }
       case SealedOf sealed -> sealed.records().stream().anyMatch(it -> mayChange(it, path));
       case OptionalOf(var item) -> mayChange(item, path);
       case MapOf(_, var value) -> mayChange(value, rest);

@@ -49,11 +49,13 @@ final class Deltas {
   }
 
   void forEachIn(ChannelId channel, ObjLongConsumer<ByteString> action) {
-    if (removed.get(channel) instanceof Bag bag) {
-      bag.forEach((tuple, n) -> action.accept(tuple, -n));
+    var fewer = removed.get(channel);
+    if (fewer != null) {
+      fewer.forEach((tuple, n) -> action.accept(tuple, -n));
     }
-    if (added.get(channel) instanceof Bag bag) {
-      bag.forEach(action);
+    var more = added.get(channel);
+    if (more != null) {
+      more.forEach(action);
     }
   }
 
