@@ -79,6 +79,8 @@ that was busy with other work; the pages say which.
 | [The last comparisons](final-comparisons.md) | Against `d5e6845` and the baseline, and what triggers, a feed reader and tracing cost |
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
+| [Answers wait on disk](answers-on-disk.md) | A scratch file in place of five mechanisms that each lost calls |
+| [One ledger for the heap](memory-ledger.md) | Shares that came to 159%, ceilings that come to 80%, and attempts to fill them; [the bound of each collection](memory-audit.md) |
 | [Flow control](flow-control.md) | A burst that closed its own connection for ever |
 | [Scaling out](scaling-out.md) | Packets that share no write, the worst machine, and a connection that was deaf |
 

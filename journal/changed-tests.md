@@ -376,3 +376,12 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `StarterTest`, `ShopIT`, `DurabilityIT` and the audit's Spring scene made calls by hand | They send `Fermata-Call` | As a node does. No assertion changed. |
 | `AnswerCommandTest` expected `Idempotency-Key` in an error | `Fermata-Call` | The same refusals. That header names a call now. |
 | `ReplyTokenTest` | The same | A method is renamed. |
+
+## Netty's HTTP/2 client, the listen queue and the ledger
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `FlowControllerTest` | `OldestFirstTest` | The same two cases and numbers, now read from the frames on the wire. |
+| `SessionsTarget` let a stream break after its end | It may not | Stricter. |
+| `KnownCallBugsTest` | `FullListenQueueTest`, with no mark | Unchanged otherwise. |
+| `BodyAggregatorTest` | The same | Its limits are passed in: 128 MiB as before, and 7.7 MiB for 8, which admits the same eight requests. |

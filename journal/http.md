@@ -130,3 +130,27 @@ We took the class beneath `Http2FrameCodec`, which has the same guards. It makes
   after the end of a request it gives another error code than the RFC's.
 
 Vert.x left the node at the same time. It had only lent its event loops, its choice of epoll and its resolver, all through internal classes.
+
+## So did the client
+
+The table at the top had refused Netty's `Http2ConnectionHandler` without trying it, and our own client then had bugs of its own: a 204 with a `Content-Length` counted as broken. So we tried it.
+[CallCost.java](experiments/http/CallCost.java) sends bursts of twelve calls each millisecond, beside 5,000 that hang, and measures the lane's thread. Three alternating runs, warm, on three cores of a busy machine:
+
+| Client | CPU µs a call | Bytes allocated a call |
+| --- | --- | --- |
+| Ours | 13.4, 9.7, 9.4 | 2,147 |
+| Netty's | 17.4, 14.6, 13.9 | 3,487 |
+
+That is 4.5 µs a call, or 54 µs for a purchase's twelve: 1.6% of its 3.4 ms, if it carries over. It was not measured in a cluster, where colder caches may make it more. The server went back for the same price, so the client did too.
+Ours is [kept as a patch](experiments/http/own-client.patch).
+
+Nothing in Netty's handler repeats a request. `StreamBufferingEncoder` would queue them, and is not used. The saving is smaller than hoped, about 220 lines of 784, since these stay ours:
+
+- `OldestFirst`. Netty's distributors give each body a part of the window, which deadlocks Tomcat, and send slivers, which it takes for an attack.
+- Netty lets an empty body pass whatever length was declared, in case the request was a HEAD.
+- It answers each frame that crosses a reset with another reset, and ends a connection for three empty frames in a row. Either would cost other calls their answers.
+
+Wrong guesses: that Netty's first stream is 1 (it is 3, which spoils the count of requests that a GOAWAY names), and that an `EmbeddedChannel` behaves like a socket (it runs queued tasks in the middle of a frame).
+
+A server that allowed no streams for a moment got up to 816 connections in 3 s, since a connection counted as made once its settings had come. It now counts as connecting until it has had room for a call,
+and as refused if it closes before. So the home's backoff applies, also to a server that says GOAWAY at once.

@@ -48,3 +48,7 @@ Keeping such answers whatever the budget says was not chosen: nothing would boun
 
 In such a flood keyed calls are sent again. That begins at 8,000 waiting answers for each GB of heap, which a node may have survived before.
 Unlogged answers for a home that is down count until it is back. No format or protocol changed.
+
+## Closed
+
+All of the above was replaced: [answers now wait on disk](../answers-on-disk.md). The three tests pass, as `AnswersWithoutMemoryTest`.

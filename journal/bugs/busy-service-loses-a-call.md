@@ -35,3 +35,46 @@ A keyed call keeps the 10 s, so that it does not arrive after its repeat. TLS an
 What is left: the service's kernel forgets such a connection after a minute or two. And it may accept the connection a second before the request comes again, or longer on an older kernel.
 The tester's service hangs up after one second of silence. Of 50 calls it lost 2 with the longer timeout alone, and 1 and 0 with both changes, where it had lost 3. Without that limit it lost none.
 `KnownCallBugsTest` shows this. Sending one byte first, and the rest once that is acknowledged, would close the gap. It was not built, since it breaks servers that read a request in one go.
+
+## The root of 104
+
+Linux answers a SYN if its listen queue has room *then*, and takes the place only with the handshake's last packet. So handshakes that overlap can all be answered for one place. The others are *half open*:
+connected for the node, and unknown to the service. The node made that happen itself, by dialling 32 at once, and its further dialling then took the places that the half-open ones waited for.
+
+Three changes:
+
+1. A pool dials four at once, and at most doubles.
+2. While a once call waits to be acknowledged, it dials one at a time.
+3. `EarlyClose`: a request is *unsent* if the service's FIN acknowledges none of it, and its bytes are then answered with a reset. The FIN shows that the service had stopped writing before they came,
+   and the reset that it had stopped reading too. The home offers the call again, as after a refused connection. This also ends the loss of a call that crosses the close of an idle connection.
+   To be wrong, a service would have to shut its socket for writing before a request has come, act on that request all the same, and have its acknowledgement lost.
+   The FIN alone was the first idea, but that would have repeated calls to a service which half closes, with no loss at all.
+
+[Overflow.java](../experiments/listen-queue/Overflow.java) has a service with one worker and a queue of 5. This kernel has no `netem`, so loopback was slowed to 100 kbit/s with `tbf`, which makes handshakes overlap as a delay does. One run each:
+
+| The service | Once calls | Lost before | After | Seconds before, after |
+| --- | --- | --- | --- | --- |
+| 1.5 s a call, patient | 100 | 4 | 0 | 144, 150 |
+| 0.7 s a call, waits 50 ms for a request | 80 | 5 | 0 | 53, 56 |
+| 0.3 s a call, waits 1 s | 100 | 2 | 0 | 29, 30 |
+
+None arrived twice. The changes were not measured one by one. The first two cannot help against other lanes and nodes, and the third cannot help the patient service.
+
+### What no client can fix
+
+A half-open connection that gets no place for a minute or two is forgotten, and the next copy of the request is answered with a bare reset. Take two histories:
+
+- A. The queue was full all that time. The service never saw the request.
+- B. The service read the request and acted. The link dropped its packets for that time, and its machine rebooted.
+
+In both the node receives a SYN-ACK, then nothing, and then a reset. (With SYN cookies, A has no repeated SYN-ACK either.) Sending again is right in A, and a second charge in B. So whoever has sent a whole request
+must say `lost`, which is true of that connection. `SilentServicesTest.norIsOneThatOnlyMeetsAReset` holds the node to it.
+
+The only way out is to hear from the service before the request leaves. TLS and HTTP/2 do, and never had this bug. Plain HTTP/1.1 has nothing to say first:
+
+| Idea | Why not |
+| --- | --- |
+| The first byte alone, and the rest once that is acknowledged | It would close the gap for every correct server. But a service that reads once and acts on whatever came would act on a call that counts as unsent. Three of our own tests' services are like that. |
+| An empty line first | Python's `http.server`, the likeliest server with a queue of 5, takes it for the end. |
+| `OPTIONS *` first | Such servers close after each request. |
+| A keepalive probe | Linux acknowledges those for half-open connections too, by our reading. |

@@ -1,7 +1,7 @@
 # Runs, attempts and requests that the budget of memory did not count
 
 These were left by the fixes of bugs [42](42-backlog-of-an-outage.md), [50](50-small-hoards-fill-the-heap.md) and [64](64-handover-too-large.md),
-or were found by [listing every collection](../../docs/memory.md).
+or were found by [listing every collection](../memory-audit.md).
 
 ## How it showed
 

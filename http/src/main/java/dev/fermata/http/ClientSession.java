@@ -57,6 +57,9 @@ public final class ClientSession extends Http2ConnectionHandler {
 
     /** A stream has closed, or the server has said that it takes no more. */
     void roomChanged();
+
+    /** A GOAWAY refuses requests, after the server has taken so many. */
+    default void cutOff(int taken) {}
   }
 
   private final ConnectionLoop loop;
@@ -72,7 +75,6 @@ public final class ClientSession extends Http2ConnectionHandler {
   private boolean ignoresAStream;
   private int requests;
   private int abandoned;
-  private int cutOffAfter;
 
   private ClientSession(
       Http2ConnectionDecoder decoder,
@@ -193,11 +195,6 @@ public final class ClientSession extends Http2ConnectionHandler {
 
   public int requestCount() {
     return requests;
-  }
-
-  /** How many requests the server accepted before a GOAWAY that refused others; 0 if none did. */
-  public int cutOffAfter() {
-    return cutOffAfter;
   }
 
   public int size() {
@@ -424,12 +421,12 @@ public final class ClientSession extends Http2ConnectionHandler {
 
     @Override
     public void onGoAwayRead(ChannelHandlerContext in, int lastId, long error, ByteBuf debug) {
-      for (var stream : streams()) {
-        if (stream.id > lastId) {
-          cutOffAfter = (lastId + 1) / 2;
-          decline(stream.id, "the server went away without taking the request");
-        }
+      var refused = streams().stream().filter(stream -> stream.id > lastId).toList();
+      if (!refused.isEmpty()) {
+        listener.cutOff((lastId + 1) / 2);
       }
+      refused.forEach(
+          stream -> decline(stream.id, "the server went away without taking the request"));
     }
   }
 }

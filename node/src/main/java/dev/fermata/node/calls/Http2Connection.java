@@ -101,6 +101,11 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
   }
 
   @Override
+  public void cutOff(int taken) {
+    streamLimit.learn(taken);
+  }
+
+  @Override
   public void roomChanged() {
     changed();
   }
@@ -181,14 +186,12 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
 
     @Override
     protected void broke(String why) {
-      streamLimit.learn(session.cutOffAfter());
       pendingCall.fail(why);
     }
 
     @Override
     protected void declined(String why) {
       if (pendingCall.mayResendAfterRefusal()) {
-        streamLimit.learn(session.cutOffAfter());
         owner.offerAgain(pendingCall);
       } else {
         broke(why);

@@ -232,6 +232,30 @@ class OddServicesTest {
   }
 
   @Test
+  void aVeryLowLimitIsLearntWhenItRecurs() {
+    var url =
+        serve(
+            new Http2Settings(),
+            request -> {
+              if (request.streamId() == 41) {
+                request.connection().goAway(0, 39);
+              }
+              if (request.streamId() <= 39) {
+                echo(request);
+              }
+            });
+    for (int burst = 0; burst < 2; burst++) {
+      IntStream.range(0, 30)
+          .mapToObj(_ -> call(url, "echo", BODY))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+
+    var calls = IntStream.range(0, 200).mapToObj(_ -> call(url, "echo", BODY)).toList();
+    assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
+  }
+
+  @Test
   void aServerThatIsBelievedLosesNoCallByGoingAwayAndTakesEachOnce() {
     var taken = new CopyOnWriteArrayList<String>();
     var url =
