@@ -59,6 +59,9 @@ The order of reads and the takeover of equal calls only avoid conflicts.
 Writing it showed three edges that neither the model nor the spike had. A branch that joins a cancelled one learns when the *canceller* acted. A dropped branch's takes
 come back to their channel. And two children with equal findings had equal pasts, so a race's other winner inherited its timer; now a fork mixes in its path.
 
+The model also lets any number of reads go before an answer, and the interpreter only 64, for the sake of branches that poll. With the spike's limit, a branch that read 200 times before its call
+lost a race that it had won, in a rewind that had changed nothing for it. So a run that owes deeds gets 20,000 more. No limit at all would let a poller wait for ever for an old answer.
+
 ## The limits
 
 [Bug 110](bugs/110-rewinds-use-up-the-limits.md) stayed open since no cut-off call could be dropped. Now only deeds must stay, and the cut-off ones never exceed one run's.

@@ -13,6 +13,9 @@ public final class Conflicts {
   /** How many of the latest false claims a conflict names. */
   public static final int MAX_CAUSES = 3;
 
+  /** So many labels and the advice fit in a detail. */
+  private static final int MAX_DEEDS = 20;
+
   private static final int MAX_CLAIM_CHARS = 300;
 
   private static final String ADVICE =
@@ -52,7 +55,7 @@ public final class Conflicts {
         sender != null && sender.waitingFor instanceof Wait.Calling(var deed, _)
             ? "send the deed %s (%s)".formatted(Descriptions.label(deed), sender.location())
             : "commit";
-    var owed = Descriptions.some(ledger.owed(), deed -> describe(deed, calls));
+    var owed = Descriptions.some(ledger.owed(), MAX_DEEDS, deed -> describe(deed, calls));
     return new Stop(
         REASON,
         "It would %s, but it owes what an earlier run has sent: %s.\n%s"

@@ -180,9 +180,13 @@ final class Descriptions {
         + some(members, member -> "" + member.number());
   }
 
-  static <T> String some(Collection<T> parts, Function<T, String> caption) {
-    var more = parts.size() > MAX_PARTS ? " and " + (parts.size() - MAX_PARTS) + " more" : "";
-    return parts.stream().limit(MAX_PARTS).map(caption).collect(joining(", ", "", more));
+  private static <T> String some(Collection<T> parts, Function<T, String> caption) {
+    return some(parts, MAX_PARTS, caption);
+  }
+
+  static <T> String some(Collection<T> parts, int most, Function<T, String> caption) {
+    var more = parts.size() > most ? " and " + (parts.size() - most) + " more" : "";
+    return parts.stream().limit(most).map(caption).collect(joining(", ", "", more));
   }
 
   private static String words(Enum<?> constant) {

@@ -125,6 +125,25 @@ final class Deeds {
     flow.take(GO);
   }
 
+  /**
+   * Tells the bank who was first: a branch that reads much before its call, or one that does not.
+   */
+  @Workflow
+  static void racesAReader(Flow flow, Text unused) {
+    flow.read(LOT);
+    var runners =
+        flow.forkEach(
+            List.of(0, 200),
+            (branch, reads) -> {
+              for (int i = 0; i < reads; i++) {
+                branch.tryRead(NOTES.at("never"));
+              }
+              return branch.call(PAY, new Text("after " + reads)).text();
+            });
+    flow.call(PAY, new Text(String.join(", ", runners.first(2))));
+    flow.take(GO);
+  }
+
   private static String outcome(Flow flow, Operation<Text, Text> operation) {
     try {
       return flow.call(operation, new Text("")).text();

@@ -229,6 +229,22 @@ class RuleTest {
     assertThat(sent()).containsExactly("call", order);
   }
 
+  @Test
+  void aLongRowOfReadsStillComesBeforeTheOldAnswers() {
+    var run = start("racesAReader", "", "a");
+    var calls = List.of(bank.next(), bank.next());
+    bank.answer(it -> it);
+    for (var call : calls.reversed()) {
+      call.answer(call.request());
+      pass();
+    }
+    changeLot("b");
+    cluster.put(GO, new Text(""));
+
+    assertThat(run.committed().status().getRewinds()).isPositive();
+    assertThat(sent()).containsExactly("after 0", "after 200", "after 200, after 0");
+  }
+
   private Run paying(String firstLot) {
     bank.answer(it -> it);
     return start("pays", "", firstLot);
