@@ -358,6 +358,7 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `RepairIT.aPossibleRepeatIsNotResumedInPassing` | `aConflictIsNotWaivedInPassing` | No second payment leaves until `--waive`. The old test let one leave first. |
 | `RewoundLimitsTest` | The same, with no mark | Its calls are questions. Four and six rewinds in place of three and four, and a new case that the limit still holds after one. |
 | `KnownViewBugsTest`, `KnownMigrationBugsTest` | `CostlyViewsTest`, `MigratedCountsTest`, with no marks | The second no longer accepts a refusal. |
+| The planted `migration-forgets-rewinds`, `migration-ignores-open-calls` and `migration-fences-nobody` | Made again on the new code | No cut journal is kept, so the first now waives what is cut off. They are caught at seeds 18, 4 and 1. |
 | `TornViewTest` | The same | A killed sandbox also loses the new flag `has_all_claims`. One case is new. |
 ## A split asks for room
 
