@@ -48,33 +48,37 @@ public final class Rough {
   static final Operation<Ask, Told> ONCE = Operation.of("desk", "once", Told.class);
   static final Operation<Ask, Told> KEYED = Operation.of("desk", "keyed", Told.class).keyed();
 
-  /** A rewind changes how many branches there are, and which of them asks the bank. */
+  /** A rewind changes how many branches there are, and which of them asks the bank. Only in "paid" are quotes deeds. */
   @Workflow
   public static List<String> forks(Flow flow, Job job) {
+    var early = job.mode().equals("stamped") ? flow.fork(Rough::stamp) : null;
     var names = new ArrayList<String>();
     for (var seat : flow.readAll(SEATS.at(job.name()))) {
       names.add(seat.tuple().name());
     }
     names.sort(null);
     var told = new ArrayList<String>();
-    var quotes = flow.forkEach(names, (branch, name) -> once(branch, "quote", name));
+    var quote = job.mode().equals("paid") ? ONCE : ONCE.question();
+    var quotes = flow.forkEach(names, (branch, name) -> ask(branch, quote, "quote", name));
     Fork.Task<String> bank = branch -> once(branch, "bank", "");
     switch (job.mode()) {
       case "moved" -> told.add(names.size() == 2 ? once(flow, "bank", "") : flow.fork(bank).join());
       case "nested" -> told.add(flow.fork(branch -> branch.fork(bank).join()).join());
       case "twins" -> told.addAll(flow.forkEach(List.of(1, 2), (branch, _) -> once(branch, "twin", "")).join());
-      case "stamped" -> told.add(flow.fork(Rough::stamp).join());
+      case "stamped" -> told.add(early.join());
+      case "stamped late" -> told.add(flow.fork(Rough::stamp).join());
       default -> told.add(flow.fork(bank).join());
     }
     told.addAll(quotes.join());
-    told.add(keyed(flow, "gate"));
+    told.add(gate(flow));
     return finish(flow, job, told);
   }
 
   /** An answer races a timer, and a service is told the winner, the time and a random number. */
   @Workflow
   public static List<String> race(Flow flow, Job job) {
-    var seat = flow.take(SEATS.at(job.name()));
+    var began = flow.now();
+    var early = job.mode().equals("after the match") ? flow.take(SEATS.at(job.name())) : null;
     var racers =
         flow.forkEach(
             List.of("answer", "timer"),
@@ -86,8 +90,10 @@ public final class Rough {
               }
               return racer;
             });
+    var seat = early == null ? flow.take(SEATS.at(job.name())) : early;
     var winner = once(flow, "winner", racers.first(1).getFirst());
-    return finish(flow, job, List.of(winner, stamp(flow), keyed(flow, "gate"), "seat " + seat.name()));
+    var stamp = once(flow, "stamp", began + " " + flow.random(1_000_000_000));
+    return finish(flow, job, List.of(winner, stamp, gate(flow), "seat " + seat.name()));
   }
 
   /** After the rewind it meets a timeout as long as the sleep that it has already had. */
@@ -95,7 +101,7 @@ public final class Rough {
   public static List<String> timer(Flow flow, Job job) {
     if (flow.tryTake(SEATS.at(job.name())).isPresent()) {
       flow.sleep(Duration.ofSeconds(3));
-      return finish(flow, job, List.of(keyed(flow, "gate"), "seat old"));
+      return finish(flow, job, List.of(gate(flow), "seat old"));
     }
     var before = keyed(flow, "before 3");
     flow.take(SEATS.at("nowhere"), Duration.ofSeconds(3));
@@ -123,14 +129,14 @@ public final class Rough {
               branch.take(SEATS.at(job.name()));
               return source;
             });
-    return finish(flow, job, List.of(sources.first(1).getFirst(), keyed(flow, "gate")));
+    return finish(flow, job, List.of(sources.first(1).getFirst(), gate(flow)));
   }
 
   /** It waits for a tuple that comes only when the gates open. */
   @Workflow
   public static List<String> patient(Flow flow, Job job) {
     var bank = once(flow, "bank", "");
-    var gate = flow.fork(branch -> keyed(branch, "gate"));
+    var gate = flow.fork(branch -> gate(branch));
     var seat = flow.take(SEATS.at(job.name()));
     return finish(flow, job, List.of(bank, gate.join(), "seat " + seat.name()));
   }
@@ -168,7 +174,7 @@ public final class Rough {
   public static List<String> large(Flow flow, Job job) {
     var text = flow.take(BULK.at(job.name())).text();
     var answer = flow.call(KEYED, new Ask("large", text));
-    var gate = keyed(flow, "gate");
+    var gate = gate(flow);
     int half = text.length() / 2;
     flow.put(BULK.at(job.name()), new Bulk(text.substring(0, half) + answer.text().substring(half)));
     return finish(flow, job, List.of(gate));
@@ -182,7 +188,7 @@ public final class Rough {
 
   @Workflow
   public static List<String> parent(Flow flow, Job job) {
-    var told = job.mode().equals("gated") ? List.of(keyed(flow, "gate")) : List.<String>of();
+    var told = job.mode().equals("gated") ? List.of(gate(flow)) : List.<String>of();
     for (int child = 0; child < 5; child++) {
       flow.startAfterCommit("child", new Job(job.name() + "/" + child, ""));
     }
@@ -221,6 +227,10 @@ public final class Rough {
 
   private static String keyed(Flow flow, String what) {
     return ask(flow, KEYED, what, "");
+  }
+
+  private static String gate(Flow flow) {
+    return ask(flow, KEYED.question(), "gate", "");
   }
 
   private static String ask(Flow flow, Operation<Ask, Told> operation, String what, String text) {

@@ -57,6 +57,14 @@ public final class Scenes {
     return number;
   }
 
+  /** Pays the price that it has read, so it is in conflict if that changes while it waits at its gate. */
+  @Workflow
+  public static void paysThePrice(Flow flow, Job job) {
+    flow.call(ONCE, new Ask("pay", "" + flow.read(COUNTERS.at(job.key())).number()));
+    ask(flow, "gate", "");
+    flow.put(SOLD.at(job.key()), new Name(flow.id()));
+  }
+
   /** Its input, its answer, its own memory or its computing is large. */
   @Workflow
   public static int heavy(Flow flow, Job job) {
@@ -126,6 +134,7 @@ public final class Scenes {
   /** Pays for each seat with a random number in the request. The audit adds a seat at the front. */
   @Workflow
   public static void pays(Flow flow, Job job) {
+    var began = flow.now() + " " + flow.random(1_000_000_000);
     var names = new ArrayList<String>();
     for (var seat : flow.readAll(SEATS.at(job.key()))) {
       names.add(seat.tuple().name());
@@ -139,6 +148,7 @@ public final class Scenes {
       paths.getLast().add(name);
     }
     switch (job.mode()) {
+      case "plain items" -> flow.forkEach(names, (branch, name) -> branch.call(ONCE, new Ask("pay " + name, began))).join();
       case "items" -> flow.forkEach(names, Scenes::pay).join();
       case "indexes" -> flow.forkEach(indexes, (branch, index) -> pay(branch, names.get(index))).join();
       case "deep items" -> flow.forkEach(paths, (branch, path) -> pay(branch, path.getLast())).join();
@@ -148,7 +158,7 @@ public final class Scenes {
         }
       }
     }
-    keyed(flow, "gate", "");
+    ask(flow, "gate", "");
   }
 
   /** The branch that wins first asks about a seat, which the audit then replaces by one whose answer is slow. */
@@ -160,17 +170,17 @@ public final class Scenes {
             List.of("answer", "rival"),
             (branch, racer) -> {
               if (racer.equals("answer")) {
-                keyed(branch, seat.equals("slow") ? "slow" : "small", seat);
-                keyed(branch, "small", "approval");
+                ask(branch, seat.equals("slow") ? "slow" : "small", seat);
+                ask(branch, "small", "approval");
               } else if (job.mode().equals("race of calls")) {
-                keyed(branch, "slow at first", "");
+                ask(branch, "slow at first", "");
               } else {
                 branch.sleep(Duration.ofSeconds(4));
               }
               return racer;
             });
     flow.call(ONCE, new Ask("winner", racers.first(1).getFirst()));
-    keyed(flow, "gate", "");
+    ask(flow, "gate", "");
   }
 
   @Workflow
@@ -194,6 +204,10 @@ public final class Scenes {
       bytes[index] = (byte) (state >>> 56);
     }
     return bytes;
+  }
+
+  private static String ask(Flow flow, String what, String text) {
+    return flow.call(KEYED.question(), new Ask(what, text)).text();
   }
 
   private static String keyed(Flow flow, String what, String text) {

@@ -81,14 +81,14 @@ public final class Turns {
         flow.fork(branch -> sleepAndPay(branch, name)).join();
       }
     }
-    return keyed(flow, "gate", "");
+    return ask(flow, "gate", "");
   }
 
   @Workflow
   public static String otherWay(Flow flow, Job job) {
     if (names(flow, job).contains("b")) {
-      keyed(flow, "first way", "" + flow.now().toEpochMilli());
-      keyed(flow, "gate", "");
+      ask(flow, "first way", "" + flow.now().toEpochMilli());
+      ask(flow, "gate", "");
       return "0";
     }
     return "" + flow.now().toEpochMilli();
@@ -100,11 +100,14 @@ public final class Turns {
     for (var copies : flow.readAll(ORDERS.at(job.key()))) {
       orders.add(copies.tuple());
     }
+    if (job.mode().equals("sorted")) {
+      orders.sort((one, other) -> one.name().compareTo(other.name()));
+    }
     var draws = flow.forkEach(orders, (branch, order) -> new Ask("pay " + order.name(), "" + branch.random(1_000_000_000))).join();
     for (var draw : draws) {
       flow.call(ONCE, draw);
     }
-    return keyed(flow, "gate", "");
+    return ask(flow, "gate", "");
   }
 
   /** Three workers share a queue of approvers, and two approvals are enough. */
@@ -117,12 +120,12 @@ public final class Turns {
     }
     var workers = flow.forkEach(List.of("x", "y", "z"), (branch, worker) -> {
       var name = branch.take(queue).name();
-      branch.put(approved, new Told(keyed(branch, name.equals("a") ? "hold" : "small", name)));
+      branch.put(approved, new Told(ask(branch, name.equals("a") ? "hold" : "small", name)));
       return worker;
     });
     flow.take(approved, 2);
     workers.cancel();
-    return keyed(flow, "gate", "");
+    return ask(flow, "gate", "");
   }
 
   @Workflow
@@ -132,10 +135,10 @@ public final class Turns {
       throw branch.abort("withdrawn");
     });
     if (flow.tryTake(SEATS.at(job.key())).isEmpty()) {
-      keyed(flow, "hold", "back order");
+      ask(flow, "hold", "back order");
     }
     watcher.cancel();
-    return keyed(flow, "gate", "");
+    return ask(flow, "gate", "");
   }
 
   /** One transaction moves the permit between its two reads. */
@@ -143,7 +146,7 @@ public final class Turns {
   public static String torn(Flow flow, Job job) {
     var payment = flow.fork(branch -> branch.call(ONCE, new Ask("hold", "payment")).text());
     boolean isHere = flow.tryRead(SIGNS.at(job.key())).isPresent();
-    keyed(flow, "gate", "");
+    ask(flow, "gate", "");
     if (!isHere && flow.tryRead(SEATS.at(job.key() + "-far")).isEmpty()) {
       payment.cancel();
       flow.sleep(Duration.ofSeconds(2));
@@ -172,9 +175,9 @@ public final class Turns {
       case "open-call" -> {
         var charge = flow.fork(branch -> branch.call(ONCE, new Ask("hold", VERSION == 1 && !isPlain ? "80" : "100")));
         flow.sleep(Duration.ofSeconds(1));
-        keyed(flow, "gate", "");
+        ask(flow, "gate", "");
         // A second look that contradicts the first makes the next call wait for a rewind.
-        keyed(flow, isPlain ? "small" : "rewound", "" + names(flow, job));
+        ask(flow, isPlain ? "small" : "rewound", "" + names(flow, job));
         charge.join();
       }
       case "old-call" -> flow.call(ONCE, new Ask("gate", "" + VERSION));
@@ -202,7 +205,7 @@ public final class Turns {
       }
       case "answer" -> {
         var watcher = flow.fork(branch -> branch.read(SIGNS.at(job.key())));
-        keyed(flow, "gate", "");
+        ask(flow, "gate", "");
         if (VERSION == 1) {
           throw new IllegalStateException("the answer does not fit");
         }
@@ -217,13 +220,13 @@ public final class Turns {
       }
       case "malformed" -> {
         int found = flow.takeAll(AMOUNTS.at(job.key())).size();
-        keyed(flow, "gate", "");
+        ask(flow, "gate", "");
         return VERSION + " found " + found;
       }
       default -> {}
     }
     if (!List.of("timeout", "open-call", "old-call", "answer").contains(job.mode())) {
-      keyed(flow, "gate", "");
+      ask(flow, "gate", "");
     }
     return "version " + VERSION;
   }
@@ -267,7 +270,7 @@ public final class Turns {
       items.add("s" + index);
     }
     var all = flow.forkEach(items, (branch, item) ->
-        item.equals("s19") ? keyed(branch, "gate", "") : branch.read(SIGNS.at(job.key()).where(Name::name, item)).name()).join();
+        item.equals("s19") ? ask(branch, "gate", "") : branch.read(SIGNS.at(job.key()).where(Name::name, item)).name()).join();
     flow.put(SEATS.at(job.key()), new Name(all.getLast()));
     return all.size();
   }
@@ -292,6 +295,10 @@ public final class Turns {
     }
     names.sort(null);
     return names;
+  }
+
+  private static String ask(Flow flow, String what, String text) {
+    return flow.call(KEYED.question(), new Ask(what, text)).text();
   }
 
   private static String keyed(Flow flow, String what, String text) {

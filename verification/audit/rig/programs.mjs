@@ -6,10 +6,14 @@ import { run } from './remote.mjs';
 
 const QUICK_START = ['-J-XX:TieredStopAtLevel=1', '-J-XX:+UseSerialGC'];
 
+/** An older release has no questions, so all calls of a program that is built with it are deeds. */
+export const hasQuestions = (command) => !process.env.OLD_FERMATA_HOME || path.dirname(command) !== path.resolve(process.env.OLD_FERMATA_HOME);
+
 /** The bytes of a JAR of `programs/NAME.java`, with its `VERSION` set. `command` is the path of `fermata`. */
 export function compile(command, name, version = 0) {
   const source = fs.readFileSync(new URL(`../programs/${name}.java`, import.meta.url), 'utf8');
-  return compileSource(command, name, source.replace('VERSION = 0', `VERSION = ${version}`));
+  const versioned = source.replace('VERSION = 0', `VERSION = ${version}`);
+  return compileSource(command, name, hasQuestions(command) ? versioned : versioned.replaceAll('.question()', ''));
 }
 
 export function compileSource(command, name, source) {

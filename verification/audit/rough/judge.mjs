@@ -9,7 +9,8 @@ const CLOCK_GRAIN_MILLIS = 5;
 export const TITLES = {
   'rough-calls': 'A rewind, a fault or an upgrade repeats no call (B4, C1, C4, C5)',
   'rough-results': 'A result rests on the recorded answers, and on tuples that are still there (R7, R9, W6)',
-  'rough-choices': 'A race, the time and chance stay the same (W1)',
+  'rough-choices': 'A service hears of one winner, one time and one random number (W1, C14)',
+  'rough-conflicts': 'A run that leaves out a deed is paused as a conflict, and no other is (C14)',
   'rough-timers': 'No timer is early (W4)',
   'rough-notices': 'A service is told when nobody waits any more, and only then (C10)',
   'rough-effects': 'Each workflow, child, job and scheduled time has its effects once and whole (B1, B2, C7, G1, G2)',
@@ -30,6 +31,7 @@ class History {
     this.calls = (id, what) => (calls.get(id) ?? []).filter(({ request }) => !what || request.what?.startsWith(what));
     this.statuses = groupBy(this.asked('start', 'status', 'transact', 'ballast').filter(({ status }) => status === 200 || status === 202 || status === 404), ({ id }) => id);
     this.end = (id) => this.statuses.get(id)?.find(({ answer }) => ['committed', 'aborted'].includes(answer.state))?.answer;
+    this.conflict = (id) => this.statuses.get(id)?.find(({ answer }) => answer.paused?.reason === 'conflict')?.answer;
     this.snapshots = [...groupBy(this.asked('read'), ({ snapshot }) => snapshot).values()].filter((pages) => pages.at(-1).answer?.next === null);
     this.isComplete = this.all('end')[0].complete;
     this.receipts = groupBy(this.last('receipts'), ({ tuple }) => tuple.name);
@@ -53,7 +55,7 @@ const RULES = {
       const allowed = sends[0].request.what === 'twin' ? 2 : 1;
       const keys = new Set(sends.map(({ key }) => key)).size;
       if (sends[0].path === '/once' && sends.length > Math.min(allowed, keys)) yield `${name} was sent ${sends.length} times, under ${keys} keys`;
-      else if (keys > allowed && !isCancelledInRace(sends[0])) yield `${name} has ${keys} keys`;
+      else if (keys > allowed && !mayGetNewKey(history, sends[0])) yield `${name} has ${keys} keys`;
     }
     for (const [key, sends] of groupBy(calls, ({ key }) => key)) {
       if (new Set(sends.map(({ id, request }) => id + canonical(request))).size > 1) yield `the key ${key} of ${sends[0].id} serves two calls`;
@@ -68,6 +70,7 @@ const RULES = {
       const { id, type, names } = event;
       const { state, reason, detail, result } = history.end(id);
       if (state !== 'committed') {
+        if (reason === 'cancelled' && history.conflict(id)) continue;
         yield `${id} aborted as ${reason}: ${detail}`;
         continue;
       }
@@ -99,6 +102,23 @@ const RULES = {
     }
     const wins = (racer) => cases.filter(({ id }) => history.calls(id, 'winner')[0]?.request.text === racer).length;
     return { 'wins of the answer': wins('answer'), 'wins of the timer': wins('timer') };
+  },
+
+  *'rough-conflicts'(history) {
+    const cases = history.all('case').filter(({ id }) => history.end(id));
+    const conflicts = cases.filter(({ id }) => history.conflict(id));
+    for (const { id } of conflicts) {
+      if (history.end(id).state === 'committed') yield `${id} was in conflict, and committed though nobody waived it`;
+    }
+    if (!hasQuestions(history)) return { results: cases.length };
+    for (const event of cases) {
+      const { id, mode } = event;
+      const [owed, paused] = [owedDeed(history, event), history.conflict(id)?.paused];
+      if (paused && !owed) yield `${id} ${mode} was in conflict for no reason: ${paused.detail}`;
+      if (paused && owed && !paused.detail.includes(`"${owed.what}"`)) yield `the conflict of ${id} does not name its ${owed.what}: ${paused.detail}`;
+      if (!paused && owed?.isCertain) yield `${id} ${mode} is ${history.end(id).state} without its first ${owed.what}`;
+    }
+    return { conflicts: conflicts.length };
   },
 
   *'rough-timers'(history) {
@@ -217,8 +237,19 @@ const RULES = {
   },
 };
 
-/** A call whose branch lost a race has no recorded answer. If a rewind wants it again, it may be a new call. */
-const isCancelledInRace = ({ request }) => ['agency', 'racer'].includes(request.what);
+const hasQuestions = (history) => history.all('program').every((program) => program.hasQuestions);
+
+/** An older release gave a new key to a call that had lost a race, and that a rewind wanted again. */
+const mayGetNewKey = (history, { request }) => !hasQuestions(history) && ['agency', 'racer'].includes(request.what);
+
+/** The deed that the run after the twist leaves out: always, or only if its race goes the other way. */
+function owedDeed(history, { id, type, mode, names }) {
+  if (type === 'forks' && mode === 'stamped late') return { what: 'stamp', isCertain: true };
+  if (type === 'forks' && mode === 'paid' && !names.includes('b')) return { what: 'quote', isCertain: true };
+  // An answer that has won is recorded, and wins again. The winner's call may have been lost unsent.
+  const hasAnswerWon = history.calls(id, 'winner')[0]?.request.text === 'answer';
+  return type === 'race' && mode === 'after the match' && !hasAnswerWon ? { what: 'winner' } : undefined;
+}
 
 function* outcomesStay(history) {
   const essence = ({ state, position, result, reason }) => ({ state, position, result, reason });
@@ -272,6 +303,10 @@ const FORGERIES = {
   'rough-calls': (record) => record.push(record.findLast(({ path, request }) => path === '/once' && request.what === 'pay')),
   'rough-results': (record) => record.filter(({ request }) => request?.what === 'bank').forEach((call) => (call.ref = 'r0')),
   'rough-choices': (record) => record.push(...record.filter(({ request }) => request?.what === 'stamp').map((call) => ({ ...call, request: { what: 'stamp', text: '' } }))),
+  'rough-conflicts': (record) => {
+    const { answer } = record.find(({ op, id, answer }) => op === 'status' && id.includes('-forks-') && answer?.state === 'committed');
+    answer.paused = { reason: 'conflict', detail: '' };
+  },
   'rough-timers': (record) => record.filter(({ request }) => request?.what === 'after').forEach((call) => (call.arrived = 0)),
   'rough-notices': (record) => record.filter(({ request }) => request?.what === 'hook answered').forEach((call) => record.push({ ...call, path: '/withdrawn' })),
   'rough-effects': (record) => record.findLast(({ last, body, status }) => last && status === 200 && body.queries[0].channel === 'receipts').answer.results[0][0].count++,

@@ -3,7 +3,7 @@ import { createHash, randomBytes } from 'node:crypto';
 import { Client } from '../load/client.mjs';
 import { Dice, now, range, sleep, until } from '../rig/basics.mjs';
 import { serve } from '../rig/door.mjs';
-import { compile } from '../rig/programs.mjs';
+import { compile, hasQuestions } from '../rig/programs.mjs';
 
 const PER_SECOND = { forks: 5, race: 6, timer: 1, nap: 1, wanted: 1, patient: 1, webhook: 1, fails: 1, large: 0.4, tally: 2, parent: 2, job: 2, marble: 15, lock: 4, read: 2 };
 export const KINDS = Object.keys(PER_SECOND);
@@ -47,6 +47,7 @@ export class RoughLoad {
     this.client = new Client(this.cluster.nodes, this.record, new Dice(this.dice.between(1, 1e9)), true);
     const { http, h2c } = await serve((call, means) => this.#onCall(call, means));
     const jar = await compile(this.cluster.command, 'Rough');
+    this.record.push({ kind: 'program', hasQuestions: hasQuestions(this.cluster.command) });
     await this.#admin('POST', `/v1/admin/programs?service=desk=${http}&service=desk2=${h2c}`, jar);
     await this.#transact('touchy', { put: [{ channel: 'touchy', key: 'all', tuple: { name: 'bad' } }] });
     await this.#transact('marbles', { put: range(FIRST_MARBLES).map((number) => marble(`m${number}`, number % COLOURS)) });
@@ -147,9 +148,9 @@ export class RoughLoad {
       await this.#transact(`${id}-before`, { put: [seat(id, 'b'), seat(id, 'd')] });
       const [twist, names] = this.dice.pick([[{ put: [seat(id, 'a')] }, 'abd'], [{ put: [seat(id, 'e')] }, 'bde'], [{ take: [theSeat(id, 'b')] }, 'd']]);
       event.names = names;
-      await this.#run(event, this.dice.pick(['plain', 'moved', 'nested', 'twins', 'stamped']), twist);
+      await this.#run(event, this.dice.pick(['plain', 'moved', 'nested', 'twins', 'stamped', 'stamped late', 'paid']), twist);
     },
-    race: (id, event) => this.#withSeat(event, { take: [theSeat(id, 'old')], put: [seat(id, 'new')] }),
+    race: (id, event) => this.#withSeat(event, { take: [theSeat(id, 'old')], put: [seat(id, 'new')] }, this.dice.pick(['before the match', 'after the match'])),
     timer: (id, event) => this.#withSeat(event, { take: [theSeat(id, 'old')] }),
     wanted: (id, event) => this.#withSeat(event, { take: [theSeat(id, 'old')] }),
     nap: (_, event) => this.#run(event, this.dice.pick(['1', '5', '20', this.holds ? '50' : '10'])),
@@ -186,9 +187,9 @@ export class RoughLoad {
     },
   };
 
-  async #withSeat(event, twist) {
+  async #withSeat(event, twist, mode = '') {
     await this.#transact(`${event.id}-before`, { put: [seat(event.id, 'old')] });
-    await this.#run(event, '', twist);
+    await this.#run(event, mode, twist);
   }
 
   /** `twist` is the transaction that commits while the workflow waits at its gate. */
@@ -206,7 +207,8 @@ export class RoughLoad {
       const { answer } = await this.client.insist({ op: 'status', id }, 'GET', `/v1/workflows/${id}?wait=5s`);
       state = answer.state;
       // A thrown OutOfMemoryError looks like a true one, for which the documents promise a pause.
-      if (mode === 'memory' && answer.paused?.reason === 'runaway') await this.client.insist({ op: 'cancel', id }, 'DELETE', `/v1/workflows/${id}`);
+      const isRunaway = mode === 'memory' && answer.paused?.reason === 'runaway';
+      if (isRunaway || answer.paused?.reason === 'conflict') await this.client.insist({ op: 'cancel', id }, 'DELETE', `/v1/workflows/${id}`);
     }
   }
 

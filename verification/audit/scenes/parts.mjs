@@ -6,7 +6,7 @@ import { serve } from '../rig/door.mjs';
 import { BACKUPS } from './backups.mjs';
 import { CLIENTS } from './clients.mjs';
 import { CROWDS, FLOODS } from './crowds.mjs';
-import { PROGRAMS } from './programs.mjs';
+import { CONFLICTS, PROGRAMS } from './programs.mjs';
 import { CHORES, CLEAN_REBOOTS, FULL_DISKS, LASTING_LOSSES } from './recoveries.mjs';
 import { SPRING } from './spring.mjs';
 import { Stage } from './stage.mjs';
@@ -25,6 +25,7 @@ export const SCENES = {
   members: MEMBERS,
   losses: LOSSES,
   programs: PROGRAMS,
+  conflicts: CONFLICTS,
   'idle-backups': BACKUPS,
   clients: CLIENTS,
   spring: SPRING,

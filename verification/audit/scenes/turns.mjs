@@ -60,14 +60,36 @@ async function follow(stage, name, modes, count) {
   stage.note(`${count} ${name} starts`);
 }
 
+function assertOwes(status, what) {
+  assert.ok(status.paused?.reason === 'conflict' && status.paused.detail.includes(what), `C14: it owes "${what}", and is ${told(status)}`);
+}
+
+/** The changed item becomes the newest. Unless the items are sorted it moves, and so gets another random number. */
+async function changedItem(stage, id, mode) {
+  const orderOf = (name, status, version) => putOf('orders', id, { name, status, changed: 1000 * version, version });
+  await stage.transact({ put: [orderOf('x', 'new', 1)] });
+  await park(stage, id, 'changedItem', mode, [orderOf('y', 'new', 1)]);
+  await stage.transact({ take: [takeOf('orders', id, { name: 'x' })], put: [orderOf('x', 'packed', 2)] });
+  await stage.open(id);
+  const status = await endOf(stage, id);
+  assert.ok(['x', 'y'].every((name) => callsOf(stage, id, `pay ${name}`).length === 1), 'C5: an item that kept its name was paid twice');
+  if (mode === 'sorted') assert.ok(status.state === 'committed', `W1: it is ${told(status)}`);
+  else assertOwes(status, 'pay x');
+}
+
 async function earlyTimer(stage, id, mode) {
   await park(stage, id, 'timers', mode);
   const from = now();
   await (mode === 'loop' ? stage.transact({ put: [seatOf(id, 'a')] }) : replaceSeat(stage, id));
   await stage.open(id);
-  assert.equal((await endOf(stage, id)).state, 'committed');
-  const waited = callsOf(stage, id, 'pay a')[0].arrived - from;
+  await within(20, async () => (await stage.ask('GET', `/v1/workflows/${id}`)).paused);
+  const waited = now() - from;
+  assertOwes(await endOf(stage, id), 'pay b');
   assert.ok(waited >= 4000, `W4: a new item's sleep of 4 s ended after ${Math.round(waited)} ms`);
+  assert.ok(callsOf(stage, id, 'pay a').length === 0, 'C14: the new item was paid while the old one was owed');
+  await fermata('resume', id, '--waive', '--cluster', stage.present()[0].http);
+  assert.equal((await endOf(stage, id)).state, 'committed');
+  assert.ok(callsOf(stage, id, 'pay a').length === 1, 'C14: after the waiver, the new item was not paid once');
   assert.ok(callsOf(stage, id, 'pay b').length === 1, 'C5: the old item was paid again');
 }
 
@@ -83,15 +105,8 @@ const rewinds = (stage) => ({
     const { result } = await endOf(stage, id);
     assert.ok(Number(result) > from - 1000, `W1: now() at a line that had never run was ${from - result} ms old`);
   },
-  async 'changed-item'(id) {
-    const orderOf = (name, status, version) => putOf('orders', id, { name, status, changed: 1000 * version, version });
-    await park(stage, id, 'changedItem', '', [orderOf('x', 'new', 1), orderOf('y', 'new', 1)]);
-    await stage.transact({ take: [takeOf('orders', id, { name: 'x' })], put: [orderOf('x', 'packed', 2)] });
-    await stage.open(id);
-    const status = await endOf(stage, id);
-    assert.ok(callsOf(stage, id, 'pay x').length === 1, 'C5: an item that kept its name was paid twice');
-    assert.ok(status.state === 'committed', `W1: it is ${told(status)}`);
-  },
+  'changed-item': (id) => changedItem(stage, id, 'sorted'),
+  'moved-item': (id) => changedItem(stage, id, ''),
   async approvals(id) {
     await park(stage, id, 'approvals', '', [seatOf(id, 'b'), seatOf(id, 'c')]);
     await stage.transact({ put: [seatOf(id, 'a')] });
@@ -142,7 +157,10 @@ function migrations(stage, deployed) {
     await stage.open(id);
     const status = await endOf(stage, id);
     assert.ok(onces(id).length === 1, `M2: a once call was made with ${onces(id).map(({ text }) => text).join(' and then ')}`);
-    assert.ok(status.state === 'committed' && (isMoved || id !== 'draws'), `M2: it is ${told(status)}`);
+    assert.ok(isMoved || id !== 'draws', 'M2: it was not moved, though its code is the same');
+    // The new run reads the clock anew, or asks for the other version's charge.
+    if (isMoved) assertOwes(status, id === 'draws' ? 'pay' : 'charge 0');
+    else assert.ok(status.state === 'committed', `M2: it is ${told(status)}`);
   };
   return {
     draws: rewindAfterwards,
@@ -308,7 +326,7 @@ export const TURNS = {
     const strike = sleep(500).then(() => stage.kill(node)).then(() => sleep(2000)).then(() => stage.revive(node));
     await Promise.all([strike, follow(stage, 'troubled', ['tell', 'abort', 'parent of tell'], 1200)]);
   },
-  async 'W1, W4, W6, C5, C6: rewinds around timers, draws, watchers and cancelled calls'(stage) {
+  async 'W1, W4, W6, C5, C6, C14: rewinds around timers, draws, watchers and cancelled calls'(stage) {
     await up(stage, 3, 3);
     await playAll(stage, rewinds(stage));
   },
