@@ -327,6 +327,7 @@ at their first run, and the other three were slips in the tests. "Conflict" belo
 | `aWorkflowWithNotesOfFormat7GivesANewItemItsOwnSleep` | Dropped | There are no notes. |
 | Seven scripts on real nodes, for bugs 1, 8, 9, 24 and 25, with one operation for questions and deeds | `BookingsTest` | The same programs. One charge, one verdict, the whole wait, and the loser's key. The close race sweeps 50 ms around the deadline, and demands that both sides win. |
 | The audit's `rough`, `programs` and `turns` | The old programs must conflict where the rule says so. New variants (a clock read first, a race forked first, sorted items) must commit as the old ones did | All old checks on repeats stay. The new rule `rough-conflicts` fails a conflict that is missing, needless or names another deed. A keyed deed that lost a race may no longer get a second key. |
+| The audit's rule `rough-order` took each page of a read for a whole snapshot. It failed seed 11707 on a read of 4 s, whose first page had one channel and whose second had the other | It joins the pages | The contract allows a `next` at any time. The whole must equal the feed, and follow every ack from before its first page. All pages must now have one position. The same record was judged again, and passes. |
 ## Workflows of earlier releases are converted
 
 | Old test | New test | Why it is as strict |

@@ -191,11 +191,14 @@ const RULES = {
     }
     const byKey = groupBy(changes, ({ key }) => key);
     const acks = history.asked('status').filter(({ answer }) => answer?.state === 'committed');
-    const reads = history.snapshots.filter(([{ last }]) => !last).flat();
-    for (const { body, answer, sent } of reads) {
+    const reads = history.snapshots.filter(([{ last }]) => !last);
+    for (const pages of reads) {
+      // A slow read may end a page early. Its snapshot began with the first, and is all of them together.
+      const [{ body, answer, sent }] = pages;
+      if (pages.some((page) => page.answer.position !== answer.position)) yield `the pages of the read at ${answer.position} have other positions`;
       for (const [index, { key }] of body.queries.entries()) {
         const due = new Set((byKey.get(key) ?? []).filter(({ position }) => position < answer.position).map(({ tuple }) => tuple.name));
-        if (!equal([...due].sort(), answer.results[index].map(({ tuple }) => tuple.name).sort())) yield `the read of ${key} at ${answer.position} differs from the feed`;
+        if (!equal([...due].sort(), pages.flatMap((page) => page.answer.results[index]).map(({ tuple }) => tuple.name).sort())) yield `the read of ${key} at ${answer.position} differs from the feed`;
       }
       const missed = acks.find((ack) => ack.ended < sent && ack.answer.position >= answer.position);
       if (missed) yield `the read at ${answer.position} began after the ack of ${missed.id} at ${missed.answer.position}`;
