@@ -39,7 +39,17 @@ A run stays aside until it ends, also after a resume, so it is never listed agai
 The bound of 10,000 is what one transaction can take when the trigger is deleted.
 
 A controller learnt of a pause only when its long poll ran out, after 30 s. By that, 5,000 would have taken 2.6 hours at the default limit. Its poll now ends at a pause too.
+The runs of a cancelled crowd return to half of the places at most. At first they took all, so new tuples waited behind 5,000 retries.
 Each round still reads past the tuples of all runs that are aside, so a consumer is slower while thousands are.
+
+The audit's part `conflicts` has both crowds on three real nodes, which shared three cores with their load. One run:
+
+| 5,000 workflows on one price | Took | Purchases beside them, one at a time | The slowest |
+| --- | --- | --- | --- |
+| Run into their conflicts, all at once, on cold nodes | 7 s | 16 | 3.2 s |
+| `resume --all --waive --reason conflict` | 14 s | 83 | 0.3 s |
+| Run into conflicts under a consumer with a limit of 250 | 11 s | 73 | 0.3 s |
+| `cancel --all --reason conflict` | 8 s | 47 | 0.3 s |
 
 ## Resuming and cancelling by reason
 

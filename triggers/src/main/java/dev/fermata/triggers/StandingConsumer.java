@@ -57,7 +57,6 @@ record StandingConsumer(
   @Override
   public void plan(Round round) {
     round.setPausedRunsAside();
-    round.collectEndingsSetAside(() -> hasPlace(round));
     // The definition may have changed since a tuple failed.
     round.state.runs.removeIf(run -> !run.isOpen() && !source.covers(run.key()));
     var due =
@@ -68,15 +67,19 @@ record StandingConsumer(
             .findFirst();
     if (due.isPresent()) {
       retry(round, due.get());
-    } else if (round.state.runs.size() < limit) {
+      return;
+    }
+    round.collectEndingsSetAside(() -> hasPlaceToReturnTo(round));
+    if (round.state.runs.size() < limit) {
       startMore(round);
     } else {
       round.finish(round.pollMillis());
     }
   }
 
-  private boolean hasPlace(Round round) {
-    return round.state.runs.size() < limit && keyBytes(round) < MAX_KEY_BYTES;
+  /** A crowd of cancelled runs leaves half of the places to new tuples. */
+  private boolean hasPlaceToReturnTo(Round round) {
+    return round.state.runs.size() < Math.ceilDiv(limit, 2) && keyBytes(round) < MAX_KEY_BYTES;
   }
 
   private static long keyBytes(Round round) {

@@ -46,6 +46,9 @@ final class Jobs {
   @Workflow(pauseOnFailure = true)
   public static void bill(Flow flow, Job job) {
     if (job.name().startsWith("big")) {
+      if (job.seconds() > 0) {
+        flow.sleep(Duration.ofSeconds(job.seconds()));
+      }
       var _ = flow.tryRead(Channels.named("rates", Rate.class).at("")).orElseThrow();
     }
     flow.put(DONE, new Done(job.name(), 0, 0));

@@ -517,6 +517,22 @@ class TriggersTest {
   }
 
   @Test
+  void theRetriesOfACancelledCrowdLetNewTuplesPass() {
+    define("{'kind': 'consumer', 'type': 'bill', 'channel': 'jobs', 'limit': 4}");
+    put("jobs", "a", "{'name': 'big', 'seconds': 1}", 100);
+    pass(Duration.ofSeconds(40));
+    for (var id : paused()) {
+      cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
+    }
+    put("jobs", "b", "{'name': 'small', 'seconds': 0}", 1);
+    pass(Duration.ofSeconds(3));
+    assertThat(names()).containsExactly("small");
+
+    pass(Duration.ofSeconds(70));
+    assertThat(paused()).hasSize(100);
+  }
+
+  @Test
   void aConsumerSetsAsideNoMoreRunsThanItsDeleteCanTake() {
     define("{'kind': 'consumer', 'type': 'bill', 'channel': 'jobs', 'limit': 256}");
     put("jobs", "k".repeat(100), "{'name': 'big', 'seconds': 0}", 11_000);
