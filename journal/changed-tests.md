@@ -387,3 +387,4 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `SessionsTarget` let a stream break after its end | It may not | Stricter. |
 | `KnownCallBugsTest` | `FullListenQueueTest`, with no mark | Unchanged otherwise. |
 | `BodyAggregatorTest` | The same | Its limits are passed in: 128 MiB as before, and 7.7 MiB for 8, which admits the same eight requests. |
+| `ReadinessTest.aNodeThatReturnsIsNotReadyBeforeItHasTheEntriesThatItMissed` | The same, with no mark | Unchanged. |

@@ -19,12 +19,11 @@ Each copy is written beside the old state, up to eight ran on each lane, and not
 - The log that is kept for a follower is trimmed once it is larger than the spare room.
 - A replica that has been told that it needs a copy says so until it has one, so its node is not ready. A learner below the log's floor is not promoted, unless it is [a dropped voter on a proven disk](61-dropped-voter-cannot-stand-in.md).
 
-What is left: for a moment after its start, before a leader's first append, such a node can still say that it is ready. It answers nothing from its old state.
-So can any node that has merely missed entries, once a leader has pinged it. `ReadinessTest.aNodeThatReturnsIsNotReadyBeforeItHasTheEntriesThatItMissed` shows that, and is expected to fail.
-One fix was tried, and is not finished. `Guard` noted when it had first won an election, or accepted an append that reached its leader's commit index. Until then `WaitReason` said "catching up".
-With those five lines that test passed, as did the rest of `ReadinessTest`, and each node of an idle simulated cluster was ready 20 s after a restart.
-It was not kept, because time ran out before the simulation, `RollingRestartIT` and a chaos run, which all wait for readiness. It has not been shown to be wrong.
-The risk to check is a follower that restarts with nothing to catch up on, and gets only pings: it would never be ready. A ping would then have to carry the commit index.
+For a moment after its start, such a node could still say that it was ready, and so could any that had merely missed entries, once a leader had pinged it.
+Now `Guard` notes when the replica has won an election, or has accepted an append that reaches its leader's commit index. It forgets that whenever it knows of no leader, and until then `WaitReason` says "catching up".
+A first try at this was put aside for fear that a follower with nothing to catch up on would get only pings. That guess was wrong: a leader's heartbeats are empty appends, which carry its commit index.
+`ReadinessTest` has both cases.
+
 A large compaction needs more room than the slack, with or without a copy.
 
 ## Test

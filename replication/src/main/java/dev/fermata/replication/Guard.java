@@ -98,6 +98,9 @@ final class Guard implements Engine.Listener {
   /** The last term whose leader told this replica to take over. */
   int toldToTakeOverIn = -1;
 
+  /** Whether the log has held all that a leader had committed, since it last knew of no leader. */
+  boolean hasCaughtUp;
+
   private @Nullable Leadership leadership;
   private Envelope handling = Envelope.getDefaultInstance();
 
@@ -189,6 +192,7 @@ final class Guard implements Engine.Listener {
 
   void tick() {
     engine.tick();
+    hasCaughtUp &= engine.leader() != null;
     elections.tick();
     stopTokens.tick();
     Leadership leading = leadership();
@@ -222,6 +226,7 @@ final class Guard implements Engine.Listener {
       log.prove();
     }
     toldNonVoter = false;
+    hasCaughtUp = true;
     leadership = new Leadership(this);
     elections.unanimousVoters().forEach(leadership::onUnanimousVote);
   }
@@ -250,6 +255,7 @@ final class Guard implements Engine.Listener {
       envelopes.sendNow(leader, answer.setFencesUnsynced(!log.areFencesDurable()), false);
       return;
     }
+    hasCaughtUp |= success.getLastLogIndex() >= handling.getAppend().getCommit();
     answer.setAccepted(
         Accepted.newBuilder()
             .setIndex(success.getLastLogIndex())

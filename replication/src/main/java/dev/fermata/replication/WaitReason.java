@@ -20,7 +20,10 @@ final class WaitReason {
       if (leader == null) {
         return election(guard);
       }
-      return guard.toldNonVoter ? "catching up with %s, to become a voter".formatted(leader) : "";
+      if (guard.toldNonVoter) {
+        return "catching up with %s, to become a voter".formatted(leader);
+      }
+      return guard.hasCaughtUp ? "" : "catching up with " + leader;
     }
     StopToken token = guard.log.ownToken();
     if (token != null) {

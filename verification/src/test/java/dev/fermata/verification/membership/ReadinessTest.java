@@ -9,7 +9,6 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Status;
 import dev.fermata.replication.schema.Envelope;
-import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,7 +40,6 @@ class ReadinessTest {
   }
 
   @Test
-  @KnownBug(number = 44, failsWith = "why it is not ready")
   void aNodeThatReturnsIsNotReadyBeforeItHasTheEntriesThatItMissed() {
     fleet.kill("n1");
     fleet.scheduler.runFor(5_000);
@@ -55,6 +53,15 @@ class ReadinessTest {
       assertThat(whyNotReady()).as("why it is not ready").isNotEmpty();
       fleet.scheduler.runFor(10);
     }
+  }
+
+  @Test
+  void oneThatHasMissedNothingIsReadySoon() {
+    fleet.kill("n1");
+    fleet.scheduler.runFor(5_000);
+    fleet.start("n1");
+    fleet.scheduler.runFor(3_000);
+    assertThat(whyNotReady()).isEmpty();
   }
 
   private static boolean isAppendOfAShard(Packet packet) {
