@@ -70,3 +70,8 @@ Upper-case UUIDs and short offsets are read in answers and inputs. In a tuple th
 program is loaded, so those cannot be changed. Nor can one of the five if a user's test has hashed it first.
 
 **Left of 100:** a transaction runs no constructor and no custom deserializer, so a record that the client built misses a tuple that only those would make equal.
+
+## Wrong guesses
+
+- The spellings first had the fields of a row. `exactly_as_read.py` scans a read for rows, and found each tuple twice. They now have names of their own.
+- The first test of counts passed without the fix. Its malformed tuples were put before a large commit was settled, and so became the oldest.

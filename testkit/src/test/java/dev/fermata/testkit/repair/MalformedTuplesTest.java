@@ -48,11 +48,12 @@ class MalformedTuplesTest {
   @Test
   void aCountFindsThemBehindManyPagesOfOthers() {
     cluster.put(JOBS, new Job(0), 100);
-    cluster.start("fill", new Job(5_000)).committed();
+    cluster.start("fill", new Job(2_000)).committed();
+    cluster.skip(Duration.ofSeconds(5)); // Until it is settled, later puts could become older.
     cluster.put(SAME_QUEUE, new Junk("large"), 3);
     cluster.put(SAME_QUEUE, new Junk(-1));
 
-    assertThat(cluster.start("count", new None()).result(Long.class)).isEqualTo(5_100);
+    assertThat(cluster.start("count", new None()).result(Long.class)).isEqualTo(2_100);
   }
 
   @Test
