@@ -1,5 +1,6 @@
 package dev.fermata.continuations;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,9 +10,11 @@ import dev.fermata.continuations.codec.UnsavableException;
 import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.continuations.runtime.Step;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +89,26 @@ class CodecTest {
 
     assertThat(LANGUAGE.copy(original, host)).containsExactly(List.of(replacement));
     assertThat(LANGUAGE.copy(original, HostObjects.NONE)).isEqualTo(original).isNotSameAs(original);
+  }
+
+  record Old(String name) {}
+
+  record New(String name, int added) {
+    New(String name) {
+      this(name, 7);
+    }
+  }
+
+  @Test
+  void aHostsRecordThatHasGainedAComponentIsReadByItsShorterConstructor() {
+    var saved = new String(LANGUAGE.save(new Old("kept"), HostObjects.NONE), ISO_8859_1);
+    var renamed = saved.replace("CodecTest$Old", "CodecTest$New").getBytes(ISO_8859_1);
+    int end = renamed.length - Integer.BYTES;
+    var checksum = new CRC32C();
+    checksum.update(renamed, 0, end);
+    ByteBuffer.wrap(renamed).putInt(end, (int) checksum.getValue());
+
+    assertThat(LANGUAGE.restore(renamed, HostObjects.NONE)).isEqualTo(new New("kept", 7));
   }
 
   @Test

@@ -44,117 +44,6 @@ import org.jspecify.annotations.Nullable;
  * undo it. A deed is never evicted.
  */
 public final class CallTable {
-  private static final class Entry {
-    final int number;
-    final ByteString call;
-    Intent.Kind kind;
-    boolean question;
-    long deadline;
-
-    /** Null for timers and memos, and for some calls that have their answer. */
-    @Nullable Delivery delivery;
-
-    @Nullable Answer answer;
-
-    /**
-     * If not 0, the answer's body has this size and is in the store. It stays in memory too until a
-     * worker has seen it.
-     */
-    int storedBytes;
-
-    int answeredAs;
-    boolean seen;
-
-    /** Whether an operator has let the workflow go on without this call. */
-    boolean waived;
-
-    /** Whether the workflow is paused in a conflict, and owes this deed. */
-    boolean owed;
-
-    /** Those of its facts that no other field holds. */
-    CallFacts facts = CallFacts.getDefaultInstance();
-
-    Entry(int number, ByteString call, Intent.Kind kind, long deadline) {
-      this.number = number;
-      this.call = call;
-      this.kind = kind;
-      this.deadline = deadline;
-    }
-
-    Delivery delivery() {
-      return Objects.requireNonNull(delivery);
-    }
-
-    boolean isDetached() {
-      return delivery != null && delivery.isDetached();
-    }
-
-    boolean isDeed() {
-      return (kind == Intent.Kind.ONCE || kind == Intent.Kind.KEYED) && !question;
-    }
-
-    boolean isCancelled() {
-      return answer != null && answer.getKind() == Answer.Kind.CANCELLED;
-    }
-
-    /** Whether it is a call that has timed out, and whose answer says after how long. */
-    boolean hasTimedOut() {
-      return answer != null && answer.getTimeoutMillis() > 0;
-    }
-
-    Answer answer() {
-      return Objects.requireNonNull(answer);
-    }
-
-    Answer memo(Intent intent) {
-      return Answer.newBuilder().setCall(call).setBody(intent.getRequest()).build();
-    }
-
-    /** The size of its answer, wherever the body is. */
-    int answerBytes() {
-      var answer = answer();
-      return Limits.bytesOf(answer) + (answer.getBody().isEmpty() ? storedBytes : 0);
-    }
-
-    CallFacts allFacts() {
-      var all = facts.toBuilder().setCall(call).setKind(kind);
-      return all.setQuestion(question).setWaived(waived).build();
-    }
-
-    static Entry fromStored(int number, Call call) {
-      var entry = new Entry(number, call.getCall(), call.getKind(), call.getDeadline());
-      entry.waived = call.getWaived();
-      entry.owed = call.getOwed();
-      entry.facts = call.getFacts();
-      entry.question = call.getQuestion();
-      if (call.hasAnswer()) {
-        entry.answer = call.getAnswer().toBuilder().setCall(entry.call).build();
-        entry.storedBytes = call.getSeparateAnswerBytes();
-        // Before there were pages, the calls were stored in the order of their answers.
-        entry.answeredAs = call.getAnsweredAs() == 0 ? number + 1 : call.getAnsweredAs();
-        entry.seen = call.getSeen();
-      }
-      return entry;
-    }
-
-    Call.Builder toStored() {
-      var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
-      stored.setWaived(waived).setOwed(owed).setQuestion(question);
-      if (facts.getSerializedSize() > 0) {
-        stored.setFacts(facts);
-      }
-      if (answer != null) {
-        var keyless = answer.toBuilder().clearCall();
-        stored.setAnswer(storedBytes > 0 ? keyless.clearBody() : keyless);
-        stored.setSeparateAnswerBytes(storedBytes).setAnsweredAs(answeredAs).setSeen(seen);
-      }
-      if (delivery != null) {
-        delivery.write(stored);
-      }
-      return stored;
-    }
-  }
-
   private static final int BYTES_OF_A_CALL = 32;
   private static final int BYTES_OF_AN_ENTRY = 512;
 
@@ -166,13 +55,13 @@ public final class CallTable {
   private final String workflow;
 
   /** By number. The place of an evicted entry is null, until a new one takes it. */
-  private final List<@Nullable Entry> numbered = new ArrayList<>();
+  private final List<@Nullable CallEntry> numbered = new ArrayList<>();
 
   private final BitSet free = new BitSet(0);
-  private final Map<ByteString, Entry> entries = new HashMap<>();
-  private final List<Entry> open = new ArrayList<>();
-  private final List<Entry> answered = new ArrayList<>();
-  private final List<Entry> unseen = new ArrayList<>();
+  private final Map<ByteString, CallEntry> entries = new HashMap<>();
+  private final List<CallEntry> open = new ArrayList<>();
+  private final List<CallEntry> answered = new ArrayList<>();
+  private final List<CallEntry> unseen = new ArrayList<>();
   private long answerBytes;
 
   /** The part of those bytes that is in memos, and so counts towards no limit. */
@@ -181,7 +70,7 @@ public final class CallTable {
   private boolean rewound;
 
   /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
-  private final List<Entry> detached = new ArrayList<>();
+  private final List<CallEntry> detached = new ArrayList<>();
 
   CallTable(CallPages pages, CallQueue queue, WorkflowRecord record) {
     this.pages = pages;
@@ -194,7 +83,7 @@ public final class CallTable {
         numbered.add(null);
         continue;
       }
-      var entry = Entry.fromStored(numbered.size(), call);
+      var entry = CallEntry.fromStored(numbered.size(), call);
       entry.delivery = Delivery.read(queue, workflow, call, record.getStatus().hasEnding());
       if (call.getSeparateRequest()) {
         releaseRequest(entry);
@@ -381,7 +270,7 @@ public final class CallTable {
   }
 
   private void evict(List<ByteString> calls) {
-    var evicted = new HashSet<Entry>();
+    var evicted = new HashSet<CallEntry>();
     for (var call : calls) {
       var entry = entries.get(call);
       if (entry != null && entry.answer != null && entry.seen && !entry.isDeed()) {
@@ -484,7 +373,7 @@ public final class CallTable {
       return intent.getReopen() ? enterAgain(entry, intent, time) : null;
     }
     int number = free.isEmpty() ? numbered.size() : free.nextSetBit(0);
-    entry = new Entry(number, intent.getCall(), intent.getKind(), deadline(intent, time));
+    entry = new CallEntry(number, intent.getCall(), intent.getKind(), deadline(intent, time));
     entry.question = intent.getQuestion();
     if (number == numbered.size()) {
       numbered.add(entry);
@@ -509,7 +398,7 @@ public final class CallTable {
   /**
    * Keeps the order that a load gives, since calls that end together are answered in this order.
    */
-  private static void addInOrder(List<Entry> list, Entry entry) {
+  private static void addInOrder(List<CallEntry> list, CallEntry entry) {
     int at = list.size();
     while (at > 0 && list.get(at - 1).number > entry.number) {
       at--;
@@ -663,7 +552,7 @@ public final class CallTable {
    * order may differ from the log's. A rewind must repeat the worker's.
    */
   void orderAs(List<Seen> answers) {
-    var ordered = new LinkedHashSet<Entry>();
+    var ordered = new LinkedHashSet<CallEntry>();
     for (var seen : answers) {
       var entry = Objects.requireNonNull(entries.get(seen.getCall()));
       if (!entry.seen) {
@@ -721,7 +610,7 @@ public final class CallTable {
         .forEach(entry -> close(entry, timeoutOf(entry), time));
   }
 
-  private static Answer timeoutOf(Entry entry) {
+  private static Answer timeoutOf(CallEntry entry) {
     var answer = Answers.of(entry.call, Answer.Kind.TIMED_OUT);
     return entry.delivery == null ? answer : entry.delivery.withDetails(answer);
   }
@@ -765,7 +654,7 @@ public final class CallTable {
     }
   }
 
-  private void handOver(Entry entry, Grant grant) {
+  private void handOver(CallEntry entry, Grant grant) {
     var lost = entry.delivery().handOver(grant);
     changed(entry);
     if (lost != null) {
@@ -792,7 +681,7 @@ public final class CallTable {
     return claimed;
   }
 
-  private List<Entry> unanswered() {
+  private List<CallEntry> unanswered() {
     return detached.isEmpty() ? open : Stream.concat(open.stream(), detached.stream()).toList();
   }
 
@@ -861,7 +750,7 @@ public final class CallTable {
   }
 
   /** Must follow every change of an entry, or the change may not be stored. */
-  private void changed(Entry entry) {
+  private void changed(CallEntry entry) {
     pages.changed(entry.number);
   }
 
@@ -869,7 +758,7 @@ public final class CallTable {
    * Returns the entry's stored form. A large answer's body is then in the store, so it is dropped
    * from memory if a worker has seen it. So is a large request.
    */
-  private Call.Builder toStoredReleasingBody(@Nullable Entry entry) {
+  private Call.Builder toStoredReleasingBody(@Nullable CallEntry entry) {
     if (entry == null) {
       return Call.newBuilder();
     }
@@ -886,11 +775,11 @@ public final class CallTable {
     return stored;
   }
 
-  private void releaseRequest(Entry entry) {
+  private void releaseRequest(CallEntry entry) {
     entry.delivery().releaseRequest(() -> pages.request(entry.number));
   }
 
-  private Answer answerOf(Entry entry) {
+  private Answer answerOf(CallEntry entry) {
     var answer = entry.answer();
     return entry.storedBytes > 0 && answer.getBody().isEmpty()
         ? answer.toBuilder().setBody(pages.answerBody(entry.number)).build()
@@ -901,7 +790,7 @@ public final class CallTable {
    * Gives a later run what it asks of an entry that exists. Returns the call's delivery if it must
    * be sent again.
    */
-  private @Nullable Delivery enterAgain(Entry entry, Intent intent, long time) {
+  private @Nullable Delivery enterAgain(CallEntry entry, Intent intent, long time) {
     if (entry.kind == Intent.Kind.MEMO) {
       removeAnswer(entry);
       entry.seen = true;
@@ -920,7 +809,7 @@ public final class CallTable {
    * Starts a timer or a keyed call afresh that was given up. If the service knows that, or the call
    * was first sent as a once call, its key cannot be sent again. It is then answered as withdrawn.
    */
-  private @Nullable Delivery reopen(Entry entry, Intent intent, long time) {
+  private @Nullable Delivery reopen(CallEntry entry, Intent intent, long time) {
     var givenUp = entry.answer();
     boolean withdrawn = entry.kind == Intent.Kind.ONCE || isWithdrawn(entry);
     removeAnswer(entry);
@@ -940,11 +829,11 @@ public final class CallTable {
   }
 
   /** Whether the service knows that nobody waits for this call, which has its answer. */
-  private boolean isWithdrawn(Entry entry) {
+  private boolean isWithdrawn(CallEntry entry) {
     return entry.answer().getWithdrawn() || entries.containsKey(Delivery.keyOfNotice(entry.call));
   }
 
-  private void removeAnswer(Entry entry) {
+  private void removeAnswer(CallEntry entry) {
     count(entry, -entry.answerBytes());
     answered.remove(entry);
     unseen.remove(entry);
@@ -953,7 +842,7 @@ public final class CallTable {
     changed(entry);
   }
 
-  private void close(Entry entry, Answer answer, long time) {
+  private void close(CallEntry entry, Answer answer, long time) {
     open.remove(entry);
     addAnswer(entry, answer);
     if (entry.delivery != null) {
@@ -961,12 +850,12 @@ public final class CallTable {
     }
   }
 
-  private void count(Entry entry, long bytes) {
+  private void count(CallEntry entry, long bytes) {
     answerBytes += bytes;
     memoBytes += entry.kind == Intent.Kind.MEMO ? bytes : 0;
   }
 
-  private void addAnswer(Entry entry, Answer answer) {
+  private void addAnswer(CallEntry entry, Answer answer) {
     entry.answer = answer;
     entry.storedBytes = 0;
     entry.answeredAs = answered.isEmpty() ? 1 : answered.getLast().answeredAs + 1;

@@ -1,0 +1,122 @@
+package dev.fermata.core.home.state;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Call;
+import dev.fermata.core.schema.CallFacts;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.tuple.Limits;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One call, timer or memo of a {@link CallTable}, and its stored form. */
+final class CallEntry {
+  final int number;
+  final ByteString call;
+  Intent.Kind kind;
+  boolean question;
+  long deadline;
+
+  /** Null for timers and memos, and for some calls that have their answer. */
+  @Nullable Delivery delivery;
+
+  @Nullable Answer answer;
+
+  /**
+   * If not 0, the answer's body has this size and is in the store. It stays in memory too until a
+   * worker has seen it.
+   */
+  int storedBytes;
+
+  int answeredAs;
+  boolean seen;
+
+  /** Whether an operator has let the workflow go on without this call. */
+  boolean waived;
+
+  /** Whether the workflow is paused in a conflict, and owes this deed. */
+  boolean owed;
+
+  /** Those of its facts that no other field holds. */
+  CallFacts facts = CallFacts.getDefaultInstance();
+
+  CallEntry(int number, ByteString call, Intent.Kind kind, long deadline) {
+    this.number = number;
+    this.call = call;
+    this.kind = kind;
+    this.deadline = deadline;
+  }
+
+  Delivery delivery() {
+    return Objects.requireNonNull(delivery);
+  }
+
+  boolean isDetached() {
+    return delivery != null && delivery.isDetached();
+  }
+
+  boolean isDeed() {
+    return (kind == Intent.Kind.ONCE || kind == Intent.Kind.KEYED) && !question;
+  }
+
+  boolean isCancelled() {
+    return answer != null && answer.getKind() == Answer.Kind.CANCELLED;
+  }
+
+  /** Whether it is a call that has timed out, and whose answer says after how long. */
+  boolean hasTimedOut() {
+    return answer != null && answer.getTimeoutMillis() > 0;
+  }
+
+  Answer answer() {
+    return Objects.requireNonNull(answer);
+  }
+
+  Answer memo(Intent intent) {
+    return Answer.newBuilder().setCall(call).setBody(intent.getRequest()).build();
+  }
+
+  /** The size of its answer, wherever the body is. */
+  int answerBytes() {
+    var answer = answer();
+    return Limits.bytesOf(answer) + (answer.getBody().isEmpty() ? storedBytes : 0);
+  }
+
+  CallFacts allFacts() {
+    var all = facts.toBuilder().setCall(call).setKind(kind);
+    return all.setQuestion(question).setWaived(waived).build();
+  }
+
+  static CallEntry fromStored(int number, Call call) {
+    var entry = new CallEntry(number, call.getCall(), call.getKind(), call.getDeadline());
+    entry.waived = call.getWaived();
+    entry.owed = call.getOwed();
+    entry.facts = call.getFacts();
+    entry.question = call.getQuestion();
+    if (call.hasAnswer()) {
+      entry.answer = call.getAnswer().toBuilder().setCall(entry.call).build();
+      entry.storedBytes = call.getSeparateAnswerBytes();
+      // Before there were pages, the calls were stored in the order of their answers.
+      entry.answeredAs = call.getAnsweredAs() == 0 ? number + 1 : call.getAnsweredAs();
+      entry.seen = call.getSeen();
+    }
+    return entry;
+  }
+
+  Call.Builder toStored() {
+    var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
+    stored.setWaived(waived).setOwed(owed).setQuestion(question);
+    if (facts.getSerializedSize() > 0) {
+      stored.setFacts(facts);
+    }
+    if (answer != null) {
+      var keyless = answer.toBuilder().clearCall();
+      stored.setAnswer(storedBytes > 0 ? keyless.clearBody() : keyless);
+      stored.setSeparateAnswerBytes(storedBytes).setAnsweredAs(answeredAs).setSeen(seen);
+    }
+    if (delivery != null) {
+      delivery.write(stored);
+    }
+    return stored;
+  }
+}
