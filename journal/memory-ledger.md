@@ -1,0 +1,59 @@
+# One ledger for the heap
+
+**Problem.** A review added up `MemoryBudget`'s fourteen shares, and got 122% of the heap. Each had been chosen for its own bug, and nobody had taken the sum. It was worse than that:
+ids could take three times their shares, `RequestMemory` gave away 37% more, unfinished bodies had 128 MiB a lane on any heap, and two exceptions had no end.
+
+- "Each service may have an equal part" gives the k-th service a k-th of the share. That is the harmonic series: nine shares for 5,000 holders.
+- "Each pair of home and shard may have 256 KiB" grows with the square of the shards.
+
+No heap had filled, since those loads had never peaked together, and runs are charged their garbage.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| One pool, first come first served | It fits by construction. But attempts that a dead shard holds up would take the room that answers and runs need to finish. |
+| Shares that lend what they do not use | The lender must be able to get it back at once. Only idle runs can be dropped like that, so only they borrow. |
+| Scale all shares by 80/159 | The exceptions would still have no end. |
+| **A share and a ceiling for each use, and a checked sum** | Chosen. |
+
+The ceilings come to 80%, which the class checks when it is loaded. The exceptions end at the ceiling, but for one item a holder, without which it could never go on.
+`LedgerTest` sets 5,000 greedy holders on each use, and `RequestMemoryTest` adds up the lanes' floors. [Answers on disk](answers-on-disk.md) gave back 37% by itself. Watches fell from 25% to 4%, open requests from 25% to 7%, and runs from 25% to 18%.
+
+What failed on the way:
+
+- With 2% for ids and holds, two tests of the backlog failed on their small heaps. Those shares went back to 3%, and the tests stayed as they were.
+- With a ceiling on the equal part, one service's five large requests left another service a single call at a time. A home had judged a new call by the size of its service's *last* request, so a first burst of any size got in.
+  The ceiling only showed that hole. It now goes by the call's own size too.
+
+## Trying to fill it
+
+The mixed load at full size, on three nodes with 1,600 MiB each, which shared three cores. One run: no node exited, and 15,490 sales were each booked once, in six minutes.
+[peaks.py](experiments/admission/peaks.py) polled the new metric. The highest of any node, in MiB, and not at one moment:
+
+| Use | Peak | Share | Ceiling |
+| --- | --- | --- | --- |
+| Active runs | **328** | 144 | 288 |
+| Idle runs | 288 | 288 | What the active leave |
+| Holds | **68** | 48 | 64 |
+| Woken workflows | **44** | 32 | 32 |
+| Attempts | 48 | 32 | 64 |
+| Requests in flight | 40 | 48 | 96 |
+| Watches | 36 | 64 | 64 |
+| Unlogged answers | 25 | 48 | 48 |
+| Arriving answers | 7 | 16 | 16 |
+| Ids; open requests | 9; 5 | 96; 112 | 224; 112 |
+
+Three passed their ceilings, by 56 MiB together. We take that for the one item of each holder, which here has several megabytes, but did not trace it.
+
+G1 made three full collections, of 0.2 to 0.5 s, on two nodes. They left 238, 293 and 358 MiB. So the heap was filled by garbage, in arrays of a megabyte, and not by what the ledger counts.
+We did not run the old build beside it, and so cannot say whether those pauses are new.
+
+The scripts of bugs 42, 46 (three cases), 47 and 49 pass with the smaller shares.
+
+## What is not proved
+
+The ledger fits. That the *heap* does rests on two more things. Charges are estimates. And the last fifth must hold what has [a bound of its own](memory-audit.md), such as each replica's caches and
+each call in flight, whose sum depends on the cluster's shape. Bringing the queues of the lanes into the ledger belongs with having one admission in place of seven.
+
+The cost to the main job was not measured. A node keeps about a quarter fewer idle runs, so it may replay more.
