@@ -360,6 +360,8 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `RewoundLimitsTest` | The same, with no mark | Its calls are questions. Four and six rewinds in place of three and four, and a new case that the limit still holds after one. |
 | `KnownViewBugsTest`, `KnownMigrationBugsTest` | `CostlyViewsTest`, `MigratedCountsTest`, with no marks | The second no longer accepts a refusal. |
 | The planted `migration-forgets-rewinds`, `migration-ignores-open-calls` and `migration-fences-nobody` | Made again on the new code | No cut journal is kept, so the first now waives what is cut off. They are caught at seeds 18, 4 and 1. |
+| `AnswerOrderTest` | The same | Its count moved to a sibling, since a timer after a changed match now starts afresh. It still fails if the home ignores the worker's order. |
+| `WorkerStoriesTest`, `conflict.txt` | The same story | Its call is a question, since the loser *returns* "sold out" after it. |
 | `TornViewTest` | The same | A killed sandbox also loses the new flag `has_all_claims`. One case is new. |
 ## A split asks for room
 

@@ -15,7 +15,8 @@ final class Deadlines {
 
   @Workflow
   static String race(Flow flow, Parcel parcel) {
-    flow.count(Channels.named("parcels", Parcel.class).at("all"));
+    // A rewind to this count cuts off the whole race, but nothing different reaches that.
+    flow.fork(branch -> branch.count(Channels.named("parcels", Parcel.class).at("all")));
     var racers =
         flow.forkEach(
             List.of("approved", "late"),

@@ -12,7 +12,7 @@ public final class Orders {
 
   private static final Channel<Nothing> STOCK = Channels.named("stock", Nothing.class).at("");
   private static final Operation<Nothing, Nothing> ASK =
-      Operation.of("service", "ask", Nothing.class).keyed();
+      Operation.of("service", "ask", Nothing.class).keyed().question();
 
   private Orders() {}
 
