@@ -10,6 +10,9 @@ that was busy with other work; the pages say which.
 | [Claims against locks](claims-against-locks.md) | How a workflow waits for a day and locks nothing |
 | [Never fetched twice](never-fetched-twice.md) | What that promise can mean |
 | [Rewinds](rewinds.md) | One rule in place of 4,000 lines of guesses: deeds, questions, pasts and conflicts |
+| [Timed-out waits](timed-out-waits.md) | What they claim, and why a late reply stays with the later wait |
+| [Starving waits](starving-waits.md) | What a sleep costs that starts again, and how a workflow says so |
+| [Simulating rewinds](simulating-rewinds.md) | Judging deeds and timers by what services saw |
 | [Retries](retries.md) | One key for all attempts, a retry budget that stopped a working service, odd responses, and two attempts at the p99 with unfriendly suppliers |
 | [After-commit calls](after-commit-calls.md) | An outbox on disk, and what an outage costs |
 | [A workflow's stored form](stored-form.md) | Pages and separate keys, so that no value grows with the answers |

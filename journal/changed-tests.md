@@ -390,3 +390,13 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `KnownCallBugsTest` | `FullListenQueueTest`, with no mark | Unchanged otherwise. |
 | `BodyAggregatorTest` | The same | Its limits are passed in: 128 MiB as before, and 7.7 MiB for 8, which admits the same eight requests. |
 | `ReadinessTest.aNodeThatReturnsIsNotReadyBeforeItHasTheEntriesThatItMissed` | The same, with no mark | Unchanged. |
+
+## The simulation, under the rule of rewinds
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `Improvisations`: no subject may reach a service twice | The same name, with deeds, questions, races, timers and draws | The old programs put a fresh time into deeds after a match, and so needed the guesses. No request may still come twice, unless it is one of two equal calls, or an earlier run gave it up. `ONE_RUN` and `NEVER_EARLY` are new. |
+| `Counters.bump` read the clock after its take | It reads it first | Its call stays a once deed, and holds a draw. A repeat or a conflict fails the seed. |
+| `Accounts.declare` told its view in a deed | In a keyed question, with a time from before its matches | `TRUE_VIEW` and `FETCHED_ONCE` judge it as before. |
+| `Repairs`: any other pause fails the seed, and equal code is never refused | A conflict is allowed, as a pause or as a refusal, for a generated program whose deeds depend on matches, and for `apply` once its reworded version is deployed | Those must conflict by the rule. `apply` is then cancelled, and never waived. |
+| `Repeats`: a keyed call comes again only after a loss or a failure | Also if the model says that it may have been given up | Only racers and calls with a timeout, in the generated programs. The key and the bytes must still be the same. |

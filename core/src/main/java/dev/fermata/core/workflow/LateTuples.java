@@ -129,7 +129,7 @@ final class LateTuples {
 
   /** The branch has counted a wait by the time of its last read. */
   private static long identity(Branch branch, Wait.Matching matching) {
-    long earlierWaits = branch.waitsForSpace - (matching.hasExpired() ? 1 : 0);
+    long earlierWaits = branch.waitsForSpace - (matching.hasExpired() ? 1L : 0L);
     return Keys.mix(Keys.mix(branch.path, earlierWaits), matching.event().getDigest());
   }
 }

@@ -43,14 +43,15 @@ final class Composer {
         parts.add(new Part(-part.id(), figure, part.item(), 0, deed, List.of()));
       }
     }
-    int waits = random.chance(0.3) ? random.between(1, 3) : 0;
-    return new Score(id, tame, parts, waits, (int) random.scale(10, 400));
+    int waits = random.pick(List.of(0, 0, 0, 1, 2, 2, 3));
+    return new Score(
+        id, tame, random.chance(0.3), parts, waits, (int) random.scale(5, waits == 3 ? 30 : 200));
   }
 
   private List<Part> parts(int depth, int most) {
     var parts = new ArrayList<Part>();
     for (int id = random.between(1, most); id > 0; id--) {
-      var figure = random.chance(0.1) ? Figure.CUE : random.pick(figures);
+      var figure = random.chance(0.2) ? Figure.CUE : random.pick(figures);
       parts.add(part(id, depth == 0 && NESTING.contains(figure) ? Figure.CALL : figure, depth));
     }
     return parts;

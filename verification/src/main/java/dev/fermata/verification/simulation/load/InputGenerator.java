@@ -229,7 +229,7 @@ final class InputGenerator {
       int present = random.between(0, (1 << Improvisations.ITEMS) - 1);
       items.add(new Item("recue", (Dated) now -> new Improvisations.Cue(key, present, now)));
     }
-    for (int i = random.between(0, score.waits()); i > 0; i--) {
+    for (int i = random.between(score.waits() / 2, score.waits()); i > 0; i--) {
       var key = Improvisations.KEYS.getFirst();
       Dated put =
           now -> putting("signals", key, new Improvisations.Signal(score.id(), now)).input();

@@ -63,9 +63,12 @@ public final class Improvisations {
 
   /**
    * @param tame whether it has no reason for a conflict: its deeds are always the same, in a row
+   * @param forksFirst whether its first part, which reads a cue, has a branch of its own
    * @param waits how often it waits for a signal, beside its parts
+   * @param patienceMillis the length of the first wait. Each is eight times the one before
    */
-  public record Score(int id, boolean tame, List<Part> parts, int waits, int patienceMillis) {}
+  public record Score(
+      int id, boolean tame, boolean forksFirst, List<Part> parts, int waits, int patienceMillis) {}
 
   public record Cue(String key, int items, long madeAt) {}
 
@@ -83,6 +86,8 @@ public final class Improvisations {
    * @param signals when each wait's signal was made, or 0 if the wait timed out
    */
   public record Played(List<Cue> cues, List<Made> calls, List<Long> signals, long notBefore) {}
+
+  record Nod() {}
 
   /** What one branch knows. */
   private record Knowledge(Cue cue, long notBefore, long lastDeedAnswer) {}
@@ -117,7 +122,13 @@ public final class Improvisations {
   @Workflow
   public static Played improvise(Flow flow, Score score) {
     var line = new Line(new Knowledge(new Cue("", 0, 0), 0, 0));
-    line.play(flow, score.parts().getFirst(), "");
+    var first = score.parts().getFirst();
+    var blank = line.known;
+    if (score.forksFirst()) {
+      line = flow.fork(branch -> new Line(blank).play(branch, first, "")).join();
+    } else {
+      line.play(flow, first, "");
+    }
     var listener = flow.fork(branch -> listen(branch, score));
     line.playAll(flow, score.parts().subList(1, score.parts().size()), "");
     return new Played(line.cues, line.calls, listener.join(), line.known.notBefore());
@@ -136,7 +147,7 @@ public final class Improvisations {
     var signals = new ArrayList<Long>();
     var line = new Line(new Knowledge(new Cue("", 0, 0), 0, 0));
     for (int wait = 0; wait < score.waits(); wait++) {
-      var signal = flow.take(own, Duration.ofMillis(score.patienceMillis()));
+      var signal = flow.take(own, Duration.ofMillis((long) score.patienceMillis() << (3 * wait)));
       signals.add(signal.map(Signal::madeAt).orElse(0L));
       line.call(flow, ASK_ONCE, HEARD + wait + "=" + signals.getLast());
     }
@@ -248,22 +259,27 @@ public final class Improvisations {
       call(flow, operation, slot + (winner.calls.isEmpty() ? "=late" : "=answered"));
     }
 
+    /** The tuple says nothing, so only the channel can pass on what the teller has met. */
     private void relay(Flow flow, Part part, String slot) {
-      var news = flow.privateChannel(Knowledge.class);
+      var news = flow.privateChannel(Nod.class);
       var before = known;
       var hearer =
-          flow.fork(
-              branch ->
-                  new Line(branch.take(news)).sleep(branch, part.millis()).tellTime(branch, slot));
+          flow.spawn(
+              branch -> {
+                branch.take(news);
+                branch.sleep(Duration.ofMillis(part.millis()));
+              });
       var teller =
           flow.fork(
               branch -> {
                 var line = new Line(before).playAll(branch, part.parts(), slot);
-                branch.put(news, line.known);
+                branch.put(news, new Nod());
                 return line;
               });
       join(teller.join());
-      join(hearer.join());
+      hearer.join();
+      learn(known.notBefore() + 1_000L * part.millis(), 0);
+      tellTime(flow, slot);
     }
 
     Line sleep(Flow flow, long millis) {
