@@ -90,6 +90,25 @@ A rule in brackets is the one that a restored cluster broke.
 | `unconfirmed-status` | A home tells a workflow's status without confirming the lead. | `HONEST_ANSWERS` | 1 |
 | `unfenced-append` | An append is accepted from a worker that has been replaced. | `FETCHED_ONCE` | 2 |
 
+### The rule of rewinds
+
+These twelve came later than the 65, and their seeds are those of the day on which they were planted. See [simulating-rewinds.md](simulating-rewinds.md).
+
+| Patch | The mistake | Caught by | Seed |
+| --- | --- | --- | --- |
+| `checkpoint-forgets-pasts` | A branch that is restored from a checkpoint has no past. | `NEVER_EARLY` | 41 |
+| `commit-while-owing` | A run may commit although it owes a deed. | `ONE_RUN` | 2 |
+| `deeds-in-any-order` | A new run may make the old deeds in another order. | `ONE_RUN` | 2 |
+| `late-tuple-goes-to-earlier-wait` | After a rewind, a wait that had timed out takes whatever is there. | `TRUE_RESULT` | 16 |
+| `new-deed-passes-the-gate` | A run that owes a deed may send a new one. Only its commit is stopped. | `ONE_RUN` | 2 |
+| `past-ignores-matches` | A timer is kept although a match before it has changed. | `NEVER_EARLY` | 3 |
+| `past-stops-at-channels` | A branch's past does not reach another over a channel, unless the tuple shows it. | `NEVER_EARLY` | 87 |
+| `past-stops-at-forks` | A branch does not inherit its parent's past. | `NEVER_EARLY` | 15 |
+| `past-stops-at-joins` | A join passes on no past. | `NEVER_EARLY` | 2 |
+| `timeout-claims-nothing` | A spare copy does not rewind a wait that has timed out. | `EXACT_BACKUP` (`SERIAL_ORDER`) | 2 |
+| `unanswered-deed-not-owed` | A deed is owed only once its service has responded. | `ONE_RUN` | 3 |
+| `waiver-lasts` | One waiver covers all later conflicts too. | `ONE_RUN` | 3 |
+
 ### Pausing and migration
 
 | Patch | The mistake | Caught by | Seed |
