@@ -77,6 +77,7 @@ A rule in brackets is the one that a restored cluster broke.
 | `ignored-retry-after` | A retry waits for its backoff alone. | `RETRY_AFTER` | 19 |
 | `resent-once-call` | A once call whose owner was lost is sent again. | `SENT_ONCE` | 32 |
 | `unsent-cancellation-notice` | A service is not told that a call which it accepted has timed out. | `DELIVERED` | 209 |
+| `restored-workflow-goes-on` | A restored workflow makes its next deed unasked. | `EXACT_BACKUP` | 24 |
 
 ### Workflows, timers and triggers
 

@@ -97,7 +97,7 @@ public final class ClientLoad {
     this.inputs = inputs;
     this.limits = random.chance(0.3) ? new TreeMap<>(Map.of("supplier", 6, "oracle", 6)) : Map.of();
     this.cancelRate = random.pick(List.of(0.0, 0.05, 0.2));
-    this.repairs = new Repairs(world, clients, () -> fleet.view().hasOrigin());
+    this.repairs = new Repairs(world, clients, services, () -> fleet.view().hasOrigin());
     services.replyThrough(clients);
   }
 

@@ -48,6 +48,7 @@ final class Repairs {
 
   private final World world;
   private final Clients clients;
+  private final Services services;
   private final BooleanSupplier isRestored;
   private final SeededRandom random;
   private final double interventionRate;
@@ -70,7 +71,8 @@ final class Repairs {
   private boolean mayBeReworded;
   private boolean fixIsWanted = true;
 
-  Repairs(World world, Clients clients, BooleanSupplier isRestored) {
+  Repairs(World world, Clients clients, Services services, BooleanSupplier isRestored) {
+    this.services = services;
     this.isRestored = isRestored;
     this.world = world;
     this.clients = clients;
@@ -132,6 +134,7 @@ final class Repairs {
     } else if (!isExpected(paused.getReason())) {
       world.fail(Check.HONEST_ANSWERS, "%s was paused: %s".formatted(order.id, paused.getDetail()));
     } else if (!held.contains(order)) {
+      services.onResuming(order.id);
       clients.<Status>ask((lane, then) -> lane.clientService().resume(order.id, then), _ -> {});
     }
   }

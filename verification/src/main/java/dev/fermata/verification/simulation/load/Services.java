@@ -59,6 +59,10 @@ public final class Services {
   private final Set<Event.Call> deferred = new LinkedHashSet<>();
   private @Nullable Clients clients;
   private final Set<String> purged = new HashSet<>();
+
+  /** The workflows that an operator has set out to resume since the restore. */
+  private final Set<String> resumed = new HashSet<>();
+
   private long forgottenBefore;
   private long refs;
 
@@ -95,6 +99,11 @@ public final class Services {
     world.record(call);
     if (!keysSeen.add(call.key())) {
       world.reach(CoveragePoint.REPEATED_CALL);
+      boolean afterRestore = forgottenBefore > 0 && call.arrivedAt() > forgottenBefore;
+      boolean onceDeed = post.once() && !post.operation().equals("ask-once");
+      if (afterRestore && onceDeed && !resumed.contains(call.workflow())) {
+        world.fail(Check.EXACT_BACKUP, "a restored workflow repeated the deed %s unasked".formatted(call));
+      }
     }
     switch (call.handling()) {
       case ANSWERED -> respond.accept(millis, new CallTransport.Responded(OK, answerTo(call)));
@@ -186,6 +195,10 @@ public final class Services {
     return call.arrivedAt() < forgottenBefore || purged.contains(call.workflow());
   }
 
+  void onResuming(String workflow) {
+    resumed.add(workflow);
+  }
+
   void onReleased(String workflow) {
     purged.add(workflow);
   }
@@ -193,6 +206,7 @@ public final class Services {
   /** From now on replies go to a cluster that was restored from a backup. */
   public void moveTo(Clients restored) {
     replyThrough(restored);
+    resumed.clear();
     forgottenBefore = world.micros() + LATEST_ARRIVAL_MICROS;
   }
 
