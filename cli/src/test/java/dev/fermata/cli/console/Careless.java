@@ -6,7 +6,7 @@ import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
-/** Does not expect its call to fail. */
+/** Expects neither its call nor its branch to fail. */
 final class Careless {
   record Note(int lines) {}
 
@@ -14,6 +14,12 @@ final class Careless {
   static final Operation<Note, Note> SEND = Operation.of("mailer", "send", Note.class);
 
   private Careless() {}
+
+  @Workflow
+  static void forget(Flow flow, Note note) {
+    flow.spawn(branch -> branch.put(NOTES.at("share"), new Note(100 / note.lines())));
+    flow.take(NOTES.at("never"));
+  }
 
   @Workflow(pauseOnFailure = true)
   static void file(Flow flow, Note note) {

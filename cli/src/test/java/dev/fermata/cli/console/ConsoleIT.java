@@ -129,6 +129,23 @@ class ConsoleIT {
   }
 
   @Test
+  void aBranchThatHasThrownIsShownAndAPauseCanBeEnded() throws IOException {
+    try (var client = Client.of(List.of(console))) {
+      var services = Map.of("mailer", "http://127.0.0.1:1");
+      client.admin().deploy(Program.pack(List.of(Careless.class)).toByteArray(), services);
+      client.start("forgetful-1", "forget", Map.of("lines", 0));
+
+      browser.open(console + "/#/workflow?id=forgetful-1");
+      browser.shows("Branch 1 failed at Careless.java:", "/ by zero").photograph("failed-branch");
+
+      client.admin().pause("forgetful-1");
+      browser.shows("Resume").click("Resume");
+      Await.require("the resume", () -> client.status("forgetful-1").paused() == null);
+      client.cancel("forgetful-1");
+    }
+  }
+
+  @Test
   void whatTuplesAndIdsHoldIsOnlyEverText() throws IOException {
     try (var client = Client.of(List.of(console))) {
       client.transact(
