@@ -20,7 +20,7 @@ the kit needs to know nothing of matches or of record types. A tuple that differ
 The end is the right moment, since all deeds have been made by then. A question that is asked anew gets its operation's old answer, and then each variant of that.
 With the old answer alone, "ask the price of the lot, pay that price" would pass. Calling the stub would be truer, but would run the test's own code behind its back.
 
-`ChangingEachMatchTest` has five mistakes that it finds, and two sound programs. The examples' 71 cases pass with it, once `Survey`'s report is a question.
+`ChangingEachMatchTest` has five mistakes that it finds, and two sound programs. Tidewell and the other examples pass with it, but for `Survey`, whose report had to become a question.
 It cannot see a path that no test takes, a match that found nothing on channels where the test puts nothing, or an enum constant that the test never uses.
 
 ## A consumer's paused workflows
