@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewinds a copy of an ended workflow, and runs it against a changed space until it is clear
@@ -127,13 +128,16 @@ final class Rehearsal {
 
   private Optional<Answer> earlierAnswer(Intent intent) {
     return history.getAnswersList().stream()
-        .filter(answer -> answer.getKind() == Answer.Kind.VALUE && !intent.getService().isEmpty())
-        .filter(
-            answer ->
-                proposals.call(answer.getCall()) instanceof Intent old
-                    && old.getService().equals(intent.getService())
-                    && old.getOperation().equals(intent.getOperation()))
+        .filter(answer -> answer.getKind() == Answer.Kind.VALUE)
+        .filter(answer -> isSameOperation(intent, proposals.call(answer.getCall())))
         .findFirst();
+  }
+
+  private static boolean isSameOperation(Intent call, @Nullable Intent old) {
+    return old != null
+        && !call.getService().isEmpty()
+        && old.getService().equals(call.getService())
+        && old.getOperation().equals(call.getOperation());
   }
 
   private boolean timeOutNext(Execution execution) {

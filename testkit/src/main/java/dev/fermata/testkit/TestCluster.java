@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -244,8 +245,8 @@ public final class TestCluster {
     if (conflictCheck != null
         && cluster.<Outcome<Export>>await(then -> cluster.lane().inspector().export(id, then))
             instanceof Outcome.Done<Export>(var export)
-        && programs.get(export.getJar()) instanceof Program program) {
-      conflictCheck.check(export, program);
+        && programs.containsKey(export.getJar())) {
+      conflictCheck.check(export, Objects.requireNonNull(programs.get(export.getJar())));
     }
   }
 
