@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.fermata.core.port.Timings;
+import dev.fermata.core.port.timing.Backoff;
 import dev.fermata.core.port.timing.RaftTimings;
 import java.lang.reflect.Modifier;
 import java.util.Map;
@@ -41,7 +42,9 @@ class RandomTimingsTest {
       var area = component.getAccessor().invoke(timings);
       for (var field : component.getType().getFields()) {
         if (!Modifier.isStatic(field.getModifiers())) {
-          values.put(component.getName() + "." + field.getName(), field.getLong(area));
+          long value =
+              field.get(area) instanceof Backoff it ? it.firstMillis() : field.getLong(area);
+          values.put(component.getName() + "." + field.getName(), value);
         }
       }
     }
