@@ -95,9 +95,9 @@ version was never committed, the one that stands was judged against the design a
 | `LaneSchedulerTest.refusesReadsAndNoStartWhileTheStartsAloneFit` | Its load lasts 8 s in place of 5, since a read now waits for 5 s in place of 2 before it is refused. Its checks are the same. | **As strict.** The load outlasts the wait by 3 s, as before, and no start may be refused in a longer run. |
 | `PlacementTest.assertEven`, with more nodes than shards | Replicas are no longer spread over all nodes, by design. It now requires that no node has more replicas than a shard has, and that only one shard's nodes have fewer. With fewer nodes it is as before. | **It was weaker, and the first opinion missed that:** it let a fifth node go without any replica of four shards, which `ChaosIT` then found. The old check is back up to as many nodes as replicas (below). Beyond that it bounds every node from above, and the number of partly filled ones. The control group's replicas are no longer counted, and a new case checks that its voters lead no shard. |
 | The load driver and the stubs, with `--direct` (no test had failed) | If a home's leader does not answer, they ask that home's other replicas before any other node, as the Java client now does. Like it, they ask the first ready node for the layout, and no longer each node in turn. | **Right.** No check or limit changed, and a request still goes to every node from its third try on. Figures with a dead leader are not comparable with earlier ones, since the driver now finds the new leader sooner. Only one node's answer to `/v1/cluster` is seen while it is ready. |
-| The audit's rule for rolling restarts, before it was first committed | It excuses the repeat of a keyed call that stayed unanswered for over 4 s after SIGTERM. Its first run flagged two such calls, of 8 and 6 s, but `operating.md` has always made that exception. | **Right, but it was wider than the documents, and is now narrower.** It also excused a slow call that arrived long after the stopped process had gone, until its successor was ready. The load now records the exit, and such a call is not excused. |
+| The audit's rule for rolling restarts, before it was first committed | It excuses the repeat of a keyed call that stayed unanswered for over 4 s after SIGTERM. Its first run flagged two such calls, of 8 and 6 s, but `upgrades.md` has always made that exception. | **Right, but it was wider than the documents, and is now narrower.** It also excused a slow call that arrived long after the stopped process had gone, until its successor was ready. The load now records the exit, and such a call is not excused. |
 | The audit's rule for the feed's `limit` | A page may pass its limit with commits at the very next positions, and with no others. The rule was right when it failed: the documents were changed to say this (e90ceee3), and the code was not. | **Weaker than before, and exactly as strict as the documents.** It still fails a page that goes on over a gap in the positions, and a forgery shows that. The contract sets no limit. The old rule cannot be restored unless the feed changes. |
-| The audit's check of `/health/ready`, which got a 503 at a load average of 80 | It first waits up to 25 s, and only while a node says that it is warming up. `operating.md` allows that, and `up` promises only leaders. | **Right, but it was looser than the documents, and is now tighter.** The 25 s ran from the check, so a much longer warm-up passed. They now run from the return of `up`. |
+| The audit's check of `/health/ready`, which got a 503 at a load average of 80 | It first waits up to 25 s, and only while a node says that it is warming up. `setting-up.md` allows that, and `up` promises only leaders. | **Right, but it was looser than the documents, and is now tighter.** The 25 s ran from the check, so a much longer warm-up passed. They now run from the return of `up`. |
 | The audit's evidence that a `Retry-After` was recorded | An inspection must show that very response as `lastError`. The rule had counted `failedAttempts`, which includes broken connections, and so flagged a call whose node was killed 1 ms after the response. | **Right, and as strict.** An early repeat is still excused only if a fault met the refusal and no inspection showed it. The old count could be raised by another attempt, so it proved nothing. The stub's body is short enough for `lastError` to hold all of it. |
 | The audit's rule that no after-commit call is pending at the end | It applies only if every status was asked for again. In a run that had no time for that, it cited statuses from minutes earlier. Such a run still fails. | **As strict.** A run that is not complete fails by the rule `finishes`, and a call that never got a 2xx fails in any run. |
 | The audit's forgery "a refused workflow ends on the new code", which once went uncaught | It picks a workflow that was accepted before the deploy began. It had picked by the first send, and one that is accepted later may rightly run the new code. No rule changed. | **Right, and as strict.** Only the forgery changed. It now picks a workflow for which the new code is certainly wrong, and must still be caught. |

@@ -7,7 +7,7 @@ and heed the readiness probe. Between nodes **a round trip took 2 to 3 ms, and a
 machines differ by up to a factor of 2. The cluster carried 2,000 purchases a second with a p99 of 51 ms, and 3,200 with about 100, so faults were caused at **1,000 a second**.
 
 Figures are answer-to-ack in ms. Each is from one fault, unless it lists several. Every run in the tables was [checked](../docs/promises.md): no wrong result was found, and no purchase was refused.
-**One target is missed: a cluster that starts cold.** [Operating](../docs/operating.md#slow-nodes) explains the mechanism, and [the journal](slow-nodes-on-real-machines.md) has
+**One target is missed: a cluster that starts cold.** [Operating](../docs/slow-nodes.md#how-a-slow-node-is-set-aside) explains the mechanism, and [the journal](slow-nodes-on-real-machines.md) has
 every run, with the two that missed before a fix.
 
 ## One slow node

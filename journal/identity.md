@@ -36,7 +36,7 @@ A machine that learns that it is below its fence becomes a lost disk, and is ref
 | **Drop a voter of three that has been down for 20 s** | Chosen for power cuts. Each of the two that are left then has every commit, so either can admit the other. |
 
 The price of dropping is that the dropped node cannot stand in for another until it has been taken back.
-[Operating](../docs/operating.md#reboots-and-replaced-machines) lists what still waits.
+[Operating](../docs/failures.md#reboots-and-replaced-machines) lists what still waits.
 
 ## The model
 

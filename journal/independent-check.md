@@ -360,7 +360,7 @@ Seeds 5,000,000 to 5,199,999 made 17.1 million commits. The checker ran them, an
 
 | Failure | Seeds |
 | --- | --- |
-| `FINISHES`: a resharding never ends after a machine was replaced. [Operating](../docs/operating.md#adding-shards) lists this as a limit | 5004169, 5006978, 5018181, 5024514, 5044890, 5092048, 5096282, 5098228, 5127495, 5146973, 5169132 |
+| `FINISHES`: a resharding never ends after a machine was replaced. [Operating](../docs/sizing.md#adding-shards) lists this as a limit | 5004169, 5006978, 5018181, 5024514, 5044890, 5092048, 5096282, 5098228, 5127495, 5146973, 5169132 |
 | `FINISHES`: **clients' starts never end** after a machine was replaced. In 5096813 the control group has no leader | 5049775, 5066982, 5089815, 5096813, 5118598, 5128474, 5143181, 5195810 |
 | `FINISHES`: the triggers' work never ends | 5008295 |
 | `HONEST_ANSWERS`: **a workflow was migrated, yet committed on its old code** | 5194859 |

@@ -16,7 +16,7 @@ Three JVMs on 16 cores, 64 groups, entries of 256 bytes. The method and all runs
 | **MicroRaft 0.9, messages wait for the fsync** | 4.3–4.8 | 1.4–1.6 | 26 | yes |
 
 MicroRaft won, and its harness was the thinnest, which flatters it. The simulation then found that it loses writes by
-itself ([docs/microraft-bugs.md](../docs/microraft-bugs.md)), so it runs only inside a guard
+itself ([journal/microraft-bugs.md](microraft-bugs.md)), so it runs only inside a guard
 ([old-disks.md](old-disks.md)).
 
 ## How little of it is used

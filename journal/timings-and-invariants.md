@@ -97,7 +97,7 @@ deleted. We did not repeat this for the other seven.
 ## What the log lines showed
 
 We overloaded three real nodes, cut a link, killed and wiped a node, added one and drained one, and read the logs and the metrics.
-[Operating](../docs/operating.md#monitoring) has the lines.
+[Operating](../docs/monitoring.md) has the lines.
 
 - A leader that won again said that it "knew of no other", and so did one that was handed the lead within a tick. There is now a
   cause `reelection`, and a hand-over is named even if the predecessor is not known.

@@ -12,7 +12,7 @@ Of 118 promises, **14 are broken**, 96 were kept, and 8 are untested.
 1. **A race that an older build ran can still flip after the upgrade** (what is left of bug 9). At e065671e, 18 of 335 workflows told a service first that the answer had won, and after a rewind that the timer had.
    All 18 ran their race while a node of ed741bd2 was serving. It also shows after a backup of ed741bd2 is restored. `parked` and `old-backup` fail for this reason, and were left strict.
    At the two earlier commits it was worse: workflows that were in memory when format 7 was switched on repeated once calls, had early timers and lost keyed calls (bugs 1, 24 and 25). That was fixed, and did not show at e065671e.
-2. **A restart does not always reset how long a slow node must be well.** docs/operating.md says that it "is 5 s again after a restart". At 77808ffa a node was restarted twice, was set aside each time while it was cold, and had to be well for 40 s and then 80 s. It costs only time.
+2. **A restart does not always reset how long a slow node must be well.** docs/slow-nodes.md says that it "is 5 s again after a restart". At 77808ffa a node was restarted twice, was set aside each time while it was cold, and had to be well for 40 s and then 80 s. It costs only time.
 
 Finding 2 was [fixed afterwards](../bugs/relapses-outlive-a-restart.md), and so were bugs 41, 42, 45 and 48 to 50, on which some verdicts below rest. No run aimed at those fixes.
 An author of the fixes later ran `rough`, `forgetful` and `power` again, unchanged, at fcad7222 with seed 51. All three passed.

@@ -86,7 +86,7 @@ class DocumentsIT {
 
   @Test
   void theGuideLeadsThroughABackupAndARestore() throws IOException {
-    assertThat(follow("Backup")).containsSubsequence("is restored", "i7").contains("100");
+    assertThat(follow("Backing up")).containsSubsequence("is restored", "i7").contains("100");
   }
 
   @Test

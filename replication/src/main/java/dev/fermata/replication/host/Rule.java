@@ -2,7 +2,7 @@ package dev.fermata.replication.host;
 
 /**
  * The rules that the guard enforces around MicroRaft. Each can be switched off in {@link Settings},
- * only to show that a test notices. MicroRaft's bugs are described in docs/microraft-bugs.md.
+ * only to show that a test notices. MicroRaft's bugs are described in journal/microraft-bugs.md.
  */
 public enum Rule {
   /** A replica starts unproven unless the mark outside its data folder matches its disk. */

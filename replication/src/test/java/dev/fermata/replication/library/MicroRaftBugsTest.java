@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** The bugs of docs/microraft-bugs.md, in its order. Each test passes while its bug is there. */
+/** The bugs of journal/microraft-bugs.md, in its order. Each test passes while its bug is there. */
 class MicroRaftBugsTest {
   private final BareGroup group = new BareGroup();
 
