@@ -147,15 +147,15 @@ record StandingConsumer(
 
   private void start(Round round, Row row, @Nullable Run earlier) {
     var random = round.randomId();
-    boolean first = earlier == null || earlier.series().isEmpty();
+    var continued = earlier == null || earlier.series().isEmpty() ? null : earlier;
     var run =
         new Run(
             round.name() + "#" + random,
             row.getKey(),
             TupleSource.digest(row),
-            first ? random : earlier.series(),
+            continued == null ? random : continued.series(),
             earlier == null ? 0 : earlier.failures(),
-            first ? dueMillis(round) : earlier.scheduledMillis(),
+            continued == null ? dueMillis(round) : continued.scheduledMillis(),
             0);
     round.state.runs.add(run);
     var input =
