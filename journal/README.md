@@ -40,6 +40,7 @@ that was busy with other work; the pages say which.
 | [Costly requests](costly-requests.md) | Legal requests that stopped a shard, and those that still slow one |
 | [Indexes on demand](indexes-on-demand.md) | Where tuples are kept |
 | [The replication engine](replication-engine.md) | MicroRaft, and the guard around it |
+| [Bugs in MicroRaft](microraft-bugs.md) | Nine, each with a reproduction, in a letter that is not yet sent |
 | [Followers take diffs](followers-take-diffs.md) | Applying each command once, not three times |
 | [Old disks](old-disks.md) | Why a disk cannot show that it is current |
 | [Machines and node ids](identity.md) | Incarnations against replaced machines, and reboots that need no operator |
@@ -80,6 +81,7 @@ that was busy with other work; the pages say which.
 | [The first runs with resharding](first-runs-with-resharding.md) | 3 to 300 machines, before the second attempts |
 | [The benchmark at `e4285b24`](earlier-performance-e4285b24.md) | The peers, ten minutes, and the bytes of a purchase, before the work on the light load |
 | [The last comparisons](final-comparisons.md) | Against `d5e6845` and the baseline, and what triggers, a feed reader and tracing cost |
+| [The manual's figures](figures-and-their-builds.md) | Which build each is of, and how they compare with earlier ones |
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
 | [Answers wait on disk](answers-on-disk.md) | A scratch file in place of five mechanisms that each lost calls |
