@@ -296,7 +296,8 @@ Two tests of `TriggersTest` expire tuples by the numbers 0, 1 and 2, which [now 
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `KnownLateRequestsTest` | `LateModeChangeTest`, with no mark | The same requests and assertions. |
-| `OpenApiIT`, `RepairIT`, `late_admin_requests.py`, the audit's client and the chaos fault `drain` changed things twice without a stamp | Each takes a stamp first, as the manual says | The same requests, faults and checks. The node used to take that stamp for them. The tries that are left in a frozen node still have none, and the script has two more of them. |
+| The audit's client changed things without a stamp | It takes a stamp first, as the manual says | The same requests, faults and checks. The tries that are left in a frozen node still have none. |
+| `late_admin_requests.py` | The same, with two more tries that have no stamp and stay connected | Stricter. The node stays frozen for 2 s more, since such a try counts as new for a second. |
 | `DrainCommandTest` | The same | Its mock gives out stamps, as every node does. |
 
 ## Tests of rewinds, under the rule of deeds

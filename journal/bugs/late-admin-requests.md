@@ -50,16 +50,21 @@ A plain HTTP request without a stamp still counted as new if the node read it be
 | Redirect with 307 to the same URL with a stamp | Sound, since a client that has given up does not follow. But `curl` without `-L` exits with 0 and has changed nothing. |
 | Refuse every request without a stamp | Sound and the simplest. It was the first plan, but it breaks each script that sets something up once, which can undo nothing. |
 | Give it the lowest of all stamps | A wrong guess. A late request *with* a stamp would then undo it. |
-| **Check it as the oldest, and record it as the newest** | Chosen. |
+| Check it as the oldest, and record it as the newest | Sound, and landed first. But no script could then change a thing twice, and three of our own reproductions broke. |
+| **Date it by its arrival, and do the above only if the node cannot** | Chosen. |
 
-Such a request is *undated*. It may only be the first to change a thing, and gets 412 otherwise. One function, `Stamps.mayPrecede`, decides that in the same commit as the change,
+The node dates a request if it has a stamp within a second of reading it, and its lane has had no stall of over a second since a second before that (`Stamping`).
+Any other may have waited in a frozen or cut-off node, and is *undated*. It may only be the first to change a thing, and gets 412 otherwise. One function, `Stamps.mayPrecede`, decides that in the same commit as the change,
 for the view, for triggers and for workflows. The console now takes stamps too, and the Java client no longer goes on without one.
 The repeat of an undated request that had taken effect gets 412 as well, whose text says so.
 
-The cases are in `LateRequestsTest`, `LateModeChangeTest` and `OpenApiIT`, and `late_admin_requests.py` holds such requests in a frozen node with their connections open.
+The cases are in `LateRequestsTest` and `LateModeChangeTest`, and `late_admin_requests.py` holds such requests in a frozen node with their connections open.
 
 ## What is left
 
+- What is held *before* it arrives cannot be told from a new request. In one history a client sends A, gives it up and sends B, and a proxy then delivers A. In the other it sends B and then A.
+  The node gets the same bytes at the same times, and must refuse A in the first and obey it in the second. Only a stamp tells them apart, so this is an assumption in the promises.
+- So is a client that gives up within about two seconds, if the node does not see it hang up. And a lane that takes over a second after a thaw to reach a waiting request takes it for new.
 - An undated migration cannot tell which deploy its sender meant. Like any, it moves a workflow only to the latest, and only if the journal replays there.
 - All tries have one stamp, so a node's refusal of one does not shut out another. A plain HTTP client must draw the same conclusion as the Java client.
 - Founding, adding shards, the steps of a restore and `unsafe-trust-disk` carry none. No later request takes any of them back, so a late one has nothing to undo.

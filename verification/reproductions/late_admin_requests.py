@@ -34,7 +34,7 @@ def reproduce():
 
     def define_all(field):
         for name in NAMES:
-            path = f"/v1/admin/triggers/{name}?stamp={new_stamp()}"
+            path = f"/v1/admin/triggers/{name}"
             done = until(lambda: first.ask("PUT", path, expiry(field), 20).status == 200, 60)
             require(done, f"{name} was not defined")
 
@@ -50,6 +50,7 @@ def reproduce():
         connections[-1].request(method, path, body, {"Content-Type": "application/json"})
         if name.endswith("plainly"):
             connections[-1].close()
+    time.sleep(2)  # Their clients wait before they give up.
     define_all("last")
     frozen.thaw()
     say(f"n3 answers {[it.getresponse().status for it in connections[:2] + connections[4:]]}")

@@ -112,12 +112,6 @@ final class Http {
     return new Response(client.sendAsync(request.build(), BodyHandlers.ofString()).join());
   }
 
-  /** The path with a new stamp, for an operator's change. */
-  String stamped(String path) {
-    var stamp = post("/v1/stamps", "").is(200).path("stamp").asText();
-    return path + (path.contains("?") ? "&" : "?") + "stamp=" + stamp;
-  }
-
   JsonNode transact(String id, String body) {
     return put("/v1/transactions/" + id, body).is(200);
   }

@@ -14,9 +14,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /** The OpenAPI file says what the nodes do. */
 @ExtendWith(Rig.Shared.class)
 class OpenApiIT {
-  private static final Pattern STAMPED =
-      Pattern.compile("(PUT|POST|DELETE) /v1/admin/(calls|drains|read|trigger|pauses|migrations)");
-
   private static final Path GATEWAY = Path.of("../node/src/main/java/dev/fermata/node/gateway");
   private static final Pattern ROUTE =
       Pattern.compile("new Route\\([^\";]*?(GET|PUT|POST|DELETE)[^\";]*\"(/[^\"]*)\"");
@@ -67,7 +64,6 @@ class OpenApiIT {
     ask(200, "POST /v1/stamps", "");
     ask(200, "PUT /v1/admin/read-only", "");
     ask(200, "DELETE /v1/admin/read-only", "");
-    assertThat(rig.http.put("/v1/admin/read-only", "").isProblem(412)).contains("/v1/stamps");
     ask(200, "PUT /v1/admin/shards", "", "{'shards': 4}");
     var expiry = "{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}";
     ask(200, "PUT /v1/admin/triggers/{name}", "lapse", expiry);
@@ -79,10 +75,7 @@ class OpenApiIT {
     ask(409, "POST /v1/admin/vouch/{node}", "n9");
     var peers = rig.cluster.members().stream().map(member -> "'" + member.peer() + "'").toList();
     ask(200, "POST /v1/admin/founding", "", "{'peers': " + peers + ", 'shards': 4}");
-    checked(
-        200,
-        "POST /v1/admin/programs",
-        rig.http.upload(rig.http.stamped("/v1/admin/programs"), Rig.TIDEWELL));
+    checked(200, "POST /v1/admin/programs", rig.http.upload("/v1/admin/programs", Rig.TIDEWELL));
     checked(400, "POST /v1/admin/backups", rig.http.post("/v1/admin/backups", "no protobuf"));
 
     assertThat(tried).isEqualTo(api.operations());
@@ -126,9 +119,7 @@ class OpenApiIT {
       api.checkRequest(operation, Http.json(body));
     }
     var words = operation.replaceAll("\\{.*", "").split(" ", 2);
-    var path = words[1] + rest;
-    var target = STAMPED.matcher(operation).lookingAt() ? rig.http.stamped(path) : path;
-    checked(status, operation, rig.http.send(words[0], target, body).join());
+    checked(status, operation, rig.http.send(words[0], words[1] + rest, body).join());
   }
 
   private void checked(int status, String operation, Http.Response response) {

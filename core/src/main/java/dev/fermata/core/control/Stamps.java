@@ -18,15 +18,15 @@ import java.util.stream.Stream;
  * same commit, and refuses lower ones from then on. So a try that has waited somewhere, for however
  * long, cannot undo a request that began later.
  *
- * <p>A request that brings no stamp is <i>undated</i>: it gets one from the node, but may have
- * begun at any time before. So it may only be the first to change a thing, since it then undoes
- * nothing.
+ * <p>A request that brings no stamp gets one from the node. Unless that comes promptly after its
+ * arrival, the request is <i>undated</i>: it may have begun at any time before. So it may only be
+ * the first to change a thing, since it then undoes nothing.
  *
  * <p>This class keeps the stamps of what is in the view. A workflow's is in its record, and a
  * trigger's in a tuple.
  */
 public final class Stamps {
-  /** For a request that is not fenced, as all are before {@link Formats#STAMPS} is on. */
+  /** For a request that is not fenced, since it is made inside the process. */
   public static final Stamp NONE = Stamp.getDefaultInstance();
 
   /** Beyond this, the oldest becomes the floor, which stands for all that have none. */
@@ -37,7 +37,7 @@ public final class Stamps {
   public static <T> Outcome<T> overtaken() {
     return new Outcome.Refused<>(
         Outcome.Why.OVERTAKEN,
-        "Another request has changed the same thing, and this one began before it, or has no stamp"
+        "Another request has changed the same thing, and this one began before it, or was held up with no stamp"
             + " that says otherwise. An earlier try of it may have taken effect. Look, and if need"
             + " be make a new request, with ?stamp= from POST /v1/stamps.");
   }

@@ -55,7 +55,7 @@ public final class Gateway implements Request.Handler {
     bodies = memory.bodies();
     bodiesOfStrangers = memory.bodiesOfStrangers();
     routes.addAll(new ClientRoutes(clientService, new BodyParser(loop, clientService)).routes());
-    var stamping = new Stamping(admin);
+    var stamping = new Stamping(admin, loop);
     routes.add(stamping.route());
     routes.addAll(new AdminRoutes(admin).routes(stamping));
     var inspectionExecutor = new InspectionExecutor(loop);

@@ -47,6 +47,8 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   private boolean sleepIsDue;
   private long wokeAtNanos = System.nanoTime();
   private long lastLateness;
+  private long probedAtMillis = millis();
+  private long stalledUntilMillis = Long.MIN_VALUE;
   private volatile long lagMillis;
 
   LaneLoop(
@@ -193,9 +195,20 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
           long lateness = Math.max(0, millis() - NANOSECONDS.toMillis(due));
           lagMillis = Math.min(lateness, lastLateness);
           lastLateness = lateness;
+          stalledUntilMillis = stalledUntilMillis();
+          probedAtMillis = millis();
           probeLag();
         };
     thread.schedule(() -> soon(arrive), due - now, NANOSECONDS);
+  }
+
+  /**
+   * When this lane last ended a stall, such as a freeze, that was too long for the requests in its
+   * sockets to count as new. That may be now.
+   */
+  public long stalledUntilMillis() {
+    long now = millis();
+    return now - probedAtMillis > timings().request().promptStampMillis ? now : stalledUntilMillis;
   }
 
   @Override

@@ -828,7 +828,8 @@ components:
       description: |
         From /v1/stamps, and the same for all tries of one request. A try is refused with 412 once a
         request with a later stamp has changed the same thing; an earlier try may have taken effect.
-        A request without one could be of any age, so it gets 412 unless it is the first to change that thing.
+        Without it, the node takes a stamp when the request arrives. If the node is held up for over a
+        second, such a request gets 412 unless it is the first to change that thing.
       schema: { type: string }
     Id:
       name: id

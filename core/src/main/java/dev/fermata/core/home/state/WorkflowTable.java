@@ -438,7 +438,7 @@ public final class WorkflowTable {
       }
     }
     histories.put(segment, after);
-    return before.size() - after.size();
+    return (long) before.size() - after.size();
   }
 
   /** Deletes a workflow whose journal has been purged. */

@@ -164,13 +164,6 @@ final class Testbed {
         .map(HttpResponse::body);
   }
 
-  /** Like {@link #ask}, for an operator's change, which needs a stamp. */
-  Optional<String> change(String node, String method, String path) {
-    return ask(node, "POST", "/v1/stamps")
-        .map(body -> Json.parse(body).path("stamp").asText())
-        .flatMap(stamp -> ask(node, method, path + "?stamp=" + stamp));
-  }
-
   /** One node's answer, if it gives any. */
   Optional<HttpResponse<String>> send(String node, String method, String path, String body) {
     var request =

@@ -102,7 +102,8 @@ public final class Services {
       boolean afterRestore = forgottenBefore > 0 && call.arrivedAt() > forgottenBefore;
       boolean onceDeed = post.once() && !post.operation().equals("ask-once");
       if (afterRestore && onceDeed && !resumed.contains(call.workflow())) {
-        world.fail(Check.EXACT_BACKUP, "a restored workflow repeated the deed %s unasked".formatted(call));
+        world.fail(
+            Check.EXACT_BACKUP, "a restored workflow repeated the deed %s unasked".formatted(call));
       }
     }
     switch (call.handling()) {
