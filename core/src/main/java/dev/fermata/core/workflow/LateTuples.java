@@ -72,10 +72,10 @@ final class LateTuples {
   /** Notes the result of a new read, before it is journaled and its takes are staged. */
   void found(Branch branch, Wait.Matching matching, Finding finding, Withheld withheld) {
     if (finding.getAlternative() == 0 && matching.hasExpired()) {
+      mustDrain |= withheld.hidAny();
       if (isRewoundTo(matching) && withheld.hidAny()) {
         // The spare copy may be one that was taken by a cancelled branch, or by an older run.
         calls.replaceMemo(keyOf(branch, matching), REFUSED);
-        mustDrain = true;
       } else {
         undrained.add(keyOf(branch, matching));
       }
@@ -95,7 +95,11 @@ final class LateTuples {
     }
   }
 
-  /** Whether a memo must be stored before the run ends, or the same rewind could come for ever. */
+  /**
+   * Whether a wait has timed out beside a tuple that it passed over. The home must have that read
+   * and its memo before the run ends. A rewind that loads the history would otherwise undo them,
+   * and could come again for ever.
+   */
   boolean mustDrain() {
     return mustDrain;
   }

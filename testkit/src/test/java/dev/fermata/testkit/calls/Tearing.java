@@ -39,6 +39,15 @@ public final class Tearing {
     return "done";
   }
 
+  /** A rewind to its read needs no new timer or call, and so by itself no append. */
+  @Workflow
+  public static String listens(Flow flow, Note note) {
+    var reader = flow.fork(branch -> branch.tryRead(NOTES.at("pending")).isPresent());
+    var heard = flow.take(NOTES.at("late"), Duration.ofSeconds(1)).isPresent();
+    flow.call(PAY, note);
+    return reader.join() + " " + heard;
+  }
+
   /** Reads a busy key once, and then a quiet one before each of its timers. */
   @Workflow
   public static String paces(Flow flow, Note note) {

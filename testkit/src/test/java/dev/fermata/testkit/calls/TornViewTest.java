@@ -38,6 +38,10 @@ class TornViewTest {
         public <T> T call(Usage usage, Limits limits, Supplier<T> code) {
           var result = code.get();
           boolean returned = result instanceof Pause || result instanceof SandboxResponse.Builder;
+          if (returned && overrunsOnce) {
+            overrunsOnce = false;
+            throw new Overrun(false, "Tearing.java:1", "its CPU time");
+          }
           // Every step in a sandbox takes 2 s at that line.
           if (returned && !limits.runawayLines().isEmpty() && limits.runawayCpuMillis() < 2_000) {
             throw new Overrun(false, "Tearing.java:1", "its CPU time");
@@ -55,6 +59,7 @@ class TornViewTest {
   /** Whether a sandbox is killed at an overrun, and so reports nothing else. */
   private boolean killsSandboxes;
 
+  private boolean overrunsOnce;
   private long sandboxMillis = 1;
   private final List<String> runawayLines = new ArrayList<>();
 
@@ -136,6 +141,19 @@ class TornViewTest {
     movePermit();
     cluster.pass(Duration.ofSeconds(10));
     assertThat(cluster.status("w").getEnding().getCommitted()).isTrue();
+  }
+
+  /** In a sandbox each rewind loads the home's journal, which may still be that of an older run. */
+  @Test
+  void aSpareTupleAndAChangedMatchDoNotUndoEachOthersRewinds() {
+    overrunsOnce = true;
+    start("listens", "");
+    cluster.pass(Duration.ofSeconds(3));
+    transact("late", "{\"put\":" + putAt("late") + "}");
+    movePermit();
+    cluster.pass(Duration.ofSeconds(10));
+
+    assertThat(cluster.status("w").getEnding().getResult().toStringUtf8()).contains("false true");
   }
 
   private void paceBesideAWriter(String text) {
