@@ -104,8 +104,13 @@ public final class Retries {
     long longest = orDefault(policy.getLongestBackoffMillis(), DEFAULT.longestBackoff());
     long step = (long) Math.min(Math.scalb((double) first, failures - 1), (double) longest);
     long backoff = step - Math.floorMod(jitterSeed, step / 2 + 1);
+    return delayMillis(Math.max(retryAfterMillis, backoff));
+  }
+
+  /** How much shard time must pass before a retry that is to wait this long. */
+  public static long delayMillis(long askedMillis) {
     // Shard time is in whole milliseconds, so one more keeps the retry from being early.
-    return Math.clamp(retryAfterMillis, backoff, MAX_DELAY_MILLIS) + 1;
+    return Math.min(askedMillis, MAX_DELAY_MILLIS) + 1;
   }
 
   /**

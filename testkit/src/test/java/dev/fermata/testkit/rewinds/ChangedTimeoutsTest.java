@@ -101,6 +101,20 @@ class ChangedTimeoutsTest {
   }
 
   @Test
+  void aCallThatIsWantedAgainStillWaitsOutItsRetryAfter() {
+    shop.failWith(429, Map.of("Retry-After", "600"), "", 1).answer(_ -> YES);
+    var run = start("asks", "keyed", 1);
+    setLimit(60);
+    skip(2);
+    skip(7);
+    assertThat(shop.keys()).hasSize(1);
+    skip(2);
+
+    assertThat(run.isRunning()).isFalse();
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  @Test
   void aKeyedCallThatWasNotAcceptedIsSentAgainUnderItsKey() {
     shop.failWith(503, Map.of("Retry-After", "3000"), "", 1).answer(_ -> YES);
     var run = start("asks", "keyed", 1);

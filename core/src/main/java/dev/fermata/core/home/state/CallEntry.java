@@ -37,6 +37,9 @@ final class CallEntry {
   /** Whether the workflow is paused in a conflict, and owes this deed. */
   boolean owed;
 
+  /** When its latest {@code Retry-After} ends, in shard time, or 0. */
+  long notBefore;
+
   /** Those of its facts that no other field holds. */
   CallFacts facts = CallFacts.getDefaultInstance();
 
@@ -91,6 +94,7 @@ final class CallEntry {
     var entry = new CallEntry(number, call.getCall(), call.getKind(), call.getDeadline());
     entry.waived = call.getWaived();
     entry.owed = call.getOwed();
+    entry.notBefore = call.getNotBefore();
     entry.facts = call.getFacts();
     entry.question = call.getQuestion();
     if (call.hasAnswer()) {
@@ -105,7 +109,7 @@ final class CallEntry {
 
   Call.Builder toStored() {
     var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
-    stored.setWaived(waived).setOwed(owed).setQuestion(question);
+    stored.setWaived(waived).setOwed(owed).setNotBefore(notBefore).setQuestion(question);
     if (facts.getSerializedSize() > 0) {
       stored.setFacts(facts);
     }

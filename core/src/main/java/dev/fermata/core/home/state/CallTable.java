@@ -20,6 +20,7 @@ import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.service.Retries;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.workflow.Timeouts;
 import java.util.ArrayList;
@@ -334,8 +335,10 @@ public final class CallTable {
     for (var intent : progress.getIntentsList()) {
       var delivery = enter(intent, time);
       newDeed |= delivery != null && !intent.getQuestion() && !intent.getReopen();
-      if (delivery != null && held.contains(intent.getCall())) {
-        delivery.waitUntil(time);
+      long notBefore =
+          delivery == null ? 0 : Objects.requireNonNull(entries.get(intent.getCall())).notBefore;
+      if (delivery != null && (held.contains(intent.getCall()) || notBefore > time)) {
+        delivery.waitUntil(Math.max(time, notBefore));
       } else if (delivery != null) {
         delivery.send(Grant.of(append, time));
       }
@@ -416,6 +419,11 @@ public final class CallTable {
     var entry = entries.get(answer.getCall());
     if (entry == null || entry.kind == Intent.Kind.TIMER || entry.kind == Intent.Kind.MEMO) {
       return Receipt.NO_SUCH_CALL;
+    }
+    long retryAfter = answer.getAttempt().getRetryAfterMillis();
+    if (retryAfter > 0 && (entry.answer == null || !Answers.isFromService(entry.answer))) {
+      entry.notBefore = time + Retries.delayMillis(retryAfter);
+      changed(entry);
     }
     boolean accepted = answer.getKind() == Answer.Kind.ACCEPTED;
     if (entry.answer != null) {
