@@ -150,7 +150,7 @@ public final class Lane implements Network.Receiver {
             new ChangeFeed(router, loop, scheduler, positions),
             new ViewRefresher(router)::refresh,
             this::hasAllDeploys);
-    this.triggers = new Triggers(router, clientService, loop);
+    this.triggers = new Triggers(clientService, loop);
     var _ = new ControllerHost(router, clientService, clock, loop);
     this.admin = new Admin(jobs, positions, programLoader);
     this.inspector = new Inspector(router, loop, programLoader);

@@ -134,8 +134,10 @@ final class CopyIntake {
   }
 
   void copyLeadersLineage(@Nullable String leader) {
-    boolean follows = leader != null && !leader.equals(host.self);
-    if (follows && state.unapplied().isOfAnotherLineage() && mayBeginCopy(false)) {
+    if (leader == null || leader.equals(host.self)) {
+      return;
+    }
+    if (state.unapplied().isOfAnotherLineage() && mayBeginCopy(false)) {
       receiver = new CopyReceiver(host, group, leader, List.of(), log.floor(), install);
     }
   }

@@ -13,6 +13,7 @@ import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -44,11 +45,10 @@ record TriggerFence(String name, Stamp stamp) {
     var stored = new TreeMap<String, Position>();
     Runnable decide =
         () -> {
-          var last =
-              stored.getOrDefault(name, stored.getOrDefault(FLOOR, Position.getDefaultInstance()));
-          if (Stamps.mayPrecede(stamp, last)) {
+          var floor = stored.getOrDefault(FLOOR, Position.getDefaultInstance());
+          if (Stamps.mayPrecede(stamp, stored.getOrDefault(name, floor))) {
             overtaken.run();
-          } else if (stamp.getPosition().equals(stored.get(name))) {
+          } else if (Objects.equals(stamp.getPosition(), stored.get(name))) {
             claimed.run();
           } else {
             session.transact(

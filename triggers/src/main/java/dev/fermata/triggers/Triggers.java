@@ -7,7 +7,6 @@ import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
-import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.Json;
@@ -41,12 +40,10 @@ public final class Triggers {
     void apply(Session session, @Nullable Definition current, int count);
   }
 
-  private final Router router;
   private final ClientService client;
   private final Loop loop;
 
-  public Triggers(Router router, ClientService client, Loop loop) {
-    this.router = router;
+  public Triggers(ClientService client, Loop loop) {
     this.client = client;
     this.loop = loop;
   }

@@ -41,7 +41,6 @@ public final class HomeLeader implements Home.Listener {
   private final Home home;
   private final HomeLog homeLog;
   private final HomePolicy policy;
-  private final Router router;
   private final Loop loop;
   private final Coordinator coordinator;
   private final WorkflowScheduler scheduler;
@@ -75,7 +74,6 @@ public final class HomeLeader implements Home.Listener {
     this.home = home;
     this.homeLog = homeLog;
     this.policy = policy;
-    this.router = router;
     this.loop = loop;
     var workerPool = new WorkerPool(shard, router, loop, policy.runElsewhere());
     coordinator =
