@@ -73,6 +73,7 @@ const PARTS = {
   upgrade: () =>
     underOperations(3, 3, async (operations) => {
       await operations.upgrade();
+      await operations.restartInTurn(2);
       return { ...operations.resharding, ...only(operations.plan, 'cut off the sequencer', 'freeze a minority', 'old-disk trap', 'kill all') };
     }),
   rolling: () =>

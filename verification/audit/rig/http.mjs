@@ -15,6 +15,7 @@ const STAMPED = /^\/v1\/admin\/(programs|drains|read-only|pauses|migrations|trig
 export async function exchange(base, method, path, body, options) {
   if (method === 'GET' || !STAMPED.test(path) || options?.unstamped) return exchangeAsIs(base, method, path, body, options);
   const stamped = await exchangeAsIs(base, 'POST', '/v1/stamps', undefined, options);
+  if (stamped.status === 404) return exchangeAsIs(base, method, path, body, options); // An earlier release, before its upgrade.
   if (stamped.status !== 200) return stamped;
   return exchangeAsIs(base, method, `${path}${path.includes('?') ? '&' : '?'}stamp=${stamped.answer.stamp}`, body, options);
 }
