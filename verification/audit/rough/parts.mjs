@@ -200,8 +200,10 @@ const PARTS = {
     load.era = 'mixed';
     const [first] = cluster.nodes;
     const before = (await cluster.layout(first)).format;
-    await trial.during({ kind: 'fault', name: 'stop all for an upgrade' }, async () => {
+    const upgrade = { kind: 'fault', name: 'stop all for an upgrade' };
+    await trial.during(upgrade, async () => {
       await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
+      upgrade.stopped = now();
       for (const node of cluster.nodes) node.command = cluster.upgraded(node);
       cluster.start(cluster.nodes);
       trial.expect('all are ready after the upgrade', await trial.untilReady());

@@ -24,8 +24,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Converts a workflow that began under an earlier release's rules for values, when a worker of this
@@ -36,7 +34,6 @@ import org.slf4j.LoggerFactory;
  * that was checked, so a conversion may be lost or repeated at any point.
  */
 public final class WorkflowConverter implements Worker.Converter {
-  private static final Logger LOG = LoggerFactory.getLogger(WorkflowConverter.class);
 
   private static final String REASON = "upgrade";
   private static final String WAYS_OUT =
@@ -146,7 +143,7 @@ public final class WorkflowConverter implements Worker.Converter {
     }
 
     private void pause(String difference) {
-      LOG.warn("{}: cannot go on under this release. {}", id, difference);
+
       var paused = Paused.newBuilder().setReason(REASON).setDetail(difference + " " + WAYS_OUT);
       var pause = PauseWorkflow.newBuilder().setWorkflow(id).setRevision(revision);
       ask(HomeRequest.newBuilder().setPause(pause.setPaused(paused)));
