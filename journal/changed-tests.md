@@ -335,7 +335,7 @@ at their first run, and the other three were slips in the tests. "Conflict" belo
 | --- | --- | --- |
 | `OldBackupIT`, the workflow `priced` | `oneWhoseRequestWouldChangeIsPausedAndSendsNothing` | It went on under the first encoding, which is gone. It must now be paused with its reason, and send nothing. `OldReleasesIT` shows the way out, and the delivery of old after-commit calls. |
 | `DeferredIndexingTest`, `RetentionTest`, `LogFilesTest` | The same | They reach the moved code through `ImageConverter` and `Storage.open`. No assertion has changed. |
-| The audit's parts `upgrade` and `parked` | The same | They stop all nodes, since releases no longer mix. `upgrade` still has a node upgraded early, a kill, and the old build's refusal, and then two rounds of restarts, which a forgery needs. The judge of notices asks no name or own key of what the old build sent. |
+| The audit's parts `upgrade` and `parked` | The same | They stop all nodes, since releases no longer mix. `upgrade` still has a node upgraded early, a kill, and the old build's refusal, and then two rounds of restarts, which a forgery needs. The judge of notices asks no name or own key of what the old build sent. The forgery of a conflict takes any committed case, since a program without questions commits no `forks`. |
 ## The rule of rewinds: the interpreter, migrations and limits
 
 See [rewinds.md](rewinds.md). `RuleTest` is new.

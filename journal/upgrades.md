@@ -111,6 +111,19 @@ The dry run reads a backup, since all three releases can take one, and their HTT
 - `fermata up` ran the commands in `cluster.json`, and so would have started the old build again. It now makes them anew, once.
 - Of 11 running workflows of ed741bd2, the one with `[B@120` in a request is paused, as planted. In d5e6845's busy backup, so is the one with `10.50`.
 
+## Under load, from the real builds
+
+All on three cores of a busy machine, with the audit's judges.
+
+| Run | Result |
+| --- | --- |
+| `upgrade` from c80dc072: 11,054 workflows, one node upgraded early and one killed, then a resharding and four more faults | Every promise was kept. One forgery was not caught, since the scene then had a single restart. It got two rounds more. |
+| `upgrade` from ed741bd2, with those rounds: 18,101 workflows | No workflow was paused as `upgrade`, `diverged` or `conflict`, and no promise of safety was broken. The run **failed**: its six minutes ended in the last reads, with about 15,300 outcomes asked for. The README gives that part ten. It was not run again. |
+| `parked` from c80dc072: 2,858 cases, 1,044 rewinds | Passed. The old program has no questions, so hundreds of its rewinds end in `conflict`, whether the workflow began before the upgrade or after. |
+| One node of ed741bd2, resharded and read-only, with 2,000 parked workflows that were all answered at once | All were converted and committed in 3.8 s, with no call sent again. The old build then exited with 1, and said why. |
+
+Three earlier runs failed on the audit itself: it asked ed741bd2 for stamps, held old notices to the new headers, and had a forgery that needs questions.
+
 ## One JDK
 
 A replay depends on the JDK's hashes, formats and Unicode tables. The check is in the peers' hello, beside that of the release.

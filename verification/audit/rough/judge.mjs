@@ -310,7 +310,8 @@ const FORGERIES = {
   'rough-results': (record) => record.filter(({ request }) => request?.what === 'bank').forEach((call) => (call.ref = 'r0')),
   'rough-choices': (record) => record.push(...record.filter(({ request }) => request?.what === 'stamp').map((call) => ({ ...call, request: { what: 'stamp', text: '' } }))),
   'rough-conflicts': (record) => {
-    const { answer } = record.find(({ op, id, answer }) => op === 'status' && id.includes('-forks-') && answer?.state === 'committed');
+    const cases = new Set(record.filter(({ kind }) => kind === 'case').map(({ id }) => id));
+    const { answer } = record.find(({ op, id, answer }) => op === 'status' && cases.has(id) && answer?.state === 'committed');
     answer.paused = { reason: 'conflict', detail: '' };
   },
   'rough-timers': (record) => record.filter(({ request }) => request?.what === 'after').forEach((call) => (call.arrived = 0)),
