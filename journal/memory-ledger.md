@@ -49,7 +49,8 @@ Three passed their ceilings, by 56 MiB together. We take that for the one item o
 G1 made three full collections, of 0.2 to 0.5 s, on two nodes. They left 238, 293 and 358 MiB. So the heap was filled by garbage, in arrays of a megabyte, and not by what the ledger counts.
 We did not run the old build beside it, and so cannot say whether those pauses are new.
 
-The scripts of bugs 42, 46 (three cases), 47 and 49 pass with the smaller shares.
+The scripts of bugs 41, 42, 45, 46, 47, 48, 49 and 50 pass with the smaller shares: eleven cases, one run each. That of 41 first gave no verdict, as it shared its three cores
+with another cluster and a simulation, and accepted too few workflows in its time. It passed alone.
 
 ## What is not proved
 
