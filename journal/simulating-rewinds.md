@@ -34,6 +34,11 @@ Twelve [planted flaws](planted-bugs.md#the-rule-of-rewinds) are caught. Three we
 A migration counts again, and for a read-only workflow it did so at a new snapshot. A report that had told a service its figures was then in a conflict, even on equal code: 3 of the first 80 seeds.
 Such a workflow now keeps its snapshot once it has made a call. Its old counts then stand, even if the new record would reject a tuple.
 
+A keyed racer got a 429 and lost its race. The next run wanted it again, and sent it two seconds before its `Retry-After` was over. The call's entry now keeps that time.
+If the call is sent again before the 429 has been recorded, nothing can be done, and `RETRY_AFTER` would still report it. No seed has shown that yet.
+
+One seed never finished, through a [loop of rewinds](timed-out-waits.md#rewinds) in a sandbox.
+
 ## Cost
 
 A quarter of the seeds give half of their load to generated programs. The first 100 seeds took 230 s of CPU time, against 189 s at c80dc072, in one run each on a busy machine, with the JIT's work and all other changes of that day included.

@@ -44,6 +44,10 @@ And a rewind for a spare copy lets the first wait take the oldest tuple, which i
 The first version could rewind for ever. A cancelled branch took the spare copy in every run, so the wait passed over it in every run. `whatACancelledBranchTookIsSpare` found it.
 Now a wait that is rewound to, and finds only what it must pass over, stores that fact, and passes over nothing the next time.
 
+The second version could too, and the simulation found that. In a sandbox every rewind loads the home's journal. With no append in between, the rewind for a spare copy brought back an
+older run's stale match, and the rewind for that match made the wait pass over the copy again. So a timeout that has passed over a tuple is now appended before the run goes on.
+The first test for it passed without the fix, since its take made an attempt to commit, which is an append. It reads now.
+
 ## What is left
 
 - A wait is known by its branch, its number there and its patterns. If a rewind adds or removes a wait before it, another wait passes over the tuple. That costs one timeout, and may lead to a conflict.

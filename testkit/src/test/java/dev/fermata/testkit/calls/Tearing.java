@@ -39,11 +39,11 @@ public final class Tearing {
     return "done";
   }
 
-  /** A rewind to its read needs no new timer or call, and so by itself no append. */
+  /** It changes nothing, and a rewind needs no new timer or call, so neither leads to an append. */
   @Workflow
   public static String listens(Flow flow, Note note) {
     var reader = flow.fork(branch -> branch.tryRead(NOTES.at("pending")).isPresent());
-    var heard = flow.take(NOTES.at("late"), Duration.ofSeconds(1)).isPresent();
+    var heard = flow.read(NOTES.at("late"), Duration.ofSeconds(1)).isPresent();
     flow.call(PAY, note);
     return reader.join() + " " + heard;
   }
