@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -20,6 +21,35 @@ record Block(String document, String heading, String language, String text) {
       var guides = docs.filter(file -> file.toString().endsWith(".md")).sorted();
       return Stream.concat(Stream.of(ROOT.resolve("README.md")), guides).toList();
     }
+  }
+
+  /** Those, and the pages for people who upgrade or change Fermata. */
+  static List<Path> manual() throws IOException {
+    var others = Stream.of("ARCHITECTURE.md", "CONTRIBUTING.md", "CHANGELOG.md").map(ROOT::resolve);
+    return Stream.concat(documents().stream(), others).toList();
+  }
+
+  /** A document without its blocks. */
+  static String prose(Path document) {
+    return HEADING_OR_BLOCK
+        .matcher(read(document))
+        .replaceAll(found -> found.group(1) == null ? "" : "$0");
+  }
+
+  /** The names by which links refer to a document's headings. */
+  static List<String> anchors(Path document) {
+    return HEADING_OR_BLOCK
+        .matcher(read(document))
+        .results()
+        .filter(found -> found.group(1) != null)
+        .map(
+            found ->
+                found
+                    .group(1)
+                    .toLowerCase(Locale.ROOT)
+                    .replaceAll("[^\\w -]", "")
+                    .replace(' ', '-'))
+        .toList();
   }
 
   static List<Block> in(String language) throws IOException {

@@ -13,6 +13,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Tests the documents: runs their commands on real nodes, and compiles their code. */
+/** Runs the documents' commands on real nodes, compiles their code, and keeps them a manual. */
 class DocumentsIT {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
   private static final List<String> OF_THE_LAUNCHER =
@@ -28,7 +29,13 @@ class DocumentsIT {
   private static final Pattern COMMAND =
       Pattern.compile("(?:^|[ (/])fermata ([a-z][^#|)>&;\n]*)", Pattern.MULTILINE);
   private static final Pattern WORD = Pattern.compile("'[^']*'|\"[^\"]*\"|\\S+");
-  private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]+)");
+  private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]*)#?([^)]*)");
+  private static final Pattern HASH =
+      Pattern.compile("\\b(?=\\w*[a-f])(?=\\w*\\d)[0-9a-f]{7,40}\\b");
+  private static final List<String> RELEASES = List.of("d5e6845", "ed741bd2", "c80dc072");
+  private static final Pattern NUMBER_OF_A_BUG_OR_FORMAT =
+      Pattern.compile("(?i)\\b(bug|issue|format)s?\\s+(is\\s+)?(now\\s+)?#?\\d");
+  private static final Path README = Block.ROOT.resolve("README.md");
 
   /** Stands in for the launcher. It builds nothing, and keeps off the default port. */
   private static final String LAUNCHER =
@@ -185,11 +192,48 @@ class DocumentsIT {
 
   @Test
   void everyLinkLeadsSomewhere() throws IOException {
-    for (var document : Block.documents()) {
-      assertThat(LINK.matcher(Block.read(document)).results().map(link -> link.group(1)))
-          .as("the links in %s", document)
-          .allMatch(link -> Files.exists(document.resolveSibling(link)));
+    for (var document : Block.manual()) {
+      for (var link : LINK.matcher(Block.read(document)).results().toList()) {
+        var target = link.group(1).isEmpty() ? document : document.resolveSibling(link.group(1));
+        assertThat(target).as("a link in %s", document).exists();
+        if (!link.group(2).isEmpty()) {
+          assertThat(Block.anchors(target))
+              .as("the headings of %s, for a link in %s", target, document)
+              .contains(link.group(2));
+        }
+      }
     }
+  }
+
+  @Test
+  void theReadmeIsShort() throws IOException {
+    assertThat(Files.size(README)).isLessThanOrEqualTo(8_192);
+  }
+
+  @Test
+  void theReadmesTableHasEveryPage() throws IOException {
+    var table = Block.read(README).lines().filter(line -> line.startsWith("|")).collect(joining());
+    var pages = Block.manual().stream().filter(page -> !page.equals(README));
+    assertThat(table)
+        .contains(pages.map(page -> "](" + Block.ROOT.relativize(page) + ")").toList());
+  }
+
+  @Test
+  void theManualTellsNoHistory() throws IOException {
+    for (var document : Block.manual()) {
+      var prose = Block.prose(document);
+      assertThat(found(HASH, prose)).as("the commits in %s", document).isSubsetOf(RELEASES);
+      assertThat(found(NUMBER_OF_A_BUG_OR_FORMAT, prose))
+          .as("the numbers of bugs and formats in %s", document)
+          .isEmpty();
+      assertThat(found(LINK, prose).filter(link -> link.contains("journal/")))
+          .as("the links into the journal in %s", document)
+          .hasSizeLessThanOrEqualTo(document.startsWith(Block.ROOT.resolve("docs")) ? 0 : 1);
+    }
+  }
+
+  private static Stream<String> found(Pattern pattern, String text) {
+    return pattern.matcher(text).results().map(MatchResult::group);
   }
 
   /** Runs the commands under a heading, in a folder that stands for the clone. */

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator can do with triggers. Each change is safe to repeat. */
 public final class Triggers {
-  static final int MAX_TRIGGERS = 500;
+  public static final int MAX_TRIGGERS = 500;
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
-  private static final int MAX_SPEC_BYTES = 4 << 10;
+  public static final int MAX_SPEC_BYTES = 4 << 10;
   private static final int MAX_IDS_SHOWN = 5;
 
   /** Each has a cron expression, so this many still fit in a tuple. */

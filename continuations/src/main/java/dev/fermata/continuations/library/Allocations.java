@@ -7,7 +7,7 @@ import dev.fermata.continuations.runtime.Halt;
  * allocations, but not during one, and clearing gigabytes takes seconds.
  */
 public final class Allocations {
-  private static final long MAX_BYTES = 256 << 20;
+  public static final long MAX_BYTES = 256 << 20;
 
   private Allocations() {}
 

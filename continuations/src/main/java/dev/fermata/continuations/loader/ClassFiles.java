@@ -28,8 +28,8 @@ import org.objectweb.asm.tree.ClassNode;
 
 /** A program's class files as its author compiled them, by internal name ({@code a/b/C}). */
 public final class ClassFiles {
-  private static final int MAX_ENTRIES = 10_000;
-  private static final int MAX_UNPACKED_BYTES = 32 << 20;
+  public static final int MAX_ENTRIES = 10_000;
+  public static final int MAX_UNPACKED_BYTES = 32 << 20;
   private static final String SUFFIX = ".class";
 
   private final SortedMap<String, byte[]> files = new TreeMap<>();

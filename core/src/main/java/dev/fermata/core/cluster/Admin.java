@@ -41,7 +41,7 @@ public final class Admin {
   /** A program that every node can now run. */
   public record Deployed(String hash, List<String> types, List<String> warnings) {}
 
-  private static final int MAX_JAR_BYTES = 32 << 20;
+  public static final int MAX_JAR_BYTES = 32 << 20;
   private static final String NOT_JOINED =
       "this node is in no cluster yet. Run 'fermata init', or check that its seeds are up.";
 

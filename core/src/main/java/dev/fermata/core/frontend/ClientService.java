@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** Validates clients' requests, routes them to the right shards, and times them out. */
 public final class ClientService {
 
-  private static final int MAX_ID_BYTES = 256;
+  public static final int MAX_ID_BYTES = 256;
 
   private static final int SECRET_BYTES = 16;
   private static final String NOT_JOINED =

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /** Fetches one workflow's history page by page, while the workflow may still be running. */
 public final class HistoryExporter<T> {
-  private static final long MAX_BYTES = 128 << 20;
+  public static final long MAX_BYTES = 128 << 20;
 
   private final Router router;
   private final Extract first;

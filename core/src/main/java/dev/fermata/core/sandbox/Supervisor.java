@@ -35,7 +35,7 @@ public final class Supervisor {
   /**
    * The CPU limit between two waits. It is well below the silence after which a leader is replaced.
    */
-  private static final long MAX_STEP_MILLIS = 80;
+  public static final long MAX_STEP_MILLIS = 80;
 
   /** As many events as a load may replay. */
   private static final int MAX_EVENTS_REPLAYED_ON_LANE = 1_000;

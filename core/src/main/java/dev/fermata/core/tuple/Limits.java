@@ -41,6 +41,15 @@ public final class Limits {
    */
   public static final int MAX_MATCH_FIELDS = 1_000;
 
+  /** One JSON request of a client, and one answer of a service, in a response or posted later. */
+  public static final int MAX_BODY_BYTES = 1 << 20;
+
+  /**
+   * The most that the counts of one request may cost, in fetches of a small tuple. That is about
+   * 0.2 s.
+   */
+  public static final long MAX_SCAN_COST = 1 << 16;
+
   /** The channels whose names begin with this hold triggers. Only the cluster changes them. */
   public static final String TRIGGER_CHANNELS = "fermata.triggers";
 

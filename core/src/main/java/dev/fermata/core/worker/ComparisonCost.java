@@ -19,12 +19,12 @@ import java.util.Set;
  *
  * <p>The maps here have strings and numbers as keys, which stay fast when their hashes collide.
  */
-final class ComparisonCost {
+public final class ComparisonCost {
   /**
    * The limit. A shard makes each comparison about three times, which then takes about 0.2 s in
    * all.
    */
-  static final long MAX_COMPARISONS = 2_000_000;
+  public static final long MAX_COMPARISONS = 2_000_000;
 
   /** So few claims and deltas are not worth counting. */
   private static final int FEW = 32;

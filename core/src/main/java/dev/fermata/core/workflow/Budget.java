@@ -5,7 +5,7 @@ import dev.fermata.core.tuple.Limits;
 import java.util.function.Supplier;
 
 /** The limits on one workflow, so that a runaway harms no other. They are counts, never times. */
-enum Budget {
+public enum Budget {
   EVENTS(2_000_000, "waits", "Look for an endless loop, or go on in another workflow."),
   /** Computation, as {@link Interpreter#computeUnits} counts it. */
   COMPUTATION(1_000_000, "units of computing (some seconds)", "Move heavy work to a service."),
@@ -24,6 +24,9 @@ enum Budget {
   TUPLE_BYTES(8 << 20, "bytes of tuples and claims", "Split the work among several workflows."),
   MESSAGE_BYTES(1 << 20, "bytes in one request, input or result", "Send a reference instead.");
 
+  /** The steps, of about one bytecode instruction each, in a unit of {@link #COMPUTATION}. */
+  public static final int FUEL_PER_COMPUTE_UNIT = 20_000;
+
   private final long most;
   private final String what;
   private final String advice;
@@ -34,7 +37,7 @@ enum Budget {
     this.advice = advice;
   }
 
-  long most() {
+  public long most() {
     return most;
   }
 

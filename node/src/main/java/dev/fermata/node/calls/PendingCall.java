@@ -14,6 +14,7 @@ import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.service.Compression;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.Retries;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** One attempt at a call, from when it is queued for a connection until its single result. */
 final class PendingCall {
   /** The same limit applies to an answer that is posted to a reply token. */
-  static final int MAX_ANSWER_BYTES = 1 << 20;
+  static final int MAX_ANSWER_BYTES = Limits.MAX_BODY_BYTES;
 
   private static final String DISK_FAILED = "the node's disk could not hold its answer: ";
 

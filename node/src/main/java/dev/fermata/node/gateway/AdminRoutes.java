@@ -27,7 +27,6 @@ import java.util.function.Function;
 
 /** The routes for operators and health probes. */
 final class AdminRoutes {
-  private static final int MAX_JAR_BYTES = 32 << 20;
   private static final int MAX_BACKUP_REQUEST_BYTES = 16 << 20;
   private static final int MAX_REPLICAS = 5;
 
@@ -43,7 +42,8 @@ final class AdminRoutes {
         new Route(ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
         new Route(ANYONE, GET, "/health/ready", this::ready),
         new Route(ADMIN, POST, "/v1/admin/founding", this::bootstrap),
-        new Route(ADMIN, POST, "/v1/admin/programs", MAX_JAR_BYTES, stamping.of(this::deploy)),
+        new Route(
+            ADMIN, POST, "/v1/admin/programs", Admin.MAX_JAR_BYTES, stamping.of(this::deploy)),
         new Route(ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
         new Route(ADMIN, PUT, "/v1/admin/shards", this::reshard),
         new Route(ADMIN, GET, "/v1/admin/drains/{node}", this::drainProgress),

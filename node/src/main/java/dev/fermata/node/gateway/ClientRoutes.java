@@ -19,6 +19,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.Compression;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.Retries;
+import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
@@ -34,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 /** The routes for clients and services: workflows, transactions, reads and replies. */
 final class ClientRoutes {
   private static final int DEFAULT_ROWS = 1_000;
-  private static final int MAX_ROWS = 10_000;
   private static final AsciiString TRACE = AsciiString.cached("traceparent");
   private static final ByteString REPEAT = ByteString.copyFromUtf8("{\"repeat\":true}");
   private static final ByteString NO_REPEAT = ByteString.copyFromUtf8("{\"repeat\":false}");
@@ -52,7 +52,7 @@ final class ClientRoutes {
       var form = JsonBody.ofBody(body, List.of("queries", "limit", "after"));
       return new ReadForm(
           form.items("queries").stream().map(ClientRoutes::query).toList(),
-          form.count("limit", DEFAULT_ROWS, MAX_ROWS),
+          form.count("limit", DEFAULT_ROWS, Snapshots.MAX_ROWS),
           form.optionalText("after"));
     }
   }

@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.node.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.function.Consumer;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
  */
 record Route(
     Role role, HttpMethod method, String template, int maxBodyBytes, Consumer<Exchange> handler) {
-  static final int MAX_JSON_BYTES = 1 << 20;
+  static final int MAX_JSON_BYTES = Limits.MAX_BODY_BYTES;
 
   Route(Role role, HttpMethod method, String template, Consumer<Exchange> handler) {
     this(role, method, template, MAX_JSON_BYTES, handler);

@@ -17,7 +17,7 @@ public final class Containment implements Watchdog.Listener {
   /**
    * The allocation limit: about 50 times what the interpreter allocates between two checkpoints.
    */
-  private static final long MAX_LANE_BYTES = 128 << 20;
+  public static final long MAX_LANE_BYTES = 128 << 20;
 
   /** On a small heap the limit is this fraction of it instead. */
   private static final int HEAP_DIVISOR = 16;

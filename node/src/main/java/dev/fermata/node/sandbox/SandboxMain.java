@@ -13,7 +13,7 @@ import java.io.IOException;
 /** A sandbox process. It answers requests on its standard input, and ends with its node. */
 public final class SandboxMain {
   /** The limit on a program's static data, which every node keeps while the program is loaded. */
-  private static final long MAX_PROGRAM_BYTES = 64 << 20;
+  public static final long MAX_PROGRAM_BYTES = 64 << 20;
 
   private SandboxMain() {}
 

@@ -20,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A workflow at 95% of a limit in docs/writing-workflows.md commits, with a checkpoint due and
- * across a failover. {@link LargeAppendsTest} has the open requests.
+ * A workflow at 95% of a limit in docs/limits.md commits, with a checkpoint due and across a
+ * failover. {@link LargeAppendsTest} has the open requests.
  */
 class NearLimitsTest {
   private static final None NONE = new None();

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Tag("known-bug")
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-  /** The bug's number among the README's known issues. */
+  /** The bug's number in journal/bugs. The README's known issues give it a line. */
   int number();
 
   /** A regular expression that the failure's message must contain. Any other failure is real. */

@@ -13,6 +13,7 @@ import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.Counters;
 import dev.fermata.core.space.channel.ExtraIndex;
 import dev.fermata.core.tuple.ChannelHashes;
+import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,12 +42,6 @@ final class Indexer {
    * them.
    */
   private static final int MAX_CHANNELS_FOR_READS = 1_024;
-
-  /**
-   * The most that the counts of one request may cost, in fetches of a small tuple. That is about
-   * 0.2 s.
-   */
-  static final long MAX_SCAN_COST = 1 << 16;
 
   /**
    * A prepare with fewer conflicts than this is refused where it would queue for counters, since
@@ -207,7 +202,7 @@ final class Indexer {
           build.waiting.add(this::proceed);
           return;
         }
-        if (cost > MAX_SCAN_COST || needsTooManyCounters(pattern.getChannel())) {
+        if (cost > Limits.MAX_SCAN_COST || needsTooManyCounters(pattern.getChannel())) {
           refuseOrBuildExtras(pattern.getChannel());
           return;
         }

@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
  * sent is refused with an {@link IllegalArgumentException}.
  */
 public final class HttpRequests {
-  private static final int MAX_HEAD_BYTES = 8 << 10;
+  public static final int MAX_HEAD_BYTES = 8 << 10;
   private static final String CONTENT_TYPE = "content-type";
   private static final String FORM = "application/x-www-form-urlencoded";
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
