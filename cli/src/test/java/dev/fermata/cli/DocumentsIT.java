@@ -66,7 +66,8 @@ class DocumentsIT {
   private static final String FRAGMENTS =
       """
       abstract class Fragments {
-        record Job() {}
+        record Job() {} record Seat() {} record Price() {} record Charge(Job buyer, Price price) {}
+        String show; Channels<Seat> SEATS; Operation<Charge, Job> CHARGE;
         Flow flow; String queue; Job buyer; List<Job> suppliers;
         Channel<Job> left, right; Channels<Job> JOBS, CLOSED; Operation<Job, Job> CHECK, QUOTE;
         abstract void work(Job job);
