@@ -400,4 +400,5 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `Counters.bump` read the clock after its take | It reads it first | Its call stays a once deed, and holds a draw. A repeat or a conflict fails the seed. |
 | `Accounts.declare` told its view in a deed | In a keyed question, with a time from before its matches | `TRUE_VIEW` and `FETCHED_ONCE` judge it as before. |
 | `Repairs`: any other pause fails the seed, and equal code is never refused | A conflict is allowed, as a pause or as a refusal, for a generated program whose deeds depend on matches, and for `apply` once its reworded version is deployed | Those must conflict by the rule. `apply` is then cancelled, and never waived. |
+| `Repairs` at a restored cluster did not know that the reworded `apply` was deployed | It learns that from the old one | Seed 36001925 failed on a conflict that the rule demands, and that was allowed before the restore. |
 | `Repeats`: a keyed call comes again only after a loss or a failure | Also if the model says that it may have been given up | Only racers and calls with a timeout, in the generated programs. The key and the bytes must still be the same. |

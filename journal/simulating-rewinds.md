@@ -39,6 +39,10 @@ If the call is sent again before the 429 has been recorded, nothing can be done,
 
 One seed never finished, through a [loop of rewinds](timed-out-waits.md#rewinds) in a sandbox.
 
+**Open:** seed 36001808 at `956dd1cc` refuses a migration to equal code, since "the new code does not make the timer whose answer is recorded". Nothing is lost by that. The cause is not known.
+
+About 1,900 new seeds were run, which is far from the 100,000 that were wanted.
+
 ## Cost
 
 A quarter of the seeds give half of their load to generated programs. The first 100 seeds took 230 s of CPU time, against 189 s at c80dc072, in one run each on a busy machine, with the JIT's work and all other changes of that day included.

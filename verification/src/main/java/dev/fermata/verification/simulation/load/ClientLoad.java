@@ -174,6 +174,7 @@ public final class ClientLoad {
   /** The same clients at a restored cluster. They submit all that they ever had once more. */
   public ClientLoad movedTo(SimulatedCluster restored, Clients newClients) {
     var moved = new ClientLoad(restored, newClients, services, inputs);
+    moved.repairs.takeOverFrom(repairs);
     for (var order : orders) {
       moved.place(order.submission);
       order.cancelledAt().ifPresent(at -> world.record(new Event.Cancellation(order.id, at)));

@@ -80,6 +80,11 @@ final class Repairs {
     interventionRate = random.pick(List.of(0.0, 0.2, 0.8));
   }
 
+  /** A backup may hold any version that the old cluster was given. */
+  void takeOverFrom(Repairs old) {
+    mayBeReworded = old.mayBeReworded;
+  }
+
   void open() {
     long beganAt = world.scheduler.millis();
     deploy(
