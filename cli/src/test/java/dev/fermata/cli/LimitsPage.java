@@ -161,7 +161,9 @@ final class LimitsPage {
                       HttpRequests.MAX_HEAD_BYTES,
                       "The call throws"),
                   bytes(
-                      "A response's headers", ClientSession.MAX_HEADER_BYTES, "As if its connection were lost"),
+                      "A response's headers",
+                      ClientSession.MAX_HEADER_BYTES,
+                      "As if its connection were lost"),
                   bytes(
                       "An answer",
                       Limits.MAX_BODY_BYTES,
