@@ -1,5 +1,6 @@
 package dev.fermata.suite;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -17,7 +18,9 @@ record Job(List<TestClass> classes, Needs needs, int seconds) {
     return classes.getFirst().module();
   }
 
-  /** Puts each class into exactly one job. The longest job comes first. */
+  /**
+   * Puts each class into exactly one job. Those that run alone come first, and then the longest.
+   */
   static List<Job> plan(List<TestClass> classes, Times times) {
     var jobs = new ArrayList<Job>();
     var alike =
@@ -41,7 +44,8 @@ record Job(List<TestClass> classes, Needs needs, int seconds) {
       }
       jobs.add(new Job(List.copyOf(batch), needs, seconds));
     }
-    jobs.sort(comparingInt(Job::seconds).reversed());
+    jobs.sort(
+        comparing((Job job) -> job.needs().isAlone()).thenComparingInt(Job::seconds).reversed());
     return jobs;
   }
 }

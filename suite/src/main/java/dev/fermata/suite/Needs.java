@@ -21,13 +21,16 @@ record Needs(int cores, int niceness, boolean downloads) {
   /** It has a thread for each core, and takes whatever the others leave. */
   private static final Needs SPARE_TIME = new Needs(2, 19, false);
 
+  /** It pins its nodes to a few cores, on which nothing else may run. */
+  private static final Needs ALONE = new Needs(Short.MAX_VALUE, 0, false);
+
   private static final Set<String> IN_REAL_TIME =
       Set.of("http", "node", "client", "cli", "spring-boot-starter", "examples/tidewell-stubs");
 
   private static final Map<String, Needs> EXCEPTIONS =
       Map.of(
           "cli/ChaosIT", new Needs(12, 0, false),
-          "cli/ReproductionsIT", new Needs(9, 0, false),
+          "cli/ReproductionsIT", ALONE,
           "cli/DocumentsIT", new Needs(3, 0, true),
           "replication/SimulationTest", SPARE_TIME,
           "verification/SimulationTest", SPARE_TIME);
@@ -35,6 +38,10 @@ record Needs(int cores, int niceness, boolean downloads) {
   static Needs of(TestClass test) {
     var usual = IN_REAL_TIME.contains(test.module().name()) ? REAL_TIME : VIRTUAL_TIME;
     return EXCEPTIONS.getOrDefault(test.id(), test.isIntegration() ? PROCESSES : usual);
+  }
+
+  boolean isAlone() {
+    return equals(ALONE);
   }
 
   /** Whether other classes with these needs may run before and after it in its JVM. */
