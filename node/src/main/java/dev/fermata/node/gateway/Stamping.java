@@ -2,6 +2,7 @@ package dev.fermata.node.gateway;
 
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.node.loop.LaneLoop;
@@ -54,7 +55,7 @@ record Stamping(Admin admin, LaneLoop loop) {
    * stall may have waited in a socket through all of it.
    */
   private boolean isPrompt(long readAtMillis) {
-    long limit = loop.timings().request().promptStampMillis;
+    long limit = RequestTimings.PROMPT_STAMP_MILLIS;
     return loop.millis() - readAtMillis <= limit
         && loop.stalledUntilMillis() < readAtMillis - limit;
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.http.ConnectionLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
@@ -208,7 +209,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
    */
   public long stalledUntilMillis() {
     long now = millis();
-    return now - probedAtMillis > timings().request().promptStampMillis ? now : stalledUntilMillis;
+    return now - probedAtMillis > RequestTimings.PROMPT_STAMP_MILLIS ? now : stalledUntilMillis;
   }
 
   @Override

@@ -51,7 +51,7 @@ public final class RequestTimings extends TimingGroup {
    * A request without a stamp counts as new if the node has one for it this soon after it can have
    * arrived. That is shorter than a client waits before it gives a request up.
    */
-  public final long promptStampMillis = 1_000;
+  public static final long PROMPT_STAMP_MILLIS = 1_000;
 
   /** How often a command repeats its message to the nodes that it waits for. */
   public final long adminRoundMillis = vary(100);
