@@ -78,7 +78,7 @@ front of its endless loop is reported as starving, and not as a runaway.
 
 ## Migrations
 
-A cut-off deed is simply owed, so homes keep no copies of cut journals, and the check compares no claims. It replays the old program first, for a baseline: what that does not make
+A cut-off deed is simply owed, so homes keep no copies of cut journals, and the check compares only the claims before a deed ([bug 7](bugs/07-migration-repeats-a-call.md)). It replays the old program first, for a baseline: what that does not make
 is cut off, and is not held against the new one. The new program's pasts may differ, so the verdict brings its timers' pasts and its readings of the clock.
 A call that it makes as a question becomes one. A cut-off deed does not, though its operation may be a question now: `GET orders/1` would vouch for `DELETE orders/1`.
 

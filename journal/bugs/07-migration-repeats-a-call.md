@@ -27,3 +27,8 @@ A migration replays twice. It is also refused if the changed match comes after t
 ## Review
 
 A second reviewer read it, and found that a migration hid cut-off forks. That is fixed under [bug 1](01-rewind-repeats-a-call.md). The comparison of claims was not attacked further.
+
+## Under the rule of rewinds
+
+The comparison was deleted with the guesses, since the rule keeps the second charge from being sent. But the migration then said "migrated", and the workflow went into a conflict that was certain,
+perhaps days later. So the comparison is back, in a small form: one replay, which the baseline makes anyway, and only for claims from before a deed. The test is `aFixMayNotChangeWhatAMatchBeforeADeedHasSeen`.

@@ -155,25 +155,18 @@ final class Migration {
             .setWallMillis(migrator.loop.wallMillis());
     Runnable interrupted =
         () -> release(found, () -> end(Kind.UNKNOWN, "Its replay was interrupted."));
-    Runnable decide =
-        () ->
-            replay(
-                program,
-                question.build(),
-                verdict -> onVerdict(found, program.hash(), verdict),
-                interrupted);
-    // Without a baseline, all that is amiss counts against the new program.
-    migrator.programLoader.load(
-        found.getHistory().getStart().getProgram(),
+    Consumer<MigrationVerdict> decide =
         old ->
             replay(
-                old,
-                question.clone().setBaselineOnly(true).build(),
-                verdict -> {
-                  question.setBaseline(verdict.getBaseline());
-                  decide.run();
-                },
-                decide));
+                program,
+                question.setBaseline(old.getBaseline()).build(),
+                verdict -> onVerdict(found, program.hash(), verdict),
+                interrupted);
+    // An old program that is too costly to replay gives no baseline. All that is amiss then counts
+    // against the new one.
+    migrator.programLoader.load(
+        found.getHistory().getStart().getProgram(),
+        old -> replay(old, question.clone().setBaselineOnly(true).build(), decide, interrupted));
   }
 
   /** The replay comes after all the lane's work for running workflows. */

@@ -107,19 +107,19 @@ class MigrationTest {
   }
 
   @Test
-  void aFixThatChangesWhatAMatchBeforeADeedHasSeenSendsNoOtherDeed() {
+  void aFixMayNotChangeWhatAMatchBeforeADeedHasSeen() {
     var before = cluster.start("sum", new Claim("before", 0));
     var first = boss.next();
     var after = cluster.start("sum", new Claim("after", 0));
     var second = boss.next();
 
     cluster.redeploy(Fixed.class);
-    before.migrate();
+    assertThatThrownBy(before::migrate).hasMessageContaining("other tuples before a match");
     after.migrate();
     first.answer(new Verdict(1));
     second.answer(new Verdict(2));
 
-    assertThat(before.paused().getReason()).isEqualTo("conflict");
+    assertThat(before.result(Verdict.class)).isEqualTo(new Verdict(1));
     assertThat(after.result(Verdict.class)).isEqualTo(new Verdict(2));
     assertThat(boss.requests()).hasSize(2);
   }

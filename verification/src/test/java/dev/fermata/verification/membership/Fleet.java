@@ -9,6 +9,7 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
@@ -66,6 +67,9 @@ final class Fleet {
 
   /** The outside services, as each lane reaches them. */
   Function<Loop, CallTransport> services = _ -> (_, _) -> {};
+
+  /** How the lanes of a node that starts from now on isolate programs. */
+  Function<Loop, Isolation> isolation = _ -> Isolation.NONE;
 
   /** Which packets are lost, given their receiver. */
   BiPredicate<String, Packet> dropped = (_, _) -> false;
@@ -130,7 +134,8 @@ final class Fleet {
             Settings.of(machine.info, machine.seeds, LANES).withShard(shardSettings),
             machine.records,
             loop -> new Replicas(id, loop, machine.disk.mount(loop), replication),
-            loop -> (post, then) -> services.apply(loop).send(post, then));
+            loop -> (post, then) -> services.apply(loop).send(post, then),
+            loop -> isolation.apply(loop));
     machine.running = true;
   }
 

@@ -15,6 +15,7 @@ import dev.fermata.core.workflow.Program;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class MigrationFaultsTest {
@@ -75,6 +76,21 @@ class MigrationFaultsTest {
     assertThat(result()).isEqualTo("\"new\"");
   }
 
+  @Test
+  void aLostReplayOfTheOldCodeIsNotHeldAgainstTheNew() {
+    var losses = new AtomicInteger(1);
+    fleet.isolation = loop -> LosingSandbox.on(loop, losses);
+    fleet.kill(migrating);
+    fleet.start(migrating);
+    fleet.awaitRest();
+    deploy(FailingNapper.class);
+    start(600);
+    deploy(FailingNapper.class, Tally.class);
+
+    assertThat(await(beginMigration()).kind()).isEqualTo(Kind.UNKNOWN);
+    assertThat(await(beginMigration()).kind()).isEqualTo(Kind.MIGRATED);
+  }
+
   private static boolean carriesView(Packet packet) {
     return packet.hasGossip() || packet.getResponse().hasControl();
   }
@@ -83,8 +99,8 @@ class MigrationFaultsTest {
     return fleet.view().getGroupsList().stream().anyMatch(it -> it.getReplicasList().contains(id));
   }
 
-  private void deploy(Class<?> workflow) {
-    var jar = Program.pack(List.of(workflow));
+  private void deploy(Class<?>... workflows) {
+    var jar = Program.pack(List.of(workflows));
     Outcome<Admin.Deployed> outcome =
         fleet.await(then -> fleet.admin(other).deploy(jar, Map.of(), then));
     assertThat(outcome).isInstanceOf(Outcome.Done.class);
