@@ -48,8 +48,11 @@ The second version could too, and the simulation found that. In a sandbox every 
 older run's stale match, and the rewind for that match made the wait pass over the copy again. So a timeout that has passed over a tuple is now appended before the run goes on.
 The first test for it passed without the fix, since its take made an attempt to commit, which is an append. It reads now.
 
+Random scripts then found [two more such loops](bugs/timeouts-rewind-for-ever.md), with cancelled branches and with choices.
+
 ## What is left
 
+- A choice that a spare copy serves after all gets its first alternative that is there, even one that came late.
 - A wait is known by its branch, its number there and its patterns. If a rewind adds or removes a wait before it, another wait passes over the tuple. That costs one timeout, and may lead to a conflict.
 - A take that has not reached the home is forgotten if the rewind has to load an earlier checkpoint. Nothing outside has learned of such a take.
 - A wait that timed out before a checkpoint of format 8 keeps its strict claim.

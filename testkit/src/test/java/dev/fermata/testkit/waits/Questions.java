@@ -106,6 +106,23 @@ final class Questions {
     return first;
   }
 
+  /** The branch does not see the reply that it has taken itself. */
+  @Workflow
+  static String dropsTheListener(Flow flow, Text unused) {
+    var listener = flow.fork(branch -> reply(branch) + reply(branch) + branch.take(PRICES).text());
+    pass(flow, "");
+    listener.cancel();
+    return "dropped";
+  }
+
+  @Workflow
+  static String hasAChoice(Flow flow, Text unused) {
+    var reply = REPLIES.take();
+    var first = flow.await(reply.or(PRICES.read()), PATIENCE);
+    return pass(
+        flow, first.map(it -> it.has(reply) ? "reply " : "price ").orElse("") + reply(flow));
+  }
+
   @Workflow
   static String triesFirst(Flow flow, Text unused) {
     var first = flow.tryTake(REPLIES).map(Text::text).orElse("none");

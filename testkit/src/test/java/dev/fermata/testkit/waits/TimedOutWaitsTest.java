@@ -137,6 +137,25 @@ class TimedOutWaitsTest {
   }
 
   @Test
+  void whatACancelledBranchTookBeforeItsOwnTimeoutRewindsNothing() {
+    reply("yes");
+    var run = afterTimeouts("dropsTheListener", 1);
+
+    assertThat(pass(run)).isEqualTo("dropped");
+    assertThat(run.status().getRewinds()).isZero();
+    assertThat(cluster.count(REPLIES)).isOne();
+  }
+
+  @Test
+  void aChoiceThatIsServedAfterAllGetsItsFirstAlternative() {
+    var run = afterTimeouts("hasAChoice", 1);
+    reply("yes");
+    cluster.put(PRICES, new Text("new"));
+
+    assertThat(pass(run)).isEqualTo("reply none");
+  }
+
+  @Test
   void aTryTakeStaysStrict() {
     var run = afterTimeouts("triesFirst", 0);
     reply("yes");

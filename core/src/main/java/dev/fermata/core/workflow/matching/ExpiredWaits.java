@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.SavedChannels;
 import dev.fermata.core.schema.journal.SavedChannels.Grounded;
+import dev.fermata.core.schema.journal.SavedChannels.Timeouts;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,6 +21,9 @@ import java.util.Set;
  * <p>Its tuple must be absent at one check, before anything outside can learn of the timeout, since
  * the wait's last read may have missed a commit. From then on a tuple may arrive. It matters only
  * if it is still there at the workflow's end, and the workflow has not taken it.
+ *
+ * <p>Invariant: a false claim names a wait that the committed copies would serve. Otherwise the
+ * rewind to it would change nothing, and come again for ever.
  */
 final class ExpiredWaits {
   private final Staging staging;
@@ -28,8 +32,7 @@ final class ExpiredWaits {
   /** The absences that no check has confirmed yet. */
   private final List<Grounded> unconfirmed = new ArrayList<>(0);
 
-  /** How many copies of each pattern may be left at the end, and which wait would get one more. */
-  private final Map<Pattern, Grounded> spares = new LinkedHashMap<>(0);
+  private final Map<Pattern, Timeouts> byPattern = new LinkedHashMap<>(0);
 
   private final Set<ChannelId> channels = new HashSet<>(0);
 
@@ -48,20 +51,30 @@ final class ExpiredWaits {
    * Adds a wait that has found too few copies.
    *
    * @param most how many it may see, with the staged effects, and still fail
+   * @param tooFew how many committed copies that comes to
    * @param takes whether it would have taken them
    */
-  void add(Pattern pattern, long most, boolean takes, long event) {
+  void add(Pattern pattern, long most, long tooFew, boolean takes, long event) {
     if (channels.add(pattern.getChannel())) {
       staging.copyTakesTo(taken, pattern.getChannel());
     }
     long spare = most - staging.net.of(pattern) - taken(pattern);
-    var known = spares.get(pattern);
-    long earlier = known == null ? Long.MAX_VALUE : known.getClaim().getMax();
-    // A spare copy goes to the last wait that can take it. That satisfies the earlier ones too, and
-    // cuts off the least.
-    if (spare < earlier || (spare == earlier && takes)) {
-      keep(atMost(pattern, spare, event));
+    var timeouts = byPattern.getOrDefault(pattern, Timeouts.getDefaultInstance()).toBuilder();
+    if (!timeouts.hasSpare() || comesFirst(spare, takes, timeouts.getSpare())) {
+      timeouts.setSpare(atMost(pattern, spare, event)).setTooFew(tooFew);
     }
+    if (!timeouts.hasNeediest() || comesFirst(tooFew, takes, timeouts.getNeediest())) {
+      timeouts.setNeediest(atMost(pattern, tooFew, event));
+    }
+    keep(timeouts.build());
+  }
+
+  /**
+   * A spare copy goes to the last wait that can take it. That satisfies the earlier ones too, and
+   * cuts off the least.
+   */
+  private static boolean comesFirst(long max, boolean takes, Grounded earlier) {
+    return max < earlier.getClaim().getMax() || (max == earlier.getClaim().getMax() && takes);
   }
 
   /** Asks for the next check to confirm that at most so many committed copies match. */
@@ -93,25 +106,32 @@ final class ExpiredWaits {
 
   /** Returns what must hold when the workflow ends. */
   List<Grounded> atTheEnd() {
-    var claims = new ArrayList<Grounded>(spares.size());
-    spares.forEach(
-        (pattern, it) ->
-            claims.addAll(
-                forShards(
-                    atMost(pattern, it.getClaim().getMax() + taken(pattern), it.getFirstEvent()))));
+    var claims = new ArrayList<Grounded>(byPattern.size());
+    byPattern.forEach((pattern, timeouts) -> claims.addAll(forShards(atTheEnd(pattern, timeouts))));
     return claims;
+  }
+
+  private Grounded atTheEnd(Pattern pattern, Timeouts timeouts) {
+    long max = timeouts.getSpare().getClaim().getMax() + taken(pattern);
+    if (max >= timeouts.getTooFew()) {
+      return atMost(pattern, max, timeouts.getSpare().getFirstEvent());
+    }
+    // Takes from before that wait were dropped with their branch. It would still not see the
+    // copies.
+    var neediest = timeouts.getNeediest();
+    return atMost(pattern, Math.max(max, neediest.getClaim().getMax()), neediest.getFirstEvent());
   }
 
   /** A checkpoint is stored only after a check, so it has nothing that is unconfirmed. */
   void save(SavedChannels.Builder saved) {
-    if (!spares.isEmpty()) {
-      taken.save(saved.getExpiredWaitsBuilder().addAllClaims(spares.values()));
+    if (!byPattern.isEmpty()) {
+      taken.save(saved.addAllTimeouts(byPattern.values()).getExpiredWaitsBuilder());
     }
   }
 
   void restore(SavedChannels saved) {
     taken.restore(saved.getExpiredWaits());
-    saved.getExpiredWaits().getClaimsList().forEach(this::keep);
+    saved.getTimeoutsList().forEach(this::keep);
   }
 
   /** A cancelled branch's put may have served a take, which now needs a committed copy. */
@@ -119,11 +139,11 @@ final class ExpiredWaits {
     return Math.max(taken.net.removedOf(pattern), staging.net.removedOf(pattern));
   }
 
-  private void keep(Grounded spare) {
-    var pattern = spare.getClaim().getPattern();
+  private void keep(Timeouts timeouts) {
+    var pattern = timeouts.getSpare().getClaim().getPattern();
     channels.add(pattern.getChannel());
-    if (spares.put(pattern, spare) == null) {
-      sizeEstimate.add(pattern.getSerializedSize());
+    if (byPattern.put(pattern, timeouts) == null) {
+      sizeEstimate.add(2 * pattern.getSerializedSize());
     }
   }
 

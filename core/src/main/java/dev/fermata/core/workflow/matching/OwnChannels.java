@@ -128,6 +128,14 @@ public final class OwnChannels {
   /** Returns what these wants would find now. Nothing is claimed until {@link #apply}. */
   public Finding match(List<Want> wants, Fit fit, Withheld withheld) throws PageWanted {
     var finding = new Matcher(privateTuples, pageCache, wants, fit, withheld).match();
+    if (finding.getAlternative() > 0 && finding.getCeilingsCount() > 0 && withheld.hidAny()) {
+      // Only a timeout may overlook a tuple. An alternative that is passed over must really fail.
+      var plain = new Matcher(privateTuples, pageCache, wants, fit, Withheld.NOTHING).match();
+      finding =
+          plain.getAlternative() == finding.getAlternative()
+              ? plain.toBuilder().clearPicks().addAllPicks(finding.getPicksList()).build()
+              : plain;
+    }
     pageCache.matchEnded();
     if (!isReadOnly() || wants.stream().noneMatch(Want::shared)) {
       return finding;
@@ -172,7 +180,7 @@ public final class OwnChannels {
         long most = ceiling.getCopies();
         var pattern = patternOf(ceiling, wants);
         var absence = atMost(pattern, most, ceiling.getSeen(), marginsOf(observer));
-        expiredWaits.add(pattern, most, want.takes(), event);
+        expiredWaits.add(pattern, most, absence.getMax(), want.takes(), event);
         if (!confirmed) {
           claims.confirmTimeout(pattern, absence.getMax(), event);
         }
