@@ -355,7 +355,7 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `MigratedCallsTest.aPossibleRepeatIsLetGo…` | `aConflictIsWaivedOnlyIfRepeatsAreAllowed` | Only the reason and the message differ. |
 | `MigratedCallsTest.aCancelledCallThatTheOldCodeWaitsForToo…` | The same | Its review is a question. |
 | `MigratedForksTest` | None | It demanded that forks be recognised by their lambdas and items. Its payments hold random numbers over a changing list, which is now a conflict. |
-| `MigrationTest.anAnswerThatARewindCutOff…`, `aFixMayNotChangeWhatAMatch…` | `aDeedThatARewindCutOff…`, `aFixThatChangesWhatAMatch…` | The migration was refused. Now it is allowed, and the workflow must be paused as `conflict`. Each service is still asked once. |
+| `MigrationTest.anAnswerThatARewindCutOff…` | `aDeedThatARewindCutOff…` | The migration was refused. Now it is allowed, and the workflow must be paused as `conflict`. Each service is still asked once. |
 | `MigrationTest.theTimeThatWasReadBeforeAPause…` | The same | The take moved to a sibling, so that the reading is cut off but keeps its past. |
 | `RepairIT.aPossibleRepeatIsNotResumedInPassing` | `aConflictIsNotWaivedInPassing` | No second payment leaves until `--waive`. The old test let one leave first. |
 | `RewoundLimitsTest` | The same, with no mark | Its calls are questions. Four and six rewinds in place of three and four, and a new case that the limit still holds after one. |
@@ -402,3 +402,9 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `Repairs`: any other pause fails the seed, and equal code is never refused | A conflict is allowed, as a pause or as a refusal, for a generated program whose deeds depend on matches, and for `apply` once its reworded version is deployed | Those must conflict by the rule. `apply` is then cancelled, and never waived. |
 | `Repairs` at a restored cluster did not know that the reworded `apply` was deployed | It learns that from the old one | Seed 36001925 failed on a conflict that the rule demands, and that was allowed before the restore. |
 | `Repeats`: a keyed call comes again only after a loss or a failure | Also if the model says that it may have been given up | Only racers and calls with a timeout, in the generated programs. The key and the bytes must still be the same. |
+| `Repeats`: no repeat before the `Retry-After` is over | Except within 100 ms of the 429, for a call that may have been given up | Its sender cannot have known of the 429. The shortest `Retry-After` is a second, and all other calls are judged as before. Not yet seen by a second reader. |
+
+**Second reader**, of all rows but the last: as strict, or the subject is gone. The row about a restore also mends seed 429, whose conflict came 5 s before its restore.
+The allowance for `apply` is wider than the rule needs, since it does not ask whether that workflow was migrated. It cannot hide a second deed, as `apply` is never waived.
+The sentence in `promises.md` agrees with `ImprovisationModel.effects`, which checks it for plain takes in one branch. `RandomWaitsTest` now checks it for reads, joins, choices, ranges, puts and cancelled branches.
+`MigrationTest.aFixMayNotChangeWhatAMatch…` had been weakened to accept a conflict, and has its old assertions again.

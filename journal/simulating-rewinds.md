@@ -35,11 +35,11 @@ A migration counts again, and for a read-only workflow it did so at a new snapsh
 Such a workflow now keeps its snapshot once it has made a call. Its old counts then stand, even if the new record would reject a tuple.
 
 A keyed racer got a 429 and lost its race. The next run wanted it again, and sent it two seconds before its `Retry-After` was over. The call's entry now keeps that time.
-If the call is sent again before the 429 has been recorded, nothing can be done, and `RETRY_AFTER` would still report it. No seed has shown that yet.
+If the call is sent again before the 429 has been recorded, nothing can be done, so `RETRY_AFTER` allows it for 100 ms. No seed has shown that yet.
 
 One seed never finished, through a [loop of rewinds](timed-out-waits.md#rewinds) in a sandbox.
 
-**Open:** seed 36001808 at `956dd1cc` refuses a migration to equal code, since "the new code does not make the timer whose answer is recorded". Nothing is lost by that. The cause is not known.
+One refused a migration to equal code, after [a lost sandbox](bugs/lost-baseline-refuses-a-migration.md).
 
 About 1,900 new seeds were run, which is far from the 100,000 that were wanted.
 

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** Judges the requests that ask a service what the workflow had asked it before. */
 record Repeats(Faults faults, long inFlightMicros) {
+  /** How long a 429 takes to be recorded, and a request that was sent just before to arrive. */
+  private static final long CROSSING_MICROS = 100_000;
 
   /** Returns how many of the workflow's requests were repeats. */
   int judge(WorkflowEvidence ended, Model model) {
@@ -39,13 +41,17 @@ record Repeats(Faults faults, long inFlightMicros) {
       ended.violates(Rule.FETCHED_ONCE, "%s was not lost, yet came again: %s", earlier, repeat);
     } else if (wasDecidedAfterRecording(ended, model, repeat)) {
       ended.violates(Rule.FETCHED_ONCE, "%s came after its answer was recorded", repeat);
-    } else if (isEarly(earlier, repeat) && !mayHaveBeenLost(earlier, repeat)) {
+    } else if (isEarly(model, earlier, repeat) && !mayHaveBeenLost(earlier, repeat)) {
       ended.violates(Rule.RETRY_AFTER, "%s came again too soon: %s", earlier, repeat);
     }
   }
 
-  private static boolean isEarly(Call earlier, Call repeat) {
+  /** A call that was given up may be wanted again while its first attempt is still under way. */
+  private static boolean isEarly(Model model, Call earlier, Call repeat) {
+    boolean crossed =
+        model.mayBeGivenUp(repeat) && repeat.arrivedAt() < earlier.answeredAt() + CROSSING_MICROS;
     return earlier.handling() == Handling.THROTTLED
+        && !crossed
         && repeat.arrivedAt() < earlier.answeredAt() + earlier.value() * 1_000;
   }
 
