@@ -106,6 +106,11 @@ final class Questions {
     return first;
   }
 
+  @Workflow
+  static String looksAndDropsTheTaker(Flow flow, Text unused) {
+    return flow.tryRead(REPLIES, 3) ? "many" : dropsTheTaker(flow, unused);
+  }
+
   /** The branch does not see the reply that it has taken itself. */
   @Workflow
   static String dropsTheListener(Flow flow, Text unused) {

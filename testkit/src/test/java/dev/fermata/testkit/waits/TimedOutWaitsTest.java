@@ -137,6 +137,17 @@ class TimedOutWaitsTest {
   }
 
   @Test
+  void aSpareCopyRewindsNoEarlierMatchThatIsStillTrue() {
+    var run = afterTimeouts("looksAndDropsTheTaker", 1);
+    reply("yes");
+    gate.next().answer(new Text(""));
+    cluster.skip(ofMinutes(1));
+
+    assertThat(run.isRunning()).isFalse();
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  @Test
   void whatACancelledBranchTookBeforeItsOwnTimeoutRewindsNothing() {
     reply("yes");
     var run = afterTimeouts("dropsTheListener", 1);

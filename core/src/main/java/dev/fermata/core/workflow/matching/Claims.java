@@ -115,8 +115,15 @@ public final class Claims {
 
   private static Grounded both(Grounded one, Grounded other) {
     var merged = both(one.getClaim(), other.getClaim());
+    if (merged == null) {
+      return one;
+    }
+    // Of two upper bounds the lower is false whenever one is. A rewind to the other may change
+    // nothing.
     long event = Math.min(one.getFirstEvent(), other.getFirstEvent());
-    return merged == null ? one : one.toBuilder().setClaim(merged).setFirstEvent(event).build();
+    return merged.getMin() == 0
+        ? other
+        : one.toBuilder().setClaim(merged).setFirstEvent(event).build();
   }
 
   /** Returns what both claims say together, or null if the second adds nothing. */
