@@ -218,6 +218,15 @@ Each failure is in one of these rows.
 | **Still open.** A new node got a view from the cluster's only member, and then that member's link to it broke before it was admitted. The member was drained, and the new node was left asking nobody else. It held no data, and needs a live seed from its operator. | Seed 9130921, `NOTHING_LEFT` | None yet. |
 | **Fixed later, as [bug 72](bugs/72-old-read-passes-its-slice.md).** A read at an old position takes a whole block of the archive's summaries in one task: up to 256 records beyond its slice. That passed the simulation's shrunken bound of 380. | Seed 9121853, `BOUNDS` | None yet. |
 
+## Found by a second reader of keys and restores
+
+| Bug | Found by | Test |
+| --- | --- | --- |
+| [After a restore, a trigger's run paid again after its commit](bugs/restored-trigger-pays-after-commit.md) | Checking "they keep their keys" for each way that a workflow starts | `RestoredDeedsTest` |
+| [Resuming a consumer ended its pause after a restore](bugs/resumed-consumer-forgets-a-restore.md) | A caveat in the manual | `RestoredDeedsTest` |
+| [A true 409 to a shared key became a timeout](bugs/true-conflict-under-a-shared-key.md) | A consumer that takes 409 for "exists already" | `UnknownOutcomesTest` |
+| [The test kit refused a second version in another package](bugs/kit-refuses-another-package.md) | Listing the callers of a deploy | `TakeoverTest` |
+
 ## Found by the last fault tests
 
 | Bug | Found by | Fix |

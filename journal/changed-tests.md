@@ -382,6 +382,9 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `AnswerCommandTest` expected `Idempotency-Key` in an error | `Fermata-Call` | The same refusals. That header names a call now. |
 | `ReplyTokenTest` | The same | A method is renamed. |
 
+**Second reading.** Each row holds: the tests of notices demand more than they did, and the others only pass a new header or flag. But with `--last-state` everywhere,
+no test on real nodes saw the command's default pause a workflow, or the flag prevent that and nothing else. `RestoredDeedsIT` does both.
+
 ## Netty's HTTP/2 client, the listen queue and the ledger
 
 | Old | New | Why it is as strict |

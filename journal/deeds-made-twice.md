@@ -36,6 +36,8 @@ hold only for attempts that were granted with a wall time, which old commands la
 **A second.** A key that two workflows share can be in progress at a call's very first attempt, and the call then said `REFUSED 409` and
 "has not acted". Starting such calls with the bit set would make every declined card a "maybe". So a 409 alone counts for them.
 
+**A third.** That 409 was then waited out like the call's own, and [a true one never reached the program](bugs/true-conflict-under-a-shared-key.md).
+
 ## A key's lifetime
 
 | Clock | |
@@ -56,6 +58,9 @@ The lifetime begins with the first attempt that may have arrived. Counting from 
 | A second key, derived from a public series in the same way | A rewind can move a call to another key. Two equal deeds could then get one `Idempotency-Key`, and the service would drop the second. |
 | Derive from the series, and encrypt with the attempt's secret | **Chosen.** The `Idempotency-Key` is a one-to-one function of the call's final key, and tokens stay secret. It is one block of AES a call, in consumers alone. |
 
+The cost falls on an attempt that undoes its deed and aborts. The service replays the charge to the next attempt, which takes it for paid. New keys would instead
+charge twice wherever nothing is undone, and Fermata cannot tell the two apart. The manual says how to ask for a new deed.
+
 A business key is hashed with its operation. Sent as it is, `authorize` and `capture` of one order would collide at a service that keeps one table of keys.
 
 ## The pause after a restore
@@ -73,8 +78,9 @@ queue. One that had been sent is as after a crash. Pausing a keyed one too would
 
 A consumer cannot tell which tuples the backup had, so it takes all as suspect until it has once had a run for each. That may pause a few runs of new tuples.
 
-**Left open.** An after-commit call goes on, as it should under its own key. But a consumer's tuple that had no run at the backup gets a new series, so its
-after-commit calls have new keys, and only a business key helps. An after-commit call that was unsent at the backup begins its lifetime in the new cluster.
+An after-commit call goes on under its own key. A run that the backup does not have [has other keys, and pauses before that commit](bugs/restored-trigger-pays-after-commit.md).
+
+**Left open.** An after-commit call that was unsent at the backup begins its lifetime in the new cluster.
 
 ## An unreadable reply
 

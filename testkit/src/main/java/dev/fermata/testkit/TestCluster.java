@@ -8,7 +8,9 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Copies;
 import dev.fermata.api.Operation;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Position;
@@ -253,7 +255,11 @@ public final class TestCluster {
   private void deploy() {
     var addresses = services.addresses();
     if (addresses.size() != deployedServices) {
-      cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, addresses, then));
+      var settings = ServiceSettings.of(addresses);
+      // A test has one program, so each of its types is that program's to replace.
+      var types = cluster.lane().router().view().getTypesMap().keySet();
+      cluster.<Admin.Deployed>done(
+          then -> cluster.lane().admin().deploy(jar, settings, types, Stamps.NONE, then));
       deployedServices = addresses.size();
     }
   }

@@ -130,8 +130,9 @@ record StandingConsumer(
           return hasRoom.getAsBoolean();
         },
         () -> {
-          if (hasRoom.getAsBoolean()) {
+          if (hasRoom.getAsBoolean() && !isCaughtUp(round)) {
             round.state.caughtUpWith = round.origin;
+            round.state.caughtUpMillis = round.nowMillis;
           }
         });
   }
@@ -141,8 +142,11 @@ record StandingConsumer(
    * run then counts as due before the restore, so it pauses before its first deed.
    */
   private static long dueMillis(Round round) {
-    boolean caughtUp = round.state.caughtUpWith.equals(round.origin);
-    return caughtUp ? round.nowMillis : round.definition.sinceMillis();
+    return isCaughtUp(round) ? round.nowMillis : round.state.caughtUpMillis;
+  }
+
+  private static boolean isCaughtUp(Round round) {
+    return round.state.caughtUpWith.equals(round.origin);
   }
 
   private void start(Round round, Row row, @Nullable Run earlier) {

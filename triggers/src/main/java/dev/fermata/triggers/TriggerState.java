@@ -91,6 +91,9 @@ final class TriggerState {
   /** The latest backup after whose restore a consumer has had a run for each of its tuples. */
   String caughtUpWith = "";
 
+  /** When that was, or else when the trigger was first defined. A change or a pause keeps it. */
+  long caughtUpMillis;
+
   final List<Run> runs = new ArrayList<>();
 
   /** How many {@link SetAsideRuns} there are, and a random text that is new with each change. */
@@ -123,6 +126,7 @@ final class TriggerState {
     state.version = json.text("version");
     state.revision = json.text("revision");
     state.caughtUpWith = json.has("caughtUpWith") ? json.text("caughtUpWith") : "";
+    state.caughtUpMillis = json.has("caughtUp") ? json.number("caughtUp") : 0;
     state.handledMillis = json.number("handled");
     if (json.has("handledTimes")) {
       state.handledTimes.read(json.items("handledTimes"));
@@ -206,6 +210,7 @@ final class TriggerState {
     return json.with("version", version)
         .with("revision", revision)
         .with("caughtUpWith", caughtUpWith)
+        .with("caughtUp", caughtUpMillis)
         .with("setAsideVersion", setAsideVersion)
         .with("handled", handledMillis)
         .with("runs", new Json.Items(items))

@@ -135,7 +135,9 @@ public final class Triggers {
       then.accept(new Outcome.Refused<>(Why.CONFLICT, full));
     } else if (old == null) {
       body.requireAbsent(Definition.ALL, new JsonObject().with("name", name));
-      body.put(TriggerState.channelOf(name), new TriggerState().tuple(), 1);
+      var state = new TriggerState();
+      state.caughtUpMillis = next.sinceMillis();
+      body.put(TriggerState.channelOf(name), state.tuple(), 1);
       commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
     } else if (old.spec().withScale().equals(spec.withScale())) {
       then.accept(new Outcome.Done<>(describe(old).json()));

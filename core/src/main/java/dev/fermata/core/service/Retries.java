@@ -49,10 +49,24 @@ public final class Retries {
     return status == CONFLICT && intent.getKind() == Intent.Kind.KEYED;
   }
 
+  /** Whether this is how a service says that another workflow has sent the call's key. */
+  public static boolean mayMeanAnothersAttempt(Intent intent, int status) {
+    return status == CONFLICT && intent.getSharedKey();
+  }
+
   /** Whether a call still waits for an attempt that has been in progress for this long. */
   public static boolean outwaits(Intent intent, long inProgressMillis) {
     boolean endsByItself = intent.getTimeoutMillis() > 0 && !intent.getDetached();
     return endsByItself || inProgressMillis < MAX_IN_PROGRESS_MILLIS;
+  }
+
+  /**
+   * The same if only a shared key explains the conflict. That may well be a true one, which the
+   * program must get in place of a timeout. So it is not tried again with less time left than two
+   * such waits.
+   */
+  public static boolean outwaitsAnother(long inProgressMillis, long waitMillis, long leftMillis) {
+    return inProgressMillis < MAX_IN_PROGRESS_MILLIS && 2 * waitMillis < leftMillis;
   }
 
   /** For how long the service is taken to remember the call's key. */

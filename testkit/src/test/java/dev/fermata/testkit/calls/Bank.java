@@ -75,6 +75,10 @@ final class Bank {
     cluster.<Json>done(then -> cluster.lane().triggers().define(trigger, json, then));
   }
 
+  void setPaused(String trigger, boolean paused) {
+    cluster.<Json>done(then -> cluster.lane().triggers().setPaused(trigger, paused, then));
+  }
+
   void put(String id, String channel, String tuple, int copies) {
     var put = "{'put': [{'channel': '%s', 'key': '', 'tuple': %s, 'count': %d}]}";
     var body = json(put.formatted(channel, tuple, copies));

@@ -62,6 +62,27 @@ public final class Banking {
     return flow.startAfterCommit("pay", order);
   }
 
+  @Workflow
+  public static String delegateAfterCommit(Flow flow, Order order) {
+    return flow.startAfterCommit("payAfterCommit", order);
+  }
+
+  @Workflow
+  public static String delegateAfterCommitLater(Flow flow, Order order) {
+    flow.sleep(Duration.ofSeconds(30));
+    return delegateAfterCommit(flow, order);
+  }
+
+  /** Gives up unless the bank may have its payment already. */
+  @Workflow
+  public static String ensurePaid(Flow flow, Order order) {
+    var outcome = pay(flow, order);
+    if (!outcome.equals("REFUSED 409 maybe")) {
+      throw flow.abort(outcome);
+    }
+    return outcome;
+  }
+
   /** A signal cancels the payment. If the signal is taken away, a rewind wants it again. */
   @Workflow
   public static String payUnlessStopped(Flow flow, Order order) {
@@ -94,6 +115,7 @@ public final class Banking {
       case "brief" -> brief;
       case "brief question" -> brief.question();
       case "by order", "by order again" -> BY_ORDER;
+      case "by order, hurried" -> BY_ORDER.within(Duration.ofSeconds(30));
       case "by lambda" -> ONCE.keyedBy((Order it) -> order.id());
       case "refund" -> REFUND;
       default -> KEYED;

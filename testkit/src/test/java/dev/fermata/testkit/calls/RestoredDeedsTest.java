@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster that was backed up may have gone on, so a restored one makes no deed unasked. */
@@ -171,6 +172,83 @@ class RestoredDeedsTest {
 
     bank.cluster.pass(ofMinutes(1));
     assertThat(bank.cluster.arrivals).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConsumerThatIsResumedOrChangedStillKnowsThatItsBacklogIsFromTheBackup(boolean changed) {
+    bank.define("c", "{'kind': 'consumer', 'type': 'pay', 'channel': 'jobs'}");
+    bank.setPaused("c", true);
+    bank.cluster.pass(ofSeconds(2));
+    bank.put("backlog", "jobs", "{'id': 'o1', 'how': 'once'}", 3);
+    restoreAfter(ofMinutes(1));
+    if (changed) {
+      bank.define("c", "{'kind': 'consumer', 'type': 'pay', 'channel': 'jobs', 'limit': 1}");
+    }
+    bank.setPaused("c", false);
+    bank.cluster.pass(ofMinutes(1));
+
+    assertThat(bank.cluster.arrivals).isEmpty();
+    assertThat(pausedAsRestored()).hasSize(3);
+  }
+
+  @Test
+  void aConsumerThatIsNewAfterARestorePausesNothing() {
+    restoreAfter(ofMinutes(1));
+    bank.put("backlog", "jobs", "{'id': 'o1', 'how': 'once'}", 3);
+    bank.define("c", "{'kind': 'consumer', 'type': 'pay', 'channel': 'jobs', 'limit': 1}");
+    bank.cluster.pass(ofMinutes(1));
+
+    assertThat(bank.cluster.arrivals).hasSize(3);
+  }
+
+  @Test
+  void aRestoreThatAConsumerHasCaughtUpWithPausesNothingAfterAPlannedMove() {
+    bank.define("c", "{'kind': 'consumer', 'type': 'payLater', 'channel': 'jobs', 'limit': 1}");
+    restoreAfter(ofMinutes(1));
+    bank.put("backlog", "jobs", "{'id': 'o1', 'how': 'once'}", 3);
+    bank.cluster.pass(ofSeconds(2));
+    bank = bank.restoredAfter(ofMinutes(1), true);
+    bank.cluster.pass(ofMinutes(3));
+
+    assertThat(pausedAsRestored()).isEmpty();
+    assertThat(bank.cluster.arrivals).hasSize(3 * 3);
+  }
+
+  /** The old cluster gave such a run another secret, so no service can recognise its deeds. */
+  @ParameterizedTest
+  @CsvSource({
+    "payAfterCommit, consumer",
+    "payAfterCommit, schedule",
+    "delegateAfterCommit, consumer",
+    "delegateAfterCommit, schedule"
+  })
+  void aRunThatTheBackupDoesNotHavePausesBeforeItPromisesADeed(String type, String kind) {
+    var order = "{'id': 'o1', 'how': 'keyed'}";
+    var source =
+        kind.equals("consumer") ? "'channel': 'jobs'" : "'cron': '0 * * * *', 'input': " + order;
+    bank.define("t", "{'kind': '%s', 'type': '%s', %s}".formatted(kind, type, source));
+    bank.cluster.pass(ofSeconds(2));
+    bank.put("job", "jobs", order, 1);
+    restoreAfter(ofMinutes(61));
+    assertThat(bank.cluster.arrivals).isEmpty();
+    assertThat(pausedAsRestored()).hasSize(1);
+
+    bank.resume(pausedAsRestored().getFirst());
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(bank.cluster.arrivals).hasSize(1);
+    assertThat(pausedAsRestored()).isEmpty();
+  }
+
+  @Test
+  void aWorkflowOfTheBackupAndItsChildPromiseTheirDeedsUnderTheOldKeys() {
+    bank.start("w", "delegateAfterCommitLater", "o1", "keyed");
+    var old = bank;
+    restoreAfter(ofMinutes(1));
+    old.cluster.pass(ofMinutes(1));
+    bank.cluster.pass(ofMinutes(1));
+
+    assertThat(bank.keys()).hasSize(1).isEqualTo(old.keys());
   }
 
   private void restoreAfter(Duration time) {

@@ -8,6 +8,7 @@ import dev.fermata.core.control.Stamps;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.calls.payroll.Payroll;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,15 @@ class TakeoverTest {
     assertThat(cluster.result("w")).isEqualTo("payroll");
     assertThat(deploy(PAYROLL)).as("a repeat").isInstanceOf(Outcome.Done.class);
     assertThat(deploy(ScriptedCluster.JAR).toString()).contains("CONFLICT", "--replace order");
+  }
+
+  @Test
+  void aTestThatRedeploysMeansToWhateverThePackage() {
+    var kit = TestCluster.of(Shipping.class);
+    kit.redeploy(Shipping.class);
+    kit.redeploy(Payroll.class);
+
+    assertThat(kit.start("order", new Payroll.Slip(1)).result(String.class)).isEqualTo("payroll");
   }
 
   private Outcome<Admin.Deployed> deploy(ByteString jar, String... replaced) {

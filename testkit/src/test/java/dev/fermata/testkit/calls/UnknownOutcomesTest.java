@@ -35,6 +35,7 @@ class UnknownOutcomesTest {
     "once, 504, REFUSED 504 maybe",
     "once, 303, REFUSED 303 maybe",
     "by order, 409 409 200, paid",
+    "by order, 409 402, REFUSED 402 maybe",
     "by order, 402, REFUSED 402 no",
     "once, 501, REFUSED 501 no",
     "once, -2 409, REFUSED 409 no",
@@ -87,6 +88,36 @@ class UnknownOutcomesTest {
 
     assertThat(cluster.arrivals.stream().map(it -> it.post().workflow()).distinct()).hasSize(2);
     assertThat(bank.keys()).hasSize(1 + 2 + 3);
+  }
+
+  @Test
+  void aConflictThatOnlyASharedKeyExplainsReachesTheProgramBeforeItsTimeout() {
+    bank.respond(409);
+    bank.start("hurried", "pay", "o1", "by order, hurried");
+    assertThat(cluster.result("hurried")).isEqualTo("REFUSED 409 maybe");
+
+    bank.start("within an hour", "pay", "o2", "by order");
+    cluster.pass(ofMinutes(9));
+    assertThat(cluster.status("within an hour").hasEnding()).isFalse();
+    cluster.pass(ofMinutes(1));
+    assertThat(cluster.result("within an hour")).isEqualTo("REFUSED 409 maybe");
+
+    bank.respond(409, LOST, 409);
+    bank.start("its own", "pay", "o3", "by order, hurried");
+    assertThat(cluster.result("its own")).isEqualTo("TIMED_OUT 0 maybe");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"once", "hurried"})
+  void aConsumersLaterAttemptLearnsOfAConflictWithItsEarlierDeed(String how) {
+    bank.respond(200, 409);
+    bank.define("c", "{'kind': 'consumer', 'type': 'ensurePaid', 'channel': 'jobs'}");
+    bank.put("job", "jobs", "{'id': 'o1', 'how': '%s'}".formatted(how), 1);
+    cluster.pass(ofSeconds(10));
+
+    var attempts = cluster.arrivals.stream().map(it -> it.post().workflow()).distinct().toList();
+    assertThat(attempts).hasSize(2);
+    assertThat(cluster.result(attempts.getLast())).isEqualTo("REFUSED 409 maybe");
   }
 
   /** Its timeout is that of one attempt, and does not shorten the wait. */

@@ -447,7 +447,7 @@ public final class CallTable {
       return Receipt.REPEATED;
     }
     changed(entry);
-    var verdict = answer.hasAttempt() ? delivery.failAttempt(answer, time) : answer;
+    var verdict = answer.hasAttempt() ? delivery.failAttempt(answer, time, entry.deadline) : answer;
     if (accepted) {
       delivery.accept();
     } else if (verdict != null && entry.isDetached()) {

@@ -68,7 +68,7 @@ final class Delivery {
   /** Whether the service may have acted on an attempt that has failed. */
   private boolean outcomeUnknown;
 
-  /** When the service first said that such an attempt is in progress, in shard time, or 0. */
+  /** When the service first said that an attempt with its key is in progress: shard time, or 0. */
   private long inProgressSince;
 
   /** When the service may first have seen the key, or 0. The key's lifetime runs from then. */
@@ -271,7 +271,7 @@ final class Delivery {
   private void assign(Grant grant) {
     owner = grant.sender();
     nonce = grant.nonce();
-    if (intent.getKind() == Intent.Kind.KEYED && (!outcomeUnknown || firstSentWallMillis == 0)) {
+    if (intent.getKind() == Intent.Kind.KEYED && (!reliesOnItsKey() || firstSentWallMillis == 0)) {
       firstSentWallMillis = grant.wallMillis();
     }
     queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
@@ -290,7 +290,7 @@ final class Delivery {
   }
 
   private boolean reliesOnItsKey() {
-    return outcomeUnknown && intent.getKind() == Intent.Kind.KEYED;
+    return (outcomeUnknown || inProgressSince != 0) && intent.getKind() == Intent.Kind.KEYED;
   }
 
   /**
@@ -298,7 +298,7 @@ final class Delivery {
    * wall times, and must lead to the answers that they led to then.
    */
   private boolean isInDoubt() {
-    return outcomeUnknown && firstSentWallMillis != 0;
+    return (outcomeUnknown || inProgressSince != 0) && firstSentWallMillis != 0;
   }
 
   private void withhold(long time) {
@@ -329,6 +329,7 @@ final class Delivery {
 
   /** An operator wants this FAILED call sent. Its key's lifetime begins anew. */
   void resend(long time) {
+    outcomeUnknown |= inProgressSince != 0;
     firstSentWallMillis = 0;
     inProgressSince = 0;
     waitUntil(time);
@@ -350,7 +351,8 @@ final class Delivery {
    * The answer as its program gets it: a refusal says if an earlier attempt may have had effect.
    */
   Answer qualify(Answer answer) {
-    return isInDoubt() && answer.getKind() == Answer.Kind.FAILED
+    boolean inDoubt = isInDoubt() || Retries.mayMeanAnothersAttempt(intent, answer.getStatus());
+    return inDoubt && answer.getKind() == Answer.Kind.FAILED
         ? answer.toBuilder().setAfterUnknownOutcome(true).build()
         : answer;
   }
@@ -364,14 +366,20 @@ final class Delivery {
   /**
    * Applies a sender's report of a failed attempt. Returns the call's final answer, or null if the
    * call will be sent again or the report is out of date.
+   *
+   * @param deadline when the call times out, or 0
    */
-  @Nullable Answer failAttempt(Answer report, long time) {
+  @Nullable Answer failAttempt(Answer report, long time, long deadline) {
     var attempt = report.getAttempt();
     if (!wasGivenBy(attempt.getNonce())) {
       return null;
     }
     boolean responded = report.getKind() == Answer.Kind.FAILED;
-    boolean inProgress = responded && isInProgress(report.getStatus(), time);
+    long jitterSeed = nonce ^ call.hashCode();
+    long retryAfter = attempt.getRetryAfterMillis();
+    long wait = Retries.delayMillis(intent.getRetry(), failedAttempts + 1, retryAfter, jitterSeed);
+    long left = deadline == 0 ? Long.MAX_VALUE : deadline - time;
+    boolean inProgress = responded && isInProgress(report.getStatus(), time, wait, left);
     if (!inProgress && isFinal(report)) {
       lastError = attempt.getError();
       return report.toBuilder().clearAttempt().build();
@@ -388,16 +396,11 @@ final class Delivery {
     failedStatuses += responded && !inProgress && !attempt.getTokenRejected() ? 1 : 0;
     outcomeUnknown |=
         responded ? Retries.leavesOutcomeUnknown(report.getStatus()) : !attempt.getUnsent();
-    outcomeUnknown |= inProgress;
     inProgressSince = inProgress && inProgressSince == 0 ? time : inProgressSince;
     tokenRejected = responded ? attempt.getTokenRejected() : tokenRejected;
     earlyRetry = attempt.getEarlyRetries() && !detached && failedAttempts < EARLY_ATTEMPTS;
     lastError = responded ? describe(report) : attempt.getError();
-    long jitterSeed = nonce ^ call.hashCode();
-    long retryAfter = attempt.getRetryAfterMillis();
-    enter(
-        Stage.WAITING,
-        time + Retries.delayMillis(intent.getRetry(), failedAttempts, retryAfter, jitterSeed));
+    enter(Stage.WAITING, time + wait);
     var retry = new CallQueue.Retry(waitingSection(), due, workflow, queued(), failedAttempts);
     queue.listener.willRetry(intent.getService(), retry);
     queue.listener.failed(report(), !responded || Retries.isTransient(report.getStatus()));
@@ -405,10 +408,13 @@ final class Delivery {
   }
 
   /** Whether the status says that an earlier attempt is still under way, and is waited for. */
-  private boolean isInProgress(int status, long time) {
-    return (isInDoubt() || intent.getSharedKey())
-        && Retries.mayMeanInProgress(intent, status)
-        && Retries.outwaits(intent, inProgressSince == 0 ? 0 : time - inProgressSince);
+  private boolean isInProgress(int status, long time, long waitMillis, long leftMillis) {
+    long waited = inProgressSince == 0 ? 0 : time - inProgressSince;
+    boolean mayBeItsOwn = outcomeUnknown && isInDoubt();
+    return Retries.mayMeanInProgress(intent, status)
+        && (mayBeItsOwn
+            ? Retries.outwaits(intent, waited)
+            : intent.getSharedKey() && Retries.outwaitsAnother(waited, waitMillis, leftMillis));
   }
 
   private boolean isFinal(Answer report) {

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Start;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * restore marks them all with one write.
  *
  * <p>Invariant: no deed of a marked workflow is sent for what the backup takes as the first time,
- * until an operator has resumed it. After-commit calls are exempt, since they keep their keys.
+ * until an operator has resumed it. After-commit calls are exempt if they keep their keys. Those of
+ * a trigger's run that the backup does not have, and of its children, do not.
  */
 public final class Restores {
   static final String REASON = "restored";
@@ -50,7 +52,11 @@ public final class Restores {
   /** The pause that takes the place of this append, or null if it may be applied. */
   public @Nullable Paused pauseInsteadOf(Append append, WorkflowState workflow) {
     if (marks(workflow)) {
-      for (var intent : append.getProgress().getIntentsList()) {
+      var intents = new ArrayList<>(append.getProgress().getIntentsList());
+      if (workflow.start().getNewKeys()) {
+        intents.addAll(append.getEnding().getCommitActions().getCallsList());
+      }
+      for (var intent : intents) {
         boolean call =
             intent.getKind() == Intent.Kind.ONCE || intent.getKind() == Intent.Kind.KEYED;
         if (call && !intent.getQuestion() && !workflow.calls().isOpen(intent.getCall())) {
@@ -63,9 +69,16 @@ public final class Restores {
 
   /** A new workflow is marked if the backup had it as still to start. */
   long knownTo(Start start) {
-    boolean owed =
-        start.getRestored() || (start.hasRun() && start.getRun().getDueWallMillis() <= latest);
-    return owed ? 0 : latest;
+    return start.getRestored() || isOwedRun(start) ? 0 : latest;
+  }
+
+  /** The start as it is stored. */
+  Start admit(Start start) {
+    return isOwedRun(start) ? start.toBuilder().setNewKeys(true).build() : start;
+  }
+
+  private boolean isOwedRun(Start start) {
+    return latest > 0 && start.hasRun() && start.getRun().getDueWallMillis() <= latest;
   }
 
   static Paused pauseBefore(Intent deed) {
