@@ -248,7 +248,7 @@ A second reader accepted the mark, but found that its first form also excused a 
 | `ReplicasTest.fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown`, `SimulationTest.norInAGroupOfFiveDuringAnUpgrade`, `SplitTest.attemptsAreNumberedAsBefore…`, `RewindAfterUpgradeTest`, `CharsetsTest.noCharsetIsRecorded…`, `PositionsTest.noProxyIsAsked…`, `ExtraIndexesTest.noneIsBuiltBefore…`, `KnownLateRequestsTest.norOneInAClusterThatIsStillAtFormat7`, and three cases of `LoneVoterTest` under format 7 | None | Each tested a cluster that runs under a format before 8, which cannot exist any more. |
 ## One edition
 
-The interpreter now has one set of rules for values, so tests that held an old workflow to its old behaviour have nothing left to test. None has had a second reader yet.
+The interpreter now has one set of rules for values, so tests that held an old workflow to its old behaviour have nothing left to test.
 
 | Old | New | Why it is as strict |
 | --- | --- | --- |
@@ -265,6 +265,12 @@ The interpreter now has one set of rules for values, so tests that held an old w
 | `KnownBugsTest.aListOfEnumsFindsAnEqualListThatHashesForItself` | The case of that name in `ExactnessTest` | The same program, with two more enums. A new known case shows what is left. |
 | `TypedTakesIT.soDoesOneWhoseOutlineIsRefused` | `oneWhoseOutlineIsRefusedSaysThatItCannotCompare` | It demands an error in place of `no-match`, and that the error's advice works. |
 | `UnsavedHistoryTest`, two cases | `aWorkflowThatHoldsAJoinerIsSaved`, `aWorkflowThatCannotBeSavedIsPaused` | They keep the halves for an upgraded cluster, which is now the only kind. |
+
+**Second reading.** Each replacement is as strict, or its subject is gone, with three remarks.
+
+- `AlteredValuesTest` also matched tuples that were stored just as they are read, by `exactly` and by a nested record. `ConstructedValuesTest` did not. `TidiedValuesTest` now does.
+- `exactly(unit)` counting 0 is a changed expectation, and accepted. The released manual already defined it as `{}` alone. The error came only if the workflow happened to have read such a tuple first, and the known case contradicted that definition.
+- The cases of bugs 21 and 100 went from a right answer that was known to fail to a clear error that is demanded.
 
 ## Answers wait on disk
 
@@ -290,6 +296,7 @@ See [answers-on-disk.md](answers-on-disk.md).
 ## Expiries of numbers that are no times
 
 Two tests of `TriggersTest` expire tuples by the numbers 0, 1 and 2, which [now need a unit](expiry.md). Their definitions name one. Nothing else in them changed.
+A second reader found both as strict: those numbers are in 1970 with either unit.
 
 ## Requests without a stamp
 

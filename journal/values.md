@@ -31,8 +31,8 @@ before that, and it broke a program whose constructor only turned a missing list
 - `FilteredClaims` restates "at most n others" as "at most n + m in all, and these m are still there". A count claims each tuple that passed as well: with the total alone, one could be swapped for one that does not.
 - Such a wait is not a taker for its shard, which would wake only one of many, perhaps the wrong one.
 
-The price is that a miss claims the whole channel, up to about 100,000 small tuples, and conflicts with its writers. That was not measured under load.
-A migration to a constructor that changes more keeps the absences that the old one saw.
+The price was that a miss claimed the whole channel, and conflicted with its writers. That [hit ordinary records](bugs/trimmed-field-claims-the-channel.md), so a shard now narrows the search for those.
+A [migration](bugs/migration-keeps-an-absence.md) looks again where a new constructor may decide otherwise.
 
 `exactly` of a record without components still means `{}` alone. Stock and money are counted so, and a client may keep `{"reservedFor": "ann"}` beside them.
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -23,6 +24,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.SourceInterpreter;
@@ -50,24 +52,37 @@ public record CanonicalConstructor(Set<String> stored, Set<String> untouched) {
 
   /** Nothing is proven of a class whose file cannot be found or analysed. */
   public static CanonicalConstructor of(Class<?> record) {
-    var name = Type.getInternalName(record);
-    var components = record.getRecordComponents();
-    var types = Arrays.stream(components).map(it -> Type.getType(it.getType()));
-    var descriptor = Type.getMethodDescriptor(Type.VOID_TYPE, types.toArray(Type[]::new));
-    var flow = new Flow(components);
-    try (var file = record.getResourceAsStream("/" + name + ".class")) {
-      if (file != null) {
-        var type = new ClassNode();
-        new ClassReader(file).accept(type, ClassReader.SKIP_DEBUG);
-        for (var method : type.methods) {
-          if (method.name.equals("<init>") && method.desc.equals(descriptor)) {
-            var _ = new Analyzer<>(flow).analyze(name, method);
-          }
-        }
+    var flow = new Flow(record.getRecordComponents());
+    var code = codeOf(record);
+    try {
+      if (code != null) {
+        var _ = new Analyzer<>(flow).analyze(Type.getInternalName(record), code);
       }
       return flow.result();
     } catch (AnalyzerException _) {
       return new CanonicalConstructor(Set.of(), Set.of());
+    }
+  }
+
+  static @Nullable MethodNode codeOf(Class<?> record) {
+    var types = Arrays.stream(record.getRecordComponents()).map(it -> Type.getType(it.getType()));
+    var descriptor = Type.getMethodDescriptor(Type.VOID_TYPE, types.toArray(Type[]::new));
+    return codeOf(record, Type.getInternalName(record), "<init>", descriptor);
+  }
+
+  /** A method of any class that came with the record. */
+  static @Nullable MethodNode codeOf(
+      Class<?> record, String owner, String name, String descriptor) {
+    try (var file = record.getResourceAsStream("/" + owner + ".class")) {
+      if (file == null) {
+        return null;
+      }
+      var type = new ClassNode();
+      new ClassReader(file).accept(type, ClassReader.SKIP_DEBUG);
+      return type.methods.stream()
+          .filter(it -> it.name.equals(name) && it.desc.equals(descriptor))
+          .findFirst()
+          .orElse(null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -81,6 +81,10 @@ public final class Outlines {
             case SET -> set(items, outline, type.getParts(0).getType());
             default -> value;
           };
+      case Json.Text(var text) when type.getKind() == Kind.FOLDED -> {
+        var folded = Folding.fold(text);
+        yield folded.isEmpty() ? Json.Literal.NULL : new Json.Text(folded);
+      }
       case Json.Text(var text) -> new Json.Text(text(text, type));
       case Json.Decimal decimal -> number(decimal, type.getKind());
       case Json.Literal _, Json.Flawed _ -> value;

@@ -34,16 +34,17 @@ record RecordFit(Wait.Matching matching, MalformedTuples malformed) implements F
     var pattern = matching.wants().get(want).pattern();
     var coarse = Patterns.any(pattern.getChannel()).toBuilder();
     if (asked instanceof Pattern.Exactly<?> exactly) {
-      coarse.addAllConditions(Conditions.unchangedIn(channel, exactly.tuple()));
+      coarse.addAllConditions(Conditions.nearly(channel, exactly.tuple()));
+    } else if (asked.conditions().stream()
+        .noneMatch(it -> Constructors.mayChange(channel.type(), it.field()))) {
+      return null;
     } else {
-      var kept =
-          asked.conditions().stream()
-              .filter(it -> !Constructors.mayChange(channel.type(), it.field()))
-              .toList();
-      if (kept.size() == asked.conditions().size()) {
-        return null;
+      for (var it : asked.conditions()) {
+        coarse.addAllConditions(
+            Constructors.mayChange(channel.type(), it.field())
+                ? Conditions.nearly(channel, it.field(), it.test())
+                : Conditions.where(channel, it.field(), it.test()));
       }
-      kept.forEach(it -> coarse.addAllConditions(Conditions.where(channel, it.field(), it.test())));
     }
     var matches = Patterns.matcher(pattern);
     return new Filter(coarse.build(), tuple -> matches.test(asRead(channel, tuple)));

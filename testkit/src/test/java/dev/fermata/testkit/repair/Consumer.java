@@ -47,6 +47,13 @@ final class Consumer {
   }
 
   @Workflow
+  static long countAndWait(Flow flow, None none) {
+    long count = flow.count(JOBS);
+    flow.sleep(Duration.ofHours(1));
+    return count;
+  }
+
+  @Workflow
   static long count(Flow flow, None none) {
     return flow.count(JOBS);
   }

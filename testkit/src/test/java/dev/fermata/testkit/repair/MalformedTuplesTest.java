@@ -57,6 +57,18 @@ class MalformedTuplesTest {
   }
 
   @Test
+  void aCountIsNoLongerTrueOnceATupleIsReplacedByACopyOfOne() {
+    cluster.put(SAME_QUEUE, new Junk("large"));
+    cluster.put(JOBS, new Job(7));
+    var run = cluster.start("countAndWait", new None());
+    cluster.skip(Duration.ofSeconds(5));
+    cluster.take(JOBS, new Job(7), 1);
+    cluster.put(SAME_QUEUE, new Junk("large"));
+
+    assertThat(run.result(Long.class)).isZero();
+  }
+
+  @Test
   void anAbsenceIsNoLongerTrueOnceOneIsReplacedByATupleThatFits() {
     cluster.put(SAME_QUEUE, new Junk("large"));
     var run = cluster.start("isIdle", new None());

@@ -9,6 +9,7 @@ import dev.fermata.testkit.TestCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A match goes by the value that a record's constructor makes of a tuple. */
@@ -117,6 +118,19 @@ class ConstructedValuesTest {
   void aTupleThatItsConstructorWouldChangeAgainCannotBePut() {
     assertThat(cluster.start("putFee", new Mailing.Unit()).ending().getDetail())
         .contains("changes or refuses its own result");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ann@x.org, false", "Ann@x.org, true"})
+  void aMigrationToAConstructorThatChangesMoreLooksAgain(String email, boolean isAbsent) {
+    var migrated = TestCluster.of(LookupBefore.class);
+    migrated.put(TYPED, typed("Ann@x.org"));
+    var run = migrated.start("isAbsent", new Mailing.Way(email));
+    migrated.skip(Duration.ofSeconds(5));
+    migrated.redeploy(LookupAfter.class);
+    run.migrate();
+
+    assertThat(run.result(Boolean.class)).isEqualTo(isAbsent);
   }
 
   private Run start(String type, String input) {

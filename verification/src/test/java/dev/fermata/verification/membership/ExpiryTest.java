@@ -74,6 +74,40 @@ class ExpiryTest {
     assertThat(lastKeys).allSatisfy(key -> assertThat(offers(key)).isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"reshard", "n1", "n2", "n3"})
+  void aPassSurvivesAReshardingOrTheLossOfANode(String trouble) {
+    long never = now() + 1_000_000_000;
+    put(
+        IntStream.range(0, 4_000)
+            .mapToObj(i -> offer("k" + i / 2, i % 2 == 0 ? never : now() - 1))
+            .toList());
+    define();
+    while (allOffers().size() == 4_000) {
+      fleet.scheduler.runFor(1);
+    }
+    assertThat(allOffers()).hasSizeGreaterThan(2_500);
+    if (trouble.equals("reshard")) {
+      fleet.<Outcome<Integer>>await(then -> fleet.admin("n1").reshard(8, then));
+    } else {
+      fleet.kill(trouble);
+      fleet.scheduler.runFor(2_000);
+      fleet.start(trouble);
+    }
+    fleet.scheduler.runFor(20_000);
+
+    assertThat(allOffers())
+        .hasSize(2_000)
+        .allMatch(row -> row.getTuple().equals(json("{'until':%d}".formatted(never))));
+  }
+
+  private List<Row> allOffers() {
+    var queries = List.of(Patterns.everyKeyOf("offers"));
+    Snapshots.Reading page = done(then -> lane().clientService().read(queries, 9_000, null, then));
+    assertThat(page.next()).isNull();
+    return page.results().getFirst();
+  }
+
   private String lastKeyOf(int shard) {
     return IntStream.range(0, 100)
         .mapToObj(i -> "z" + i)

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,15 @@ public final class Conditions {
           return OutlineBuilder.of(JsonType.of(record));
         }
       };
+
+  private static final ClassValue<Optional<Outline>> COARSE_OUTLINES =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Outline> computeValue(Class<?> record) {
+          return Optional.ofNullable(OutlineBuilder.coarse(JsonType.of(record), List.of()));
+        }
+      };
+
   private final boolean hasSteps;
   private final List<Condition> conditions = new ArrayList<>();
 
@@ -105,16 +115,27 @@ public final class Conditions {
     return conditions;
   }
 
-  /** Returns equalities for those of the tuple's components that no constructor may change. */
-  public static List<Condition> unchangedIn(Channel<?> channel, Record tuple) {
-    var conditions = new ArrayList<Condition>();
-    for (var component : RecordShape.of(channel.type()).components) {
-      var name = component.field().getName();
-      if (!Constructors.mayChange(channel.type(), name)) {
-        conditions.addAll(where(channel, name, new Is.Equal(component.of(tuple))));
-      }
+  /** Returns conditions that every stored tuple meets which its constructors make equal to this. */
+  public static List<Condition> nearly(Channel<?> channel, Record tuple) {
+    return COARSE_OUTLINES.get(channel.type()).stream()
+        .map(outline -> readAs(List.of(), outline, Json.parse(Encoder.encode(tuple))))
+        .toList();
+  }
+
+  /** The same for a test of a field that a constructor may change. There may be no condition. */
+  public static List<Condition> nearly(Channel<?> channel, String name, Is test) {
+    var outline =
+        OutlineBuilder.coarse(JsonType.of(channel.type()), List.of(name.split("\\.", -1)));
+    if (outline == null || !(test instanceof Is.Equal(var value))) {
+      return List.of();
     }
-    return conditions;
+    var builder = new Conditions(channel);
+    var field = builder.find(channel.type(), name);
+    var tuple = builder.operand(field, value);
+    for (var step : field.path.reversed()) {
+      tuple = new Json.Fields(new TreeMap<>(Map.of(step, tuple)));
+    }
+    return List.of(readAs(List.of(), outline, tuple));
   }
 
   private List<Condition> passing(Channel<?> channel, Field field, Is test) {

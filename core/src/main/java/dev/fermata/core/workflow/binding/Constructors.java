@@ -1,17 +1,21 @@
 package dev.fermata.core.workflow.binding;
 
 import dev.fermata.continuations.loader.CanonicalConstructor;
+import dev.fermata.continuations.loader.Tidying;
 import dev.fermata.core.workflow.binding.JsonType.ListOf;
 import dev.fermata.core.workflow.binding.JsonType.MapOf;
 import dev.fermata.core.workflow.binding.JsonType.OptionalOf;
 import dev.fermata.core.workflow.binding.JsonType.RecordOf;
 import dev.fermata.core.workflow.binding.JsonType.SealedOf;
 import dev.fermata.core.workflow.binding.JsonType.SetOf;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which values of a tuple the constructors of its records may change as they read it. A shard
@@ -44,7 +48,34 @@ public final class Constructors {
         }
       };
 
+  /** Those of the changed components that are single values, and are only tidied. */
+  private static final ClassValue<Map<String, Tidying>> TIDIED =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Tidying> computeValue(Class<?> record) {
+          var tidied = new HashMap<String, Tidying>();
+          for (var component : RecordShape.of(record).components) {
+            var name = component.field().getName();
+            var type = component.type() instanceof OptionalOf(var item) ? item : component.type();
+            if (changes(record, component)
+                && (type instanceof Scalar || type instanceof JsonType.EnumOf)) {
+              Tidying.of(record, name).ifPresent(it -> tidied.put(name, it));
+            }
+          }
+          return tidied;
+        }
+      };
+
   private Constructors() {}
+
+  /** Whether the record's own constructor may change this component. */
+  static boolean changes(Class<?> record, RecordShape.Component component) {
+    return CHANGED.get(record).contains(component.field().getName());
+  }
+
+  static @Nullable Tidying tidyingOf(Class<?> record, RecordShape.Component component) {
+    return TIDIED.get(record).get(component.field().getName());
+  }
 
   /** Whether any value of this record, at any depth, may be read otherwise than it is stored. */
   public static boolean mayChange(Class<?> record) {
@@ -67,9 +98,7 @@ public final class Constructors {
     return switch (type) {
       case RecordOf record -> {
         var it = record.shape().component(path.getFirst());
-        yield it != null
-            && (CHANGED.get(record.type()).contains(it.field().getName())
-                || mayChange(record.typeOf(it), rest));
+        yield it != null && (changes(record.type(), it) || mayChange(record.typeOf(it), rest));
       }
       case SealedOf sealed -> sealed.records().stream().anyMatch(it -> mayChange(it, path));
       case OptionalOf(var item) -> mayChange(item, path);

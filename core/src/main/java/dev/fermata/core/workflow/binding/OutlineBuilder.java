@@ -3,6 +3,7 @@ package dev.fermata.core.workflow.binding;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Outline.Kind;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Outlines;
 import dev.fermata.core.workflow.binding.JsonType.EnumOf;
 import dev.fermata.core.workflow.binding.JsonType.ListOf;
 import dev.fermata.core.workflow.binding.JsonType.MapOf;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Describes to a shard how the {@link Decoder} reads a type. */
 final class OutlineBuilder {
@@ -49,10 +51,52 @@ final class OutlineBuilder {
           Map.entry(OffsetDateTime.class, Kind.OFFSET_DATE_TIME),
           Map.entry(ZonedDateTime.class, Kind.ZONED_DATE_TIME));
 
+  private static final Outline FOLDED =
+      Outline.newBuilder().addTypes(Outline.Type.newBuilder().setKind(Kind.FOLDED)).build();
+
   private final List<Outline.Type.Builder> types = new ArrayList<>();
   private final Map<JsonType, Integer> indexes = new HashMap<>();
 
+  /** Whether to describe only what the records' constructors cannot change. */
+  private boolean isCoarse;
+
   private OutlineBuilder() {}
+
+  /**
+   * An outline in which a stored tuple has the same form as what its constructors make of it. It
+   * covers the value at this path alone, or with an empty path the whole tuple. Null if nothing is
+   * known of that value.
+   */
+  static @Nullable Outline coarse(JsonType tuple, List<String> path) {
+    var builder = new OutlineBuilder();
+    builder.isCoarse = true;
+    boolean isKnown = builder.describePath(tuple, path);
+    // A type beyond the limit would be compared as it is written.
+    return isKnown && builder.types.size() < MAX_TYPES ? builder.build() : null;
+  }
+
+  private boolean describePath(JsonType type, List<String> path) {
+    if (path.isEmpty()) {
+      var _ = indexOf(type);
+      return true;
+    }
+    if (type instanceof OptionalOf(var item)) {
+      return describePath(item, path);
+    }
+    var component = type instanceof RecordOf it ? it.shape().component(path.getFirst()) : null;
+    if (component == null || !(type instanceof RecordOf record)) {
+      return false;
+    }
+    var outline = Outline.Type.newBuilder().setKind(Kind.RECORD);
+    types.add(outline);
+    if (path.size() == 1) {
+      describeComponent(record, component, outline);
+      return outline.getPartsCount() > 0;
+    }
+    outline.addParts(partOf(component).toBuilder().setType(types.size()));
+    return !Constructors.changes(record.type(), component)
+        && describePath(record.typeOf(component), path.subList(1, path.size()));
+  }
 
   static Outline of(JsonType type) {
     var builder = new OutlineBuilder();
@@ -150,9 +194,7 @@ final class OutlineBuilder {
               .addParts(part(value));
       case RecordOf record -> {
         outline.setKind(Kind.RECORD);
-        for (var each : record.shape().components) {
-          outline.addParts(partOf(each).toBuilder().setType(indexOf(record.typeOf(each))));
-        }
+        record.shape().components.forEach(it -> describeComponent(record, it, outline));
       }
       case SealedOf sealed -> {
         outline.setKind(Kind.VARIANTS).setDiscriminator(sealed.discriminator());
@@ -161,6 +203,33 @@ final class OutlineBuilder {
             .forEach(it -> outline.addParts(part(it).addNames(sealed.nameOf(it.type()))));
       }
       case OptionalOf _, JsonType.Unsupported _ -> {}
+    }
+  }
+
+  private void describeComponent(
+      RecordOf record, RecordShape.Component component, Outline.Type.Builder outline) {
+    var part = partOf(component).toBuilder();
+    var type = record.typeOf(component);
+    if (!isCoarse || !Constructors.changes(record.type(), component)) {
+      outline.addParts(part.setType(indexOf(type)));
+      return;
+    }
+    var tidying = Constructors.tidyingOf(record.type(), component);
+    if (tidying == null) {
+      return;
+    }
+    boolean isText = type instanceof Scalar scalar && scalar.type == String.class;
+    var alone = isText ? FOLDED : of(type);
+    var defaults =
+        tidying.defaults().stream()
+            .map(it -> Outlines.normal(Json.parse(Encoder.encode(it, type)), alone))
+            .filter(it -> it != Json.Literal.NULL)
+            .distinct()
+            .toList();
+    if (defaults.size() <= 1) {
+      defaults.forEach(it -> part.setWhenMissing(it.canonical()));
+      outline.addParts(part.setType(types.size()));
+      types.add(alone.getTypes(0).toBuilder());
     }
   }
 

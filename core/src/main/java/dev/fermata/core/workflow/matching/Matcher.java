@@ -60,6 +60,8 @@ final class Matcher {
     long count = want.shared() ? pageCache.count(want.pattern()) : privateTuples.of(want.pattern());
     var exactly = seenCopies(0, ByteString.EMPTY, count, count);
     pinMalformed(0, opened);
+    // Further copies of one could otherwise pass for good tuples.
+    opened.malformed().forEach((tuple, n) -> finding.addCeilings(seenCopies(0, tuple, n, n)));
     finding.setAlternative(1).setCount(Math.max(0, count - opened.malformedTotal()));
     finding.addFloors(exactly).addCeilings(exactly);
   }

@@ -74,6 +74,11 @@ public final class PageCache {
     ByteString next = ByteString.EMPTY;
     long copies;
     boolean ended;
+
+    /** The shard's own total, as it was just before the latest page. Null for the first. */
+    @Nullable Long total;
+
+    boolean hasTotalForNextPage;
   }
 
   private record Reader(Pattern pattern, Class<?> record) {}
@@ -157,7 +162,10 @@ public final class PageCache {
 
   /**
    * Opens every tuple that matches, a page at a time, and returns the malformed ones. The next
-   * {@link #count} is of the same pages.
+   * {@link #count} includes no tuple that arrived after the last page.
+   *
+   * <p>Several pages of a busy channel do not add up to a total that was ever true, since a tuple
+   * that is rewritten moves behind the others. So the shard is asked for one before each.
    */
   Candidates malformed(Want want, Class<?> record, Predicate<ByteString> fits) throws PageWanted {
     var found = new Candidates();
@@ -169,12 +177,20 @@ public final class PageCache {
     if (census.unopened != null) {
       open(census, census.unopened, fits);
     }
+    if (!census.ended && !census.next.isEmpty() && !readOnly && !census.hasTotalForNextPage) {
+      throw ask(
+          Find.newBuilder().setPattern(pattern).setCountOnly(true).build(),
+          answer -> {
+            census.total = answer.getTotal();
+            census.hasTotalForNextPage = true;
+          });
+    }
     if (!census.ended) {
       throw ask(
           Find.newBuilder().setPattern(pattern).setAfter(census.next).build(),
           page -> census.unopened = page);
     }
-    totals.put(pattern, census.copies);
+    totals.put(pattern, census.total == null ? census.copies : census.total);
     for (var row : census.malformed) {
       long left = row.getCount() + staging.net.of(want.channel(), row.getTuple());
       if (left > 0) {
@@ -191,6 +207,7 @@ public final class PageCache {
     census.next = page.getNext();
     census.ended = census.next.isEmpty();
     census.unopened = null;
+    census.hasTotalForNextPage = false;
     bytes += malformed.stream().mapToLong(Row::getSerializedSize).sum() - page.getSerializedSize();
   }
 

@@ -28,6 +28,28 @@ public final class PassedOver {
             .anyMatch(rivals -> rivals.size() < 2 || canAllBeServed(rivals, finding, wants, fit));
   }
 
+  /**
+   * Whether the finding says too little for these records. Their constructors may make a match of a
+   * tuple that it never fetched, or have changed one that it picked.
+   */
+  public static boolean mustLookAgain(Finding finding, List<Want> wants, Fit fit) {
+    for (var ceiling : finding.getCeilingsList()) {
+      var filter = ceiling.getWant() < wants.size() ? fit.filterOf(ceiling.getWant()) : null;
+      var fetched = ceiling.getScope().getConditionsList();
+      if (filter != null
+          && !(ceiling.hasScope() && filter.coarse().getConditionsList().containsAll(fetched))) {
+        return true;
+      }
+    }
+    for (var pick : finding.getPicksList()) {
+      var filter = pick.getWant() < wants.size() ? fit.filterOf(pick.getWant()) : null;
+      if (filter != null && !filter.passes().test(pick.getTuple())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether a tuple that the old record's filter refused matches now. */
   private static boolean nowPasses(SeenCopies ceiling, Want want, Fit fit) {
     if (!ceiling.hasScope()) {
