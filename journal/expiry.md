@@ -31,3 +31,7 @@ the transaction takes exactly the rows that were read. Consumers read the same w
 
 A wrong guess: the first test let one read through every 8 s. It failed on the new code too, since no page ever finished within a request's 10 s. That is a broken network and not a large channel.
 The test now slows each slice of 12,000 keys by 2 s.
+
+## Review
+
+A tester took out the unit's border, the agreed clock, the kept cursor and the new snapshot, and a test failed for each. A pass survived a resharding from 3 to 8 shards and the loss of each node, which is now a case of `ExpiryTest`.

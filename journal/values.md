@@ -46,6 +46,8 @@ was right, and the longest gap in other commits was 0.1 s. A shard could check t
 **Left:** the claim is on the total. If one good tuple leaves and one malformed tuple arrives before the commit, the count stands, one too high. To claim each tuple would close that,
 but would limit a count to 100,000 tuples, and make it conflict with every rewritten one. It needs a claim on a digest of the matching tuples, which shards do not have.
 
+A tester then [mended two flaws of the paging, and measured its price](bugs/count-of-a-busy-channel.md).
+
 ## Answers
 
 A service has acted by the time its answer is read, so a flaw should matter only where the record looks. `Json.parseAnswer` turns broken text, huge numbers and repeated fields into a `Flawed` value,

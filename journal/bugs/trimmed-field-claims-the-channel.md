@@ -11,6 +11,7 @@ or gave it a default, or only passed it through a static method that checks it. 
 | 100 waiters for different ids, 1,000 tuples, 30 puts | 270 to 410 ms | 8,600 to 9,600 ms | 120 to 180 ms |
 
 Each is one run, and leaves out building the index. A miss was also rewound by a put of any other id.
+On a real node with 100,000 tuples and one steady writer, "put this id unless it is there" took 10 ms at c80dc072. It now took 8.5 s, or had not ended after 11 s. With the fix it takes 10 ms again.
 
 ## Cause
 
