@@ -32,11 +32,12 @@ A blank replica is true if nobody under that node's id has acknowledged anything
 | With another boot and another folder | Lost |
 
 The first draft named only the boot. Two absentees that had rebooted then still counted as lost, and with one more lost disk the shard waited for an operator, where an older shard goes on.
-It also forgot a node that had created a replica for members that were then chosen again. That replica's mark made it look lost, so the late replica now takes that mark over.
+It also forgot a node that had created a replica for members that were then chosen again. That replica's mark made it look lost. The second draft let the late replica take that mark over, which
+[lost a commit](bugs/late-replica-on-two-machines.md) if the disk had moved to another machine. Now the chosen boot replaces that mark with its own.
 
 ## Test
 
-`MissedSplitTest`. Five of its eight cases fail without the fix. Two of the others fail if any machine may create the replica. `SplitTest` and `ChaosIT` are unchanged.
+`MissedSplitTest`. Five of its first eight cases fail without the fix. Two of the others fail if any machine may create the replica. `SplitTest` and `ChaosIT` are unchanged.
 
 ## What is left
 

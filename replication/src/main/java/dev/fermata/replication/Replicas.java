@@ -88,11 +88,13 @@ public final class Replicas implements Logs {
       host.loop.soon(durable);
       return;
     }
-    // A replica of another bootstrap has never run, so the blank one may take over its mark.
-    Mark mark = found == null ? Mark.newBuilder().setStart(boot).build() : found.getMark();
-    // Each acknowledgement follows a mark. So without one, this boot has given none.
-    Mark booted = host.disk.mark(BOOT_MARK);
-    if (host.disk.mark(group) == null && booted != null && booted.getStart() == boot) {
+    // Each acknowledgement follows a mark. So this boot has given none if it has no mark, or still
+    // that of a replica of another bootstrap, which has never run.
+    Mark latest = host.disk.mark(group);
+    boolean silent = latest == null || (found != null && latest.equals(found.getMark()));
+    // No mark may be on two machines, or both would count. So only the chosen boot gets this one.
+    Mark mark = Mark.newBuilder().setStart(boot).build();
+    if (silent && mark.equals(host.disk.mark(BOOT_MARK))) {
       host.disk.mark(group, mark);
     }
     LogHead head = Recovery.blankHead(host, bootstrapVersion).toBuilder().setMark(mark).build();

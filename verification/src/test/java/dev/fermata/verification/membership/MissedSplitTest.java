@@ -7,6 +7,7 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.memory.MemoryNode;
+import dev.fermata.replication.memory.MemoryDisk;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,6 +93,56 @@ class MissedSplitTest {
     Stream.of("n2", "n3").forEach(fleet::kill);
     fleet.add(MemoryNode.info("n4"), Fleet.peers("n1"));
     assertThat(whyN4Waits()).contains("its disk is empty");
+  }
+
+  /**
+   * The first machine of n4 creates a replica for members that are chosen again after n4 has moved,
+   * with its disk. Its mark says nothing of what the second machine has acknowledged.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesTheMachineThatItHasMovedFrom(boolean withAnOldCopyOfTheSecondDisk) {
+    fleet.cutOff.add("n5");
+    reshard();
+    fleet.kill("n5");
+    fleet.cutOff.clear();
+    fleet.scheduler.runFor(1_000);
+    var first = moveToAnotherMachine("n4");
+    fleet.scheduler.runFor(3_000);
+    Stream.of("n4", "n3").forEach(fleet::kill);
+    fleet.start("n3");
+    awaitTheSplit();
+    Stream.of("n4", "n5").forEach(fleet::start);
+    fleet.awaitRest();
+    if (withAnOldCopyOfTheSecondDisk) {
+      copyDisk(fleet.machines.get("n4"), first);
+    }
+    Stream.of("n3", "n5").forEach(fleet::kill);
+    putAllKeys();
+
+    Stream.of("n1", "n2", "n4").forEach(fleet::kill);
+    fleet.machines.put("n4", first);
+    Stream.of("n3", "n4", "n5").forEach(fleet::start);
+    fleet.scheduler.runFor(15_000);
+    Stream.of("n1", "n2").forEach(fleet::start);
+
+    assertAllKeysAreThere();
+  }
+
+  /** Starts a node on another machine, with a copy of its disk. Returns the earlier machine. */
+  private Fleet.Machine moveToAnotherMachine(String node) {
+    fleet.kill(node);
+    var earlier = fleet.machines.get(node);
+    var later = new Fleet.Machine(earlier.info, earlier.seeds, new MemoryDisk(fleet.random));
+    copyDisk(earlier, later);
+    fleet.machines.put(node, later);
+    fleet.start(node);
+    return earlier;
+  }
+
+  private static void copyDisk(Fleet.Machine from, Fleet.Machine to) {
+    to.disk.restore(from.disk.image());
+    to.records = from.records.copy();
   }
 
   private String whyN4Waits() {
