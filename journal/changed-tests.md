@@ -229,7 +229,9 @@ and otherwise waited until it gave up. But RocksDB deletes a file that did not f
 with flushes of 1 to 34 MB. It left 2 to 32 MB free, and the 32 MB after the largest flush. This was suspected from reading, and no run of chaos is known to have failed so.
 
 The fault now also accepts a stop if the node has newly logged that its disk failed with `No space left on device`. Any other stop on a disk with room still fails the run, and so does a stop without
-a report. No limit, timing, workload or seed changed. It has had no second reader yet.
+a report. No limit, timing, workload or seed changed.
+
+**Second reader: as strict,** by reading. The count is taken after the old process is dead, so only a line of this run excuses the stop, and only one that names the lack of space. The checks of the history are untouched.
 
 ## A test that is expected to fail again
 
@@ -293,6 +295,12 @@ See [answers-on-disk.md](answers-on-disk.md).
 | `KnownClusterBugsTest.aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed` | The same name in `AssumptionsTest` | The same faults and times. It reads once after a minute, where the old one read during that minute. |
 | `DrainCommandTest`, the two cases of a node from before format 7 | None | Such a node can no longer be in a cluster, and the command's message for it is gone. |
 | `ContainersIT.theChartsPodsFormASecuredClusterAndSurviveAFullStop` | The same | It also demands `--zone`, and fills it in as Kubernetes would: empty for one pod. |
+
+**Second reader: one was weaker, and is mended.** The old `aNodeThatWasAwayForLong…` was expected to fail only with a read that got no answer. The new one also excused a read that lacked the acknowledged
+puts, and so did its two neighbours. All three now fail on a wrong answer. (The old one read once after a minute too.) The other rows are as strict, or their subject is gone.
+
+The arguments for the assumptions hold: T1 to T5, T7, T14, T15 and 27 each give two histories. That for an only replica is a proof on one node, and on several a price that the operator has chosen.
+
 ## Expiries of numbers that are no times
 
 Two tests of `TriggersTest` expire tuples by the numbers 0, 1 and 2, which [now need a unit](expiry.md). Their definitions name one. Nothing else in them changed.
@@ -306,6 +314,10 @@ A second reader found both as strict: those numbers are in 1970 with either unit
 | The audit's client changed things without a stamp | It takes a stamp first, as the manual says | The same requests, faults and checks. The tries that are left in a frozen node still have none. |
 | `late_admin_requests.py` | The same, with two more tries that have no stamp and stay connected | Stricter. The node stays frozen for 2 s more, since such a try counts as new for a second. |
 | `DrainCommandTest` | The same | Its mock gives out stamps, as every node does. |
+
+**Second reader: the first row is not as strict.** The old `norDoesOneWithout` stood for any try that comes late without a stamp. The gateway has since begun to date such a try by its arrival, and the test skips that step.
+So it covers only a try that the node itself has held up, and is now named for that. One that a proxy has held still undoes a later request. The promises assume that away, but it is a choice and no proof:
+[refusing such tries](bugs/late-admin-requests.md) was sound, and was given up so that scripts without stamps go on working. The case at format 7 has lost its subject. The other rows are as strict.
 
 ## Tests of rewinds, under the rule of deeds
 
@@ -377,6 +389,8 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | --- | --- | --- |
 | `KnownSplitRoomTest` | `SplitRoomTest.aSplitStopsShortOfFillingADisk`, with no mark | The same data, disk and assertion, for each of the three nodes. It also demands that the split waits, and ends once there is room. |
 | `ReshardingSpaceIT.theSpaceThatASplitTakesIsGivenBack` | The same, with no mark | Unchanged. |
+
+**Second reader: as strict,** and so is the row for `ReadinessTest` below.
 
 ## Keys of notices, and restores that pause
 

@@ -42,7 +42,7 @@ The cure is a blank node under the lost id. That tells the group what it cannot 
 ## Test
 
 `RebootTest.aDroppedVoterOnAProvenDiskIsTakenBackBeforeItHasCaughtUp` fails without the fix. `MinoritiesTest.aBlankNodeCuresALossWhileAnotherIsDropped` shows the cure.
-`KnownClusterBugsTest.aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed` is the second case, and is expected to fail.
+`AssumptionsTest.aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed` is the second case, and is expected to fail.
 
 ## Cost
 

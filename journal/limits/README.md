@@ -28,7 +28,7 @@ A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found
 
 ## An old disk of an only replica (5)
 
-**No fix is possible in a cluster of one node. In a larger one [a witness would cost as much as replicas](../one-replica.md).** So 5 is an assumption too. Nobody else has read this argument.
+**No fix is possible in a cluster of one node. In a larger one [a witness would cost as much as replicas](../one-replica.md).** So 5 is an assumption too. A second reader agrees with it.
 
 A shard has its only replica on A, and neither moves nor splits.
 

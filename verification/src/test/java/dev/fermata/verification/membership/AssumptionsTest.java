@@ -164,7 +164,7 @@ class AssumptionsTest {
     List.of("n1", "n2").forEach(node -> rebootOn(node, copyOf(node)));
     fleet.scheduler.runFor(60_000);
 
-    assertThat(copiesAt("n1")).as(READABLE).hasValue(1);
+    assertReadable(1);
   }
 
   @Test
@@ -176,7 +176,7 @@ class AssumptionsTest {
     rebootOn("n2", copyOf("n2"));
     fleet.scheduler.runFor(60_000);
 
-    assertThat(copiesAt("n1")).as(READABLE).hasValue(1);
+    assertReadable(1);
   }
 
   @Test
@@ -191,7 +191,14 @@ class AssumptionsTest {
     fleet.start("n3");
     fleet.scheduler.runFor(60_000);
 
-    assertThat(copiesAt("n1")).as(READABLE).hasValue(2);
+    assertReadable(2);
+  }
+
+  /** Only a read that gets no answer fails as expected, and not one that gets a wrong answer. */
+  private void assertReadable(long copies) {
+    var read = copiesAt("n1");
+    assertThat(read).as(READABLE).isPresent();
+    assertThat(read).hasValue(copies);
   }
 
   private void put(String node) {

@@ -19,7 +19,7 @@ class LateModeChangeTest {
   }
 
   @Test
-  void norDoesOneWithout() {
+  void norDoesOneWithoutThatTheNodeCouldNotDate() {
     assertUndoesNothing(Stamps.NONE);
   }
 
@@ -29,7 +29,7 @@ class LateModeChangeTest {
     assertThat(setReadOnly(true, carried)).as(LATE).isEqualTo(Stamps.overtaken());
   }
 
-  /** Does what the gateway does with a request whose connection is still open. */
+  /** Does what the gateway does with a request that it has held up, and that is still open. */
   private Outcome<Boolean> setReadOnly(boolean readOnly, Stamp carried) {
     var stamp = stampFor(carried);
     return fleet.await(then -> fleet.admin("n1").setReadOnly(readOnly, stamp, then));
