@@ -74,3 +74,10 @@ A node that was down is not asked. When it returns, the copy comes to it as entr
 - A split that waits for room is seen only in the log. Its new shard is not moved to another node.
 - A shard whose sweep had ended under an earlier release keeps the other half's changes and histories until their retentions end, or until it splits again.
 - `fermata status` counts the outcomes that a batch keeps at their average size, and the journals of large workflows that were given away until they would have been purged.
+
+## Review of the second step
+
+A second reviewer raised one shard to 4, 6 or 8 under load in 24 seeds, with 112 kills, most just after a split, and with journals being purged in half of them. A reader of the change feed got each of 5,051 commits once and whole,
+and outcomes and journals stayed as they were. On three real nodes, a shard of 1.3 GB ended as halves of 629 and 626 MB.
+
+A split that waits for room says so only in a log, and its shard is not placed on other nodes that have room. No backup can begin meanwhile.

@@ -27,6 +27,9 @@ Taking the mark over only in the chosen boot would not have been enough. The sec
 
 `MissedSplitTest.norDoesTheMachineThatItHasMovedFrom`. Both of its cases lose a put without the fix.
 
+A random search moved the absentees of a split among machines, with blank, current and old disks and reboots, and then left them alone with a replica that lagged. It had three or five replicas.
+Its first form passed 200 seeds without the fix, since it seldom left the other absentee's disk alone. Weighted for that, it failed 3 of 120 without the fix, and none of 600 with it.
+
 ## Cost
 
 None.
