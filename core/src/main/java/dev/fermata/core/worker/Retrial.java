@@ -59,9 +59,14 @@ final class Retrial {
     atOnePosition &= begun;
   }
 
-  /** The run needs the present: it is blocked on the space or rewound, or the position is gone. */
+  /** The run needs the present: it is rewound, or the position is gone. */
   void leavePosition() {
     readsAtPosition = false;
+  }
+
+  /** A position that is yet to be chosen will have that change. */
+  void watchFired() {
+    readsAtPosition &= position.equals(Position.getDefaultInstance());
   }
 
   boolean readsAtPosition() {

@@ -285,6 +285,7 @@ final class Run {
     }
     if (inbox.takeReadAgain()) {
       mustRecheck = true;
+      retrial.watchFired();
       execution.readAgain();
     }
   }
@@ -383,7 +384,6 @@ final class Run {
 
   private void await(ExecutionHandle execution, List<Claim> blockedOn) {
     if (!blockedOn.isEmpty()) {
-      retrial.leavePosition();
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
       boolean recheck = mustRecheck && blocked.getClaimsCount() > 0;
       checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));

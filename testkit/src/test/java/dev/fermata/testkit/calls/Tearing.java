@@ -73,6 +73,13 @@ public final class Tearing {
   }
 
   @Workflow
+  public static String waitsAndRunsAway(Flow flow, Note note) {
+    var _ = flow.count(NOTES.at("busy"));
+    var _ = flow.take(NOTES.at("never"), Duration.ofMillis(100));
+    return "endless";
+  }
+
+  @Workflow
   public static String costsTooMuch(Flow flow, Note note) {
     if (missesThePermit(flow)) {
       for (int i = 0; i < 1 << 12; i++) {

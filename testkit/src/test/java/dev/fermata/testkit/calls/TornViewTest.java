@@ -61,6 +61,7 @@ class TornViewTest {
 
   private boolean overrunsOnce;
   private long sandboxMillis = 1;
+  private long overrunMillis;
   private final List<String> runawayLines = new ArrayList<>();
 
   TornViewTest() {
@@ -115,6 +116,21 @@ class TornViewTest {
 
     assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("runaway");
     assertThat(cluster.status("w").getRewinds()).isOne();
+  }
+
+  /** The channel is quiet for as long as the wait lasts, but never for a whole overrun. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatFirstWaitsForATupleInVain(boolean killed) {
+    killsSandboxes = killed;
+    overrunMillis = 3_000;
+    start("waitsAndRunsAway", "");
+    for (int i = 0; i < 20; i++) {
+      cluster.pass(Duration.ofSeconds(2));
+      transact("busy" + i, "{\"put\":" + putAt("busy") + "}");
+    }
+
+    assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("runaway");
   }
 
   @Test
@@ -230,7 +246,8 @@ class TornViewTest {
       if (killsSandboxes && response.hasOverrun()) {
         response.clearClaims().clearHasAllClaims();
       }
-      cluster.scheduler.after(sandboxMillis, () -> then.accept(response.build()));
+      long millis = sandboxMillis + (response.hasOverrun() ? overrunMillis : 0);
+      cluster.scheduler.after(millis, () -> then.accept(response.build()));
     }
 
     @Override
