@@ -32,3 +32,7 @@ A `count` journals its number and the malformed tuples, but not those that fit. 
 ## Closed
 
 The third way was built in the end, once [rewinds had become safe](../rewinds.md#migrations). The test is `MigratedCountsTest`.
+
+That left a read-only workflow that has made a call. It kept its snapshot, and so silently kept the counts of the old code. For it alone the second way is now used: the migration is refused
+if the code of a counted record differs, with all that it calls, but for numbers of lines. `--allow-repeats` counts again at a new snapshot. To count again at the old one would abort the workflow
+once that is gone. The test is `MigratedStockTest.aReportThatHasMadeACall…`.

@@ -20,6 +20,7 @@ import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.objectweb.asm.AnnotationVisitor;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.ClassRemapper;
@@ -81,8 +82,25 @@ public final class ClassFiles {
    */
   public static ClassFiles reachableFrom(Collection<? extends Class<?>> roots, Host host) {
     var result = new ClassFiles();
-    roots.forEach(root -> result.collect(root, host));
+    roots.forEach(root -> result.collect(root, host, true));
     return result;
+  }
+
+  /**
+   * A hash of the class and all that it uses. Numbers of lines do not count, and neither does a
+   * class that it is merely nested in.
+   */
+  public static byte[] hashOfCode(Class<?> root, Host host) {
+    var result = new ClassFiles();
+    result.collect(root, host, false);
+    result.files.replaceAll(
+        (_, bytes) -> {
+          var stripped = new ClassWriter(0);
+          new ClassReader(bytes).accept(stripped, ClassReader.SKIP_DEBUG);
+          return stripped.toByteArray();
+        });
+    result.files.putAll(result.resources);
+    return result.hash();
   }
 
   /** These classes as a JAR. The same classes always give the same bytes. */
@@ -138,7 +156,7 @@ public final class ClassFiles {
     }
   }
 
-  private void collect(Class<?> root, Host host) {
+  private void collect(Class<?> root, Host host, boolean withNests) {
     var pending = new ArrayDeque<String>();
     var noteNames =
         new Remapper(Opcodes.ASM9) {
@@ -169,7 +187,7 @@ public final class ClassFiles {
           var reader = new ClassReader(bytes);
           if ((reader.getAccess() & Opcodes.ACC_ANNOTATION) == 0) { // Annotations are not needed.
             files.put(name, bytes);
-            reader.accept(new UsedClasses(noteNames), 0);
+            reader.accept(new UsedClasses(noteNames, withNests), 0);
           }
         }
       } catch (IOException e) {
@@ -190,8 +208,18 @@ public final class ClassFiles {
 
   /** Passes on the names that a class uses, less those that only its annotations mention. */
   private static final class UsedClasses extends ClassRemapper {
-    UsedClasses(Remapper noteNames) {
+    private final boolean withNests;
+
+    UsedClasses(Remapper noteNames, boolean withNests) {
       super(new ClassNode(), noteNames);
+      this.withNests = withNests;
+    }
+
+    @Override
+    public void visitNestHost(String host) {
+      if (withNests) {
+        super.visitNestHost(host);
+      }
     }
 
     @Override

@@ -144,6 +144,11 @@ public final class Program {
     return ByteString.copyFrom(ClassFiles.reachableFrom(classes, HOST).toJar());
   }
 
+  /** Is the same for a record of two programs only if it accepts the same tuples in both. */
+  static ByteString hashOfCode(Class<?> record) {
+    return ByteString.copyFrom(ClassFiles.hashOfCode(record, HOST));
+  }
+
   /**
    * Returns the same program, but its executions take a checkpoint after every event and continue
    * from that alone. Tests use this to find state that cannot be saved.
