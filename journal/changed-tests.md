@@ -348,6 +348,15 @@ at their first run, and the other three were slips in the tests. "Conflict" belo
 | Seven scripts on real nodes, for bugs 1, 8, 9, 24 and 25, with one operation for questions and deeds | `BookingsTest` | The same programs. One charge, one verdict, the whole wait, and the loser's key. The close race sweeps 50 ms around the deadline, and demands that both sides win. |
 | The audit's `rough`, `programs` and `turns` | The old programs must conflict where the rule says so. New variants (a clock read first, a race forked first, sorted items) must commit as the old ones did | All old checks on repeats stay. The new rule `rough-conflicts` fails a conflict that is missing, needless or names another deed. A keyed deed that lost a race may no longer get a second key. |
 | The audit's rule `rough-order` took each page of a read for a whole snapshot. It failed seed 11707 on a read of 4 s, whose first page had one channel and whose second had the other | It joins the pages | The contract allows a `next` at any time. The whole must equal the feed, and follow every ack from before its first page. All pages must now have one position. The same record was judged again, and passes. |
+
+**Second reading: right, but weaker in three places, of which two are mended.** The diffs of `testkit/rewinds`, and of `InvoicesTest`, `OrdersTest` and `RacesTest`, were read.
+Each conflict follows from the rule, and each test still counts what the bank saw. `BookingsTest`, `CodesTest`, `LinesTest` and the two rows on the audit were not read.
+
+- `assertConflict` looked for the owed deed anywhere in the status, which also names the deed that would be sent. It must now be among the owed ones.
+- "The same winner, or a conflict" would pass a needless conflict, though the manual promises the same winner. Three of those four cases demand the winner again. The fourth, a timer that starts afresh, demands the conflict.
+- `GeneratedRewindsTest` holds only the last run to its model. With deeds it accepts any conflict before that. Its questions must never conflict, but no generated test asks whether a conflict over deeds was needed.
+  [Two](bugs/moved-branches-miss-their-turn.md) [kinds](bugs/rewound-crowd-swaps-tuples.md) of needless conflict had passed all these tests, and now have their own.
+
 ## Workflows of earlier releases are converted
 
 | Old test | New test | Why it is as strict |
@@ -383,6 +392,11 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `AnswerOrderTest` | The same | Its count moved to a sibling, since a timer after a changed match now starts afresh. It still fails if the home ignores the worker's order. |
 | `WorkerStoriesTest`, `conflict.txt` | The same story | Its call is a question, since the loser *returns* "sold out" after it. |
 | `TornViewTest` | The same | A killed sandbox also loses the new flag `has_all_claims`. One case is new. |
+
+**Second reading: right.** The diffs of `ExecutionTest`, `ThrowingTest`, `MigrationCheckTest`, `MigratedCallsTest`, `MigrationTest`, `RepairIT` and `AnswerOrderTest` were read, and `RewoundLimitsTest`, `MigratedCountsTest` and `TornViewTest` as they stand.
+Each keeps its count of requests, and the subjects of the deleted tests are gone. Two of `MigrationTest` accept a later conflict in place of a refusal, as the manual now says, so a dry run no longer warns of those.
+The planted patches were not run again. `MigratedCountsTest` left out read-only workflows, which `MigratedStockTest` now has. `RewoundLimitsTest` gained two cases, and its old ones only share helpers with them.
+
 ## A split asks for room
 
 | Old | New | Why it is as strict |

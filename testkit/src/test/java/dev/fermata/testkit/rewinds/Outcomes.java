@@ -12,7 +12,8 @@ public final class Outcomes {
   public static void assertConflict(Run run, String owed) {
     var paused = run.paused();
     assertThat(paused.getReason()).as(paused.getDetail()).isEqualTo("conflict");
-    assertThat(paused.getDetail()).contains(owed);
+    assertThat(paused.getDetail())
+        .containsSubsequence("an earlier run has sent: ", owed, "Nothing was");
   }
 
   /** It has neither ended nor been paused so far. */

@@ -239,7 +239,11 @@ class RewindsTest {
     swapSeat();
     held.answer(new Ask(""));
 
-    assertWinnerOrConflict(run, winner);
+    if (winner.equals("timer")) {
+      assertConflict(run, winner); // It starts afresh after the changed match.
+    } else {
+      assertThat(run.result(String.class)).isEqualTo(winner);
+    }
     assertThat(bank.requests()).containsExactly(new Ask(winner));
   }
 
@@ -297,7 +301,7 @@ class RewindsTest {
           cluster.put(FIRST, new Item(0));
         };
 
-    assertWinnerOrConflict(rewound("racesAReader", rival, change), "winner");
+    assertThat(rewound("racesAReader", rival, change).result(String.class)).isEqualTo("winner");
     assertThat(bank.requests()).containsExactly(new Ask("winner"));
     assertThat(agency.keys().stream().distinct()).hasSizeLessThan(2);
   }
@@ -365,16 +369,6 @@ class RewindsTest {
     cluster.failOver();
     cluster.skip(MINUTE);
     return run;
-  }
-
-  /** The rule does not say who wins a race that is run again, but only that nobody hears of two. */
-  private void assertWinnerOrConflict(Run run, String winner) {
-    cluster.skip(HOUR.multipliedBy(2));
-    if (run.isRunning()) {
-      assertConflict(run, winner);
-    } else {
-      assertThat(run.result(String.class)).isEqualTo(winner);
-    }
   }
 
   private void swapSeat() {
