@@ -394,7 +394,7 @@ See [rewinds.md](rewinds.md). `RuleTest` is new.
 | `TornViewTest` | The same | A killed sandbox also loses the new flag `has_all_claims`. One case is new. |
 
 **Second reading: right.** The diffs of `ExecutionTest`, `ThrowingTest`, `MigrationCheckTest`, `MigratedCallsTest`, `MigrationTest`, `RepairIT` and `AnswerOrderTest` were read, and `RewoundLimitsTest`, `MigratedCountsTest` and `TornViewTest` as they stand.
-Each keeps its count of requests, and the subjects of the deleted tests are gone. Two of `MigrationTest` accept a later conflict in place of a refusal, as the manual now says, so a dry run no longer warns of those.
+Each keeps its count of requests, and the subjects of the deleted tests are gone. Two of `MigrationTest` accepted a later conflict in place of a refusal. The one of a changed match has its refusal back. Of the other, a dry run no longer warns.
 The planted patches were not run again. `MigratedCountsTest` left out read-only workflows, which `MigratedStockTest` now has. `RewoundLimitsTest` gained two cases, and its old ones only share helpers with them.
 
 ## A split asks for room

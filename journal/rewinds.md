@@ -73,8 +73,8 @@ Telling it with each append was the alternative, but an answer that arrives betw
 
 [Bug 130](bugs/130-acts-on-a-false-view.md) has another cause: reads share no snapshot. Before `runaway`, `too-costly` or `too-large`, all claims are checked. If one is false, or they are too costly
 or unknown, the workflow runs once more from its first claim with all reads at one position (`Retrial`), and that verdict stands. Always running again would be simpler, but would
-double the cost of every true runaway. A retrial that blocks on the space or is rewound leaves its position, and may need another. So a workflow that starves in
-front of its endless loop is reported as starving, and not as a runaway.
+double the cost of every true runaway. A retrial that is woken by a change or is rewound leaves its position, and may need another. So a workflow that starves in
+front of its endless loop is reported as starving, and not as a runaway. At first it left as soon as it blocked, [which let a runaway go on for ever](bugs/runaway-behind-a-wait.md).
 
 ## Migrations
 
@@ -92,7 +92,16 @@ a question, and their order is not checked. A timer has no past, so a wait that 
 Pasts begin at an old checkpoint, so a rewind to before it can restart a timer or a reading that nothing different has reached.
 
 "A wait that a replay reaches keeps its timer" was first built as it stands, for old workflows and for migrations, and could fire a timer early. A journal may end
-between a changed match and the sleep that follows, at a yield or at a failure, and the replay then reaches the *old* run's timer. So such an append marks the unused timers as cut off.
+between a changed match and the sleep that follows, at a yield or at a failure, and the replay then reaches the *old* run's timer. So such an append marked the unused timers as cut off.
+That was [still too narrow](bugs/migration-adopts-a-timer.md), and now the first append of every run does.
+
+## What a tester found
+
+No deed left twice. But on three real nodes, 21 of 24 plain programs met a conflict for no reason:
+[crowds swapped their tuples](bugs/rewound-crowd-swaps-tuples.md), and [branches that had moved got their answers out of order](bugs/moved-branches-miss-their-turn.md).
+The model could show neither: it has one workflow and no steering, and it counts conflicts without asking whether they were needed.
+With both mended, all 24 commit through four changes of their list, two killed leaders and two migrations.
+[Forgotten questions](bugs/forgotten-questions.md) could also fire a timer early.
 
 ## What went
 

@@ -41,11 +41,15 @@ final class AppendPieces {
     long end = progress.getSegment().getFrom() + progress.getSegment().getCount();
     blank.getSegmentBuilder().setFrom(end);
 
-    // The journal rests on the memos. A call must follow all of the journal that led to it.
+    // The journal rests on the memos, and on knowing which timers are cut off. A call must follow
+    // all of the journal that led to it.
     var calls = progress.toBuilder().setSegment(blank.getSegment());
-    calls.clearObserved().clearIntents().clearCheckpoint().clearOwed();
+    calls.clearObserved().clearIntents().clearFacts().clearCheckpoint().clearOwed();
     for (var intent : progress.getIntentsList()) {
       (intent.getKind() == Intent.Kind.MEMO ? pieces.getFirst() : calls).addIntents(intent);
+    }
+    for (var facts : progress.getFactsList()) {
+      (facts.getCutOff() ? pieces.getFirst() : calls).addFacts(facts);
     }
     if (!calls.build().equals(blank.build())) {
       pieces.add(calls);

@@ -6,7 +6,8 @@ import com.google.protobuf.ByteString;
  * All that has reached a branch, directly or through others. Two runs in which a branch has the
  * same past have given it the same inputs, so it has done the same in both.
  *
- * @param hash of the results of matches, and of the key and kind of each answer
+ * @param hash of the results of matches, of the key and kind of each answer, and of what the
+ *     answers to questions say
  * @param latestDeed the key of the deed among those answers whose response came last, or empty
  */
 record Past(long hash, ByteString latestDeed) {

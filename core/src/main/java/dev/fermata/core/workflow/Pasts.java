@@ -34,6 +34,14 @@ final class Pasts {
   void answered(Branch branch, Intent call, Answer answer) {
     var key = call.getCall();
     long outcome = Keys.mix(answer.getKindValue(), answer.getTimeoutMillis());
+    if (call.getQuestion()) {
+      // It may have been forgotten, and asked anew under the same key.
+      outcome =
+          Keys.mix(outcome + answer.getStatus(), Keys.number(Digests.sha256(answer.getBody())));
+      for (var header : answer.getHeadersList()) {
+        outcome = Keys.mix(outcome, Keys.number(Digests.sha256(header.toByteString())));
+      }
+    }
     var deed = Ledger.isDeed(call) && KnownCalls.isResponse(answer) ? key : ByteString.EMPTY;
     branch.past = merged(branch.past, new Past(Keys.mix(Keys.number(key), outcome), deed));
   }

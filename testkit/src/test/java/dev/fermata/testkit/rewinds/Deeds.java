@@ -21,6 +21,7 @@ final class Deeds {
   static final Channels<Text> NOTES = Channels.named("notes", Text.class);
   static final Channel<Text> LOT = NOTES.at("lot");
   static final Channel<Text> GO = NOTES.at("go");
+  static final Channel<Text> SEATS = NOTES.at("seats");
   static final Operation<Text, Text> PAY = Operation.of("bank", "pay", Text.class);
 
   private Deeds() {}
@@ -142,6 +143,59 @@ final class Deeds {
             });
     flow.call(PAY, new Text(String.join(", ", runners.first(2))));
     flow.take(GO);
+  }
+
+  /** Holds whichever seats it is given. The lot has nothing to do with them. */
+  @Workflow
+  static String holdsSeats(Flow flow, Text buyer) {
+    flow.read(LOT);
+    flow.call(PAY.question(), new Text("may " + buyer.text() + " at " + flow.read(LOT).text()));
+    var seats = flow.take(SEATS).text() + flow.take(SEATS).text();
+    flow.call(PAY, new Text(seats));
+    flow.read(GO);
+    return seats;
+  }
+
+  /** The lot lists the runners, of which "watcher" waits for a tuple. It tells the bank who won. */
+  @Workflow
+  static String racesTheLot(Flow flow, Text how) {
+    var operation = operation(how);
+    var runners =
+        flow.forkEach(
+            List.of(flow.read(LOT).text().split(",", -1)),
+            (branch, it) ->
+                it.equals("watcher")
+                    ? branch.read(NOTES.at(it)).text()
+                    : branch.call(operation, new Text(it)).text());
+    var winners = String.join(" ", runners.first(2));
+    flow.call(PAY, new Text("won: " + winners));
+    flow.take(GO);
+    return winners;
+  }
+
+  /** Each item is reserved, takes from a stock that all share, and is charged. */
+  @Workflow
+  static void sharesAStock(Flow flow, Text unused) {
+    flow.forkEach(
+            List.of(flow.read(LOT).text().split(",", -1)),
+            (branch, it) -> {
+              branch.call(PAY, new Text("reserve " + it));
+              branch.take(SEATS);
+              return branch.call(PAY, new Text("charge " + it));
+            })
+        .join();
+    flow.take(GO);
+  }
+
+  /** The first of the lot asks at once what a sibling asks after a question. */
+  @Workflow
+  static String asksAlike(Flow flow, Text unused) {
+    boolean both = flow.read(LOT).text().equals("both");
+    var newcomer = flow.fork(branch -> both ? branch.call(PAY, new Text("next")).text() : "");
+    flow.call(PAY.question(), new Text("may"));
+    var own = flow.call(PAY, new Text("next")).text();
+    flow.take(GO);
+    return own + " " + newcomer.join();
   }
 
   private static String outcome(Flow flow, Operation<Text, Text> operation) {

@@ -4,6 +4,7 @@ import static dev.fermata.testkit.rewinds.Deeds.GO;
 import static dev.fermata.testkit.rewinds.Deeds.LOT;
 import static dev.fermata.testkit.rewinds.Deeds.NOTES;
 import static dev.fermata.testkit.rewinds.Deeds.PAY;
+import static dev.fermata.testkit.rewinds.Deeds.SEATS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.Run;
@@ -12,6 +13,7 @@ import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.rewinds.Deeds.Text;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -243,6 +245,98 @@ class RuleTest {
 
     assertThat(run.committed().status().getRewinds()).isPositive();
     assertThat(sent()).containsExactly("after 0", "after 200", "after 200, after 0");
+  }
+
+  @Test
+  void aCrowdThatIsRewoundKeepsTheTuplesThatAreStillThere() {
+    IntStream.range(0, 30).forEach(seat -> cluster.put(SEATS, new Text("s" + seat)));
+    lot = "a";
+    cluster.put(LOT, new Text(lot));
+    var runs =
+        IntStream.range(0, 8)
+            .mapToObj(it -> cluster.start("holdsSeats", new Text("" + it)))
+            .toList();
+    var permits = runs.stream().map(_ -> bank.next()).toList();
+    permits.forEach(it -> it.answer(it.request()));
+    var holds = runs.stream().map(_ -> bank.next()).toList();
+    holds.forEach(it -> it.answer(it.request()));
+    pass();
+    changeLot("b");
+    permits = runs.stream().map(_ -> bank.next()).toList();
+    pass();
+    permits.reversed().forEach(it -> it.answer(it.request()));
+    pass();
+    cluster.put(GO, new Text(""));
+
+    assertThat(runs.stream().map(run -> run.result(String.class)))
+        .containsExactlyInAnyOrderElementsOf(
+            holds.stream().map(it -> it.request().text()).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "once, 'n,a,b,c', b a",
+    "once, 'a,n,b,c', b a",
+    "once, 'a,b,n,c', b a",
+    "keyed, 'c,b,a', c a",
+    "question, 'n,a,b,c', b a",
+    "question, 'a,n,b,c', c a",
+  })
+  void runnersThatHaveMovedEndInTheirOldOrder(String how, String nextLot, String order) {
+    var run = start("racesTheLot", how, "a,b,c");
+    var calls = List.of(bank.next(), bank.next(), bank.next());
+    for (var next : order.split(" ", -1)) {
+      answer(calls, next);
+    }
+    bank.next().answer(new Text(""));
+    changeLot(nextLot);
+
+    assertThat(finish(run)).isEqualTo(order);
+    assertThat(sent()).containsOnlyOnce("won: " + order).containsOnlyOnce(order.split(" ", -1));
+    if (!how.equals("question")) {
+      assertThat(sent()).containsExactlyInAnyOrder("a", "b", "c", "won: " + order);
+    }
+  }
+
+  @Test
+  void soDoesOneThatWasBeforeAWatcher() {
+    var run = start("racesTheLot", "", "watcher,a");
+    answer(List.of(bank.next()), "a");
+    cluster.put(NOTES.at("watcher"), new Text("watcher"));
+    bank.next().answer(new Text(""));
+    changeLot("watcher,n,a");
+
+    assertThat(finish(run)).isEqualTo("a watcher");
+  }
+
+  @Test
+  void branchesThatHaveMovedPassAChannelInTheirOldOrder() {
+    cluster.put(SEATS, new Text(""), 10);
+    var run = start("sharesAStock", "", "a,b,c");
+    var reservations = List.of(bank.next(), bank.next(), bank.next());
+    bank.answer(it -> it);
+    List.of("c", "b", "a").forEach(it -> answer(reservations, "reserve " + it));
+    changeLot("n,a,b,c");
+    cluster.put(GO, new Text(""));
+
+    assertThat(run.committed().status().getRewinds()).isPositive();
+    assertThat(sent()).hasSize(8).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aNewBranchLeavesACallToItsMakerWhoComesLater() {
+    bank.answer(it -> it.text().equals("next") ? new Text("" + bank.requests().size()) : it);
+    var run = start("asksAlike", "", "one");
+    changeLot("both");
+
+    assertThat(finish(run)).isEqualTo("2 3");
+  }
+
+  private void answer(List<Stub<Text, Text>.Held> calls, String request) {
+    calls.stream()
+        .filter(it -> it.request().text().equals(request))
+        .forEach(it -> it.answer(it.request()));
+    cluster.skip(Duration.ofSeconds(1));
   }
 
   private Run paying(String firstLot) {

@@ -20,6 +20,9 @@ final class Batches {
   static final Operation<Text, Text> SIGN =
       Operation.of("boss", "sign", Text.class).keyed().question();
 
+  static final Operation<Text, Text> RATE =
+      Operation.of("docs", "rate", Text.class).keyed().question().onCancel("withdraw");
+
   private Batches() {}
 
   @Workflow
@@ -37,5 +40,32 @@ final class Batches {
         .join();
     flow.call(SIGN, setting);
     return setting.text();
+  }
+
+  /** Under the setting "rate" it asks for one, and waits an hour on it. */
+  @Workflow
+  static String coolsOff(Flow flow, Size size) {
+    if (!flow.read(SETTING).text().equals("rate")) {
+      return batch(flow, size);
+    }
+    var rate = flow.call(RATE, new Text(""));
+    flow.sleep(Duration.ofHours(1));
+    flow.call(SIGN, rate);
+    return rate.text();
+  }
+
+  /** Under the setting "hurried" it gives up its question after a second. */
+  @Workflow
+  static String withdraws(Flow flow, Size size) {
+    var setting = flow.read(SETTING);
+    if (setting.text().equals("hurried")) {
+      var question = flow.fork(branch -> branch.call(RATE, new Text("")));
+      flow.sleep(Duration.ofSeconds(1));
+      question.cancel();
+      return flow.call(SIGN, setting).text();
+    }
+    return setting.text().equals("patient")
+        ? flow.fork(branch -> branch.call(RATE, new Text(""))).join().text()
+        : batch(flow, size);
   }
 }

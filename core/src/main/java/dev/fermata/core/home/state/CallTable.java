@@ -391,6 +391,12 @@ public final class CallTable {
       addAnswer(entry, entry.memo(intent));
       return null;
     }
+    if (!intent.getDetached() && intent.getQuestion() && hasNotice(entry.call)) {
+      // It was evicted, but its service still knows that nobody waits under this key.
+      var cancelled = Answers.of(entry.call, Answer.Kind.CANCELLED);
+      addAnswer(entry, cancelled.toBuilder().setWithdrawn(true).build());
+      return null;
+    }
     if (entry.kind != Intent.Kind.TIMER) {
       entry.delivery = new Delivery(queue, workflow, intent);
     }
@@ -838,7 +844,11 @@ public final class CallTable {
 
   /** Whether the service knows that nobody waits for this call, which has its answer. */
   private boolean isWithdrawn(CallEntry entry) {
-    return entry.answer().getWithdrawn() || entries.containsKey(Delivery.keyOfNotice(entry.call));
+    return entry.answer().getWithdrawn() || hasNotice(entry.call);
+  }
+
+  private boolean hasNotice(ByteString call) {
+    return entries.containsKey(Delivery.keyOfNotice(call));
   }
 
   private void removeAnswer(CallEntry entry) {

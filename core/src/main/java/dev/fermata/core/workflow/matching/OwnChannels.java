@@ -86,6 +86,11 @@ public final class OwnChannels {
     return Math.max(-expiredWaits.taken.net.of(channel, tuple), -staged(channel, tuple));
   }
 
+  /** How many committed copies it has taken from this channel, and not put back. */
+  public long takenFrom(ChannelId channel) {
+    return staging.net.removedOf(Patterns.any(channel));
+  }
+
   public boolean hasTimedOutOn(ChannelId channel) {
     return expiredWaits.anyOn(channel);
   }

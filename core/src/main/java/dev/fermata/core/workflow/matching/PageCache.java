@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,7 @@ public final class PageCache {
   private final Map<Reader, Census> censuses = new HashMap<>(0);
   private @Nullable Request request;
   private long bytes;
+  private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
 
   /** Whether some of those bytes were fetched for matches that have ended. */
   private boolean holdsEarlierPages;
@@ -143,6 +145,17 @@ public final class PageCache {
       request = null;
       bytes += found.getSerializedSize();
     }
+  }
+
+  /** Says which tuples a take of a pattern is to try before those that a shard offers it. */
+  public void prefer(Function<Pattern, List<ByteString>> tuples) {
+    preferred = tuples;
+  }
+
+  /** Whether a shard has left older tuples out of this pattern's pages. */
+  public boolean wasSteered(Pattern pattern) {
+    var cursor = cursors.get(pattern);
+    return cursor != null && cursor.steered;
   }
 
   public void forget() {
@@ -231,6 +244,16 @@ public final class PageCache {
     if (found.total() >= enough || withheld == Withheld.EVERYTHING) {
       return found;
     }
+    for (var tuple : want.isSteerable() ? preferred.apply(pattern) : List.<ByteString>of()) {
+      long left = count(Patterns.exactly(want.channel(), tuple));
+      long committed = Math.min(left, left - staging.net.of(want.channel(), tuple));
+      if (committed > 0 && fits.test(tuple)) {
+        found.add(tuple, left - withheld.among(want.channel(), tuple, committed));
+      }
+      if (found.total() >= enough) {
+        return found;
+      }
+    }
     var cursor = cursors.computeIfAbsent(pattern, _ -> new Cursor());
     if (cursor.ended || found.total() + cursor.copies >= enough) {
       scan(cursor, want, enough, fits, withheld, found);
@@ -312,10 +335,7 @@ public final class PageCache {
   /** Requests as many copies as all earlier pages held, so that page sizes double. */
   private Find nextPage(Cursor cursor, Want want, long missing) {
     long copies = Math.max(missing, cursor.copies);
-    boolean steer =
-        want.verb() == Want.Verb.TAKE
-            && !cursor.refusesSteering
-            && !Patterns.isExact(want.pattern());
+    boolean steer = want.isSteerable() && !cursor.refusesSteering;
     return Find.newBuilder()
         .setPattern(want.pattern())
         .setAfter(cursor.next)

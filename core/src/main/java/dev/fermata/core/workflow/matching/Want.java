@@ -2,6 +2,7 @@ package dev.fermata.core.workflow.matching;
 
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.tuple.Patterns;
 
 /**
  * One part of a match. A match is a list of wants, ordered by alternative. A want for all copies,
@@ -49,5 +50,10 @@ public record Want(
   /** Computes a hash that is the same in every JVM, which a Protobuf message's hash code is not. */
   private static int digest(Verb verb, Pattern pattern, long copies) {
     return 31 * pattern.toByteString().hashCode() + 7 * Long.hashCode(copies) + verb.ordinal();
+  }
+
+  /** Whether a shard may offer it other tuples than the oldest, to keep takers apart. */
+  public boolean isSteerable() {
+    return shared() && verb() == Verb.TAKE && !Patterns.isExact(pattern());
   }
 }
