@@ -38,8 +38,10 @@ final class FirstCount {
         && isInDoubt(matching, next.getFinding())) {
       event = Math.min(event, Math.min(firstSnapshot, journal.position()));
       if (next.getFinding().hasSnapshot()) {
-        var channel = matching.asked().getFirst().pattern().channel();
-        atSnapshot.add(new Counted(channel.name(), channel.type()));
+        for (var want : matching.asked()) {
+          var channel = want.pattern().channel();
+          atSnapshot.add(new Counted(channel.name(), channel.type()));
+        }
       }
     }
   }
