@@ -53,6 +53,6 @@ Random scripts then found [two more such loops](bugs/timeouts-rewind-for-ever.md
 ## What is left
 
 - A choice that a spare copy serves after all gets its first alternative that is there, even one that came late.
-- A wait is known by its branch, its number there and its patterns. If a rewind adds or removes a wait before it, another wait passes over the tuple. That costs one timeout, and may lead to a conflict.
+- A wait is known by its branch, its patterns, and its number among the timed waits for those. If a rewind changes one of these, [it can get the late tuple](bugs/250-late-reply-goes-to-a-moved-wait.md).
 - A take that has not reached the home is forgotten if the rewind has to load an earlier checkpoint. Nothing outside has learned of such a take.
 - A wait that timed out before a checkpoint of format 8 keeps its strict claim.

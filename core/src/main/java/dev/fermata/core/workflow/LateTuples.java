@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.LateTake;
 import dev.fermata.core.workflow.matching.OwnChannels;
@@ -12,8 +13,8 @@ import java.util.List;
 
 /**
  * Keeps a rewind from giving a tuple to a wait that had timed out before it came. A wait is known
- * by its branch, its place there and its patterns, and what happened to it is kept in memos. See
- * journal/timed-out-waits.md.
+ * by its branch, its patterns and the number of timed waits for those before it. What happened to
+ * it is kept in memos. See journal/timed-out-waits.md.
  *
  * <p>In a new run such a wait passes over the copies that other waits have taken since. While a
  * deed is owed it passes over all, since a tuple may be the reply to that deed.
@@ -131,9 +132,19 @@ final class LateTuples {
         secret, channel.getSerializedSize(), "late", channel.toByteString().concat(tuple));
   }
 
-  /** The branch has counted a wait by the time of its last read. */
+  /** Counts a match that has ended, in a replay too. */
+  static void ended(Branch branch, Wait.Matching matching) {
+    if (matching.timer() != null && matching.involvesSpace()) {
+      var _ = branch.occurrenceOf(patternsOf(matching));
+    }
+  }
+
   private static long identity(Branch branch, Wait.Matching matching) {
-    long earlierWaits = branch.waitsForSpace - (matching.hasExpired() ? 1L : 0L);
-    return Keys.mix(Keys.mix(branch.path, earlierWaits), matching.event().getDigest());
+    long patterns = patternsOf(matching);
+    return Keys.mix(Keys.mix(branch.path, branch.occurrencesOf(patterns)), patterns);
+  }
+
+  private static long patternsOf(Wait.Matching matching) {
+    return Keys.mix(Event.Verb.EXPIRE_VALUE, matching.event().getDigest());
   }
 }

@@ -35,6 +35,17 @@ final class Questions {
     return price + " " + asksTwice(flow, unused);
   }
 
+  /** At the one price it has two more waits before its questions. */
+  @Workflow
+  static String checksAPrice(Flow flow, Text checked) {
+    var price = flow.read(PRICES);
+    if (price.equals(checked)) {
+      flow.read(PRICES);
+      flow.read(PRICES, PATIENCE);
+    }
+    return price.text() + " " + asksTwice(flow, checked);
+  }
+
   @Workflow
   static String listensAboutAPrice(Flow flow, Text unused) {
     return pass(flow, flow.read(PRICES).text() + " " + reply(flow) + " " + reply(flow));

@@ -102,7 +102,9 @@ final class Scripts {
     Match match = null;
     for (var part : step.parts()) {
       Pattern<Token> pattern = TOKENS.at(part.key());
-      if (part.least() == part.most()) {
+      if (part.most() == 0) {
+        pattern = TOKENS.at(part.key()).exactly(new Token(part.key(), 0));
+      } else if (part.least() == part.most()) {
         pattern = pattern.where("value", part.least());
       } else if (part.least() > 0 || part.most() < VALUES - 1) {
         pattern = pattern.where("value", Is.between(part.least(), part.most()));

@@ -11,6 +11,7 @@ import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.waits.Questions.Text;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wait that has timed out claims that nothing is left beyond what the workflow takes later. */
@@ -222,6 +223,20 @@ class TimedOutWaitsTest {
   @Test
   void aRestartedWaitIgnoresTheReplyToADeedThatItOwes() {
     var run = atTheOldPrice("asksAboutAPrice", 1);
+    changeThePrice();
+    reply("yes");
+    cluster.skip(ofMinutes(11));
+
+    assertThat(pass(run)).isEqualTo("new none yes");
+    assertThat(mail.requests()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "new"})
+  void aWaitIsKnownThoughARewindAddsOrRemovesOthersBeforeIt(String checked) {
+    cluster.put(PRICES, new Text("old"));
+    var run = cluster.start("checksAPrice", new Text(checked));
+    cluster.skip(ofMinutes(11));
     changeThePrice();
     reply("yes");
     cluster.skip(ofMinutes(11));
