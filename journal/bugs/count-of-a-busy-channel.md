@@ -21,7 +21,7 @@ Reading the code showed a second flaw. A malformed tuple was claimed to have *at
 
 ## Fix
 
-The shard is asked for its total before each page but the first, and the last answer counts. So every tuple in it has been opened, and it is only one page old. A malformed tuple is claimed exactly.
+Each page but the first brings the shard's total, and the last one counts. So every tuple in it has been opened. A malformed tuple is claimed exactly.
 
 ## Test
 
@@ -29,7 +29,10 @@ The shard is asked for its total before each page but the first, and the last an
 
 ## Cost
 
-One more request for each further page. A count of one page is as it was.
+The shard counts once for each further page. A count of one page is as it was.
+
+At first the total was a request of its own, and the table's last column is of that version. With twice the round trips, a count of 100 pages hardly ever outlasted the simulation's sandbox,
+which is lost at one request in fifty: seeds 37020031 and 37020039 did not finish. A count still begins again when its sandbox is lost.
 
 ## What is left
 

@@ -37,6 +37,7 @@ final class FakeSpace {
     }
     var rows = rows(find.getPattern());
     var found = Found.newBuilder().setSteered(steers && !find.getTaker().isEmpty());
+    found.setTotal(find.getWithTotal() ? count(find.getPattern()) : 0);
     int first = found.getSteered() ? 1 : 0;
     int next = find.getAfter().isEmpty() ? first : Integer.parseInt(find.getAfter().toStringUtf8());
     long missing = find.getCopies() == 0 ? Long.MAX_VALUE : find.getCopies();

@@ -94,7 +94,8 @@ final class Indexer {
         buildForRead(query.getPattern());
       }
     }
-    boolean counts = !request.hasFind() || request.getFind().getCountOnly();
+    boolean counts =
+        !request.hasFind() || request.getFind().getCountOnly() || request.getFind().getWithTotal();
     var patterns = patternsOf(request);
     if (patterns.isEmpty()) {
       task.run();

@@ -68,7 +68,10 @@ final class MatchFinder {
         .channels
         .oldestFirst(pattern, from, slice(), stored -> page.add(stored, stored.getCount()))
         .ifPresent(page::continueAt);
-    return page.found(false);
+    var rows = page.found(false);
+    return find.getWithTotal()
+        ? rows.toBuilder().setTotal(space.channels.count(pattern)).build()
+        : rows;
   }
 
   /** Returns the page if it has enough copies whichever holds commit, or else null. */

@@ -76,10 +76,8 @@ public final class PageCache {
     long copies;
     boolean ended;
 
-    /** The shard's own total, as it was just before the latest page. Null for the first. */
+    /** The shard's own total, as it was at the latest page. Null for the first. */
     @Nullable Long total;
-
-    boolean hasTotalForNextPage;
   }
 
   private record Reader(Pattern pattern, Class<?> record) {}
@@ -178,7 +176,7 @@ public final class PageCache {
    * {@link #count} includes no tuple that arrived after the last page.
    *
    * <p>Several pages of a busy channel do not add up to a total that was ever true, since a tuple
-   * that is rewritten moves behind the others. So the shard is asked for one before each.
+   * that is rewritten moves behind the others. So each further page brings the shard's.
    */
   Candidates malformed(Want want, Class<?> record, Predicate<ByteString> fits) throws PageWanted {
     var found = new Candidates();
@@ -190,18 +188,18 @@ public final class PageCache {
     if (census.unopened != null) {
       open(census, census.unopened, fits);
     }
-    if (!census.ended && !census.next.isEmpty() && !readOnly && !census.hasTotalForNextPage) {
-      throw ask(
-          Find.newBuilder().setPattern(pattern).setCountOnly(true).build(),
-          answer -> {
-            census.total = answer.getTotal();
-            census.hasTotalForNextPage = true;
-          });
-    }
     if (!census.ended) {
+      boolean withTotal = !census.next.isEmpty() && !readOnly;
       throw ask(
-          Find.newBuilder().setPattern(pattern).setAfter(census.next).build(),
-          page -> census.unopened = page);
+          Find.newBuilder()
+              .setPattern(pattern)
+              .setAfter(census.next)
+              .setWithTotal(withTotal)
+              .build(),
+          page -> {
+            census.unopened = page;
+            census.total = withTotal ? page.getTotal() : null;
+          });
     }
     totals.put(pattern, census.total == null ? census.copies : census.total);
     for (var row : census.malformed) {
@@ -220,7 +218,6 @@ public final class PageCache {
     census.next = page.getNext();
     census.ended = census.next.isEmpty();
     census.unopened = null;
-    census.hasTotalForNextPage = false;
     bytes += malformed.stream().mapToLong(Row::getSerializedSize).sum() - page.getSerializedSize();
   }
 

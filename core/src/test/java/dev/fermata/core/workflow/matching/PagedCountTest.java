@@ -27,8 +27,8 @@ class PagedCountTest {
       } catch (PageWanted _) {
         var find = channels.pageCache().wanted();
         var page = find.getAfter().isEmpty() ? first : second;
-        var found = find.getCountOnly() ? Found.newBuilder().setTotal(2) : page;
-        channels.pageCache().found(found.build());
+        assertThat(find.getCountOnly()).as("a request beside the pages").isFalse();
+        channels.pageCache().found(page.setTotal(find.getWithTotal() ? 2 : 0).build());
       }
     }
   }
