@@ -11,9 +11,9 @@ import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.HistoryExporter;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
-import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.space.channel.Counters;
 import dev.fermata.core.space.channel.ExtraIndex;
@@ -125,7 +125,7 @@ final class LimitsPage {
                   bytes("One array", Allocations.MAX_BYTES, HALTED),
                   count(
                       "Milliseconds of CPU between two waits",
-                      Supervisor.MAX_STEP_MILLIS,
+                      WorkflowTimings.MAX_STEP_MILLIS,
                       "It goes on in a sandbox"),
                   bytes(
                       "Allocations between two checkpoints; less on a small heap",

@@ -1,6 +1,7 @@
 package dev.fermata.replication;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.store.Diffs;
@@ -38,9 +39,6 @@ final class UnappliedEntries {
    * A batch of entries is applied in this many slices, so that the loop can do other work between.
    */
   static final int SLICES_IN_A_BATCH = 8;
-
-  /** A slice also ends after this long, since a small entry may cause much work. */
-  private static final long SLICE_MICROS = 8_000;
 
   private final Host host;
   private final Applier<?, ?> applier;
@@ -213,7 +211,7 @@ final class UnappliedEntries {
       return;
     }
     long enough = bytes - host.settings.batchBytes() / SLICES_IN_A_BATCH;
-    long endMicros = host.loop.micros() + SLICE_MICROS;
+    long endMicros = host.loop.micros() + RaftTimings.APPLY_SLICE_MICROS;
     while (applier.index() < index && bytes > enough) {
       applier.apply(remove());
       if (host.loop.micros() > endMicros) {

@@ -1,5 +1,6 @@
 package dev.fermata.triggers;
 
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.triggers.TriggerState.Run;
 import java.time.DateTimeException;
@@ -37,9 +38,6 @@ record Schedule(
     NONE,
     ALL
   }
-
-  /** A time is missed once it is this far in the past. It is well above a failover. */
-  static final long MISSED_AFTER_MILLIS = 60_000;
 
   static Schedule parse(JsonObject spec) {
     spec.allowOnly("kind", "type", "input", "cron", "zone", "overlap", "missed", "timeField");
@@ -129,7 +127,7 @@ record Schedule(
   /** The first time that is neither handled nor dropped by the rule for missed times. */
   private long firstDue(Round round) {
     long due = times.after(round.state.handledMillis);
-    long oldestPrompt = round.nowMillis - MISSED_AFTER_MILLIS;
+    long oldestPrompt = round.nowMillis - WorkflowTimings.MISSED_AFTER_MILLIS;
     if (due >= oldestPrompt || missed == Missed.ALL) {
       return due;
     }
@@ -143,11 +141,11 @@ record Schedule(
    * state moves on to a revision only once there are none.
    */
   private long firstOwed(Definition definition, TriggerState state, long nowMillis) {
-    long oldestPrompt = nowMillis - MISSED_AFTER_MILLIS;
+    long oldestPrompt = nowMillis - WorkflowTimings.MISSED_AFTER_MILLIS;
     long from = Math.max(state.handledMillis, missed == Missed.NONE ? oldestPrompt : 0);
     var eras = owing(definition, state, from);
     long due = eras.isEmpty() ? Timetable.NEVER : eras.getFirst().after(from);
-    if (due > nowMillis + MISSED_AFTER_MILLIS) {
+    if (due > nowMillis + WorkflowTimings.MISSED_AFTER_MILLIS) {
       return Timetable.NEVER; // There is none, or a wrong clock has written it.
     }
     if (due >= oldestPrompt || missed != Missed.LATEST) {
@@ -190,7 +188,7 @@ record Schedule(
             ? 0
             : Math.min(definition.sinceMillis(), nowMillis);
     long handled = Math.max(since, state.handledMillis);
-    return handled > nowMillis + MISSED_AFTER_MILLIS ? nowMillis : handled;
+    return handled > nowMillis + WorkflowTimings.MISSED_AFTER_MILLIS ? nowMillis : handled;
   }
 
   Json inputAt(long millis) {

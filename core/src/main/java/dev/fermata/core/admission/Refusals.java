@@ -3,6 +3,7 @@ package dev.fermata.core.admission;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.NodeEvent;
+import dev.fermata.core.port.timing.AdmissionTimings;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -14,7 +15,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Refusals {
   private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
-  private static final long QUIET_MILLIS = 1_000;
 
   private final int lane;
   private final Loop loop;
@@ -47,7 +47,7 @@ final class Refusals {
           priority.label(),
           cause.label(),
           loop.lagMillis());
-      loop.after(QUIET_MILLIS, this::endIfQuiet);
+      loop.after(AdmissionTimings.QUIET_REFUSALS_MILLIS, this::endIfQuiet);
     }
 
     counts.merge(priority.label() + "/" + cause.label(), 1L, Long::sum);
@@ -55,7 +55,7 @@ final class Refusals {
   }
 
   private void endIfQuiet() {
-    long left = lastAt + QUIET_MILLIS - loop.millis();
+    long left = lastAt + AdmissionTimings.QUIET_REFUSALS_MILLIS - loop.millis();
     if (left > 0) {
       loop.after(left, this::endIfQuiet);
       return;

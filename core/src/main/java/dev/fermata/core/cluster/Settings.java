@@ -3,6 +3,7 @@ package dev.fermata.core.cluster;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.control.Formats;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.NodeInfo;
@@ -32,10 +33,6 @@ public record Settings(
     Function<ByteString, LoadResult> loader,
     int speculateAfter,
     Budgets budgets) {
-  public static final long REBUILD_AFTER_MILLIS = 20_000;
-
-  /** Long enough for a restart, since a dropped voter cannot stand in for one that fails next. */
-  public static final long DROP_ABSENT_AFTER_MILLIS = 20_000;
 
   /** A wrong speculative read costs about as much as ten right ones save. */
   public static final int SPECULATE_AFTER = 32;
@@ -57,8 +54,8 @@ public record Settings(
         self,
         seeds,
         lanes,
-        REBUILD_AFTER_MILLIS,
-        DROP_ABSENT_AFTER_MILLIS,
+        ControlTimings.REBUILD_AFTER_MILLIS,
+        ControlTimings.DROP_ABSENT_AFTER_MILLIS,
         Shard.Settings.DEFAULT,
         LoadResult::of,
         SPECULATE_AFTER,

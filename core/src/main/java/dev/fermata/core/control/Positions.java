@@ -3,6 +3,7 @@ package dev.fermata.core.control;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.RestoredPositions;
@@ -38,12 +39,6 @@ public final class Positions implements Sequencer {
    * Several requests may be in flight, so that a caller need not wait for an earlier round trip.
    */
   static final int MAX_IN_FLIGHT = 16;
-
-  /**
-   * How long to wait for the remaining answers, which usually make a second round unnecessary. It
-   * is the shortest possible timer, and doubles for each further round.
-   */
-  private static final long SECOND_ROUND_MILLIS = 1;
 
   /** A larger request is not sent to a proxy, so that the sum of a proxy's requests is an int. */
   public static final int MAX_PROXIED_TICKS = 10_000;
@@ -203,7 +198,7 @@ public final class Positions implements Sequencer {
     private final Map<Long, CounterQuorum> byMembership = new HashMap<>(2);
     private Loop.Timer resend = () -> {};
     private Loop.@Nullable Timer secondRound;
-    private long secondRoundMillis = SECOND_ROUND_MILLIS;
+    private long secondRoundMillis = ControlTimings.SECOND_ROUND_MILLIS;
 
     Batch(long id, List<Asker> askers) {
       this.id = id;

@@ -1,5 +1,6 @@
 package dev.fermata.core.inspect;
 
+import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.Pulse;
@@ -30,9 +31,6 @@ public record Activity(
 
   private static final int HOTTEST = 10;
 
-  /** A new leader's counts are divided by at least this time, or a few would give a huge rate. */
-  private static final long MIN_SPAN_MILLIS = 1_000;
-
   public record Latency(long p50, long p99, long max) {}
 
   /** A channel, and how often a commit tries to change it. */
@@ -55,7 +53,7 @@ public record Activity(
   }
 
   private static double seconds(Pulse pulse) {
-    return Math.max(pulse.getSpanMillis(), MIN_SPAN_MILLIS) / 1000.0;
+    return Math.max(pulse.getSpanMillis(), RequestTimings.MIN_RATE_SPAN_MILLIS) / 1000.0;
   }
 
   private static @Nullable Latency latency(List<Pulse> pulses) {

@@ -1,5 +1,6 @@
 package dev.fermata.core.rpc;
 
+import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Redirect;
 import dev.fermata.core.schema.Response;
@@ -10,8 +11,6 @@ import java.util.function.Consumer;
 
 /** A server on this lane, and the requests that it has yet to answer. */
 final class HostedServer {
-  /** Far below the silence after which a node is pinged. */
-  static final int MAX_DELAY_MILLIS = 32;
 
   /**
    * The advised delay begins at this rate, and is longest at twice that. With a packet for each
@@ -36,7 +35,8 @@ final class HostedServer {
     Open(Asker asker, Packet request) {
       this.asker = asker;
       this.batched = request.getBatched();
-      this.delayMillis = Math.clamp(request.getDelayMillis(), 0, MAX_DELAY_MILLIS);
+      this.delayMillis =
+          Math.clamp(request.getDelayMillis(), 0, RpcTimings.MAX_ADVISED_DELAY_MILLIS);
     }
 
     @Override
@@ -74,7 +74,8 @@ final class HostedServer {
     int rate = (int) (1_000L * served / sinceMillis);
     served = 0;
     long excess = Math.clamp(rate - BUSY_REQUESTS_PER_SECOND, 0, BUSY_REQUESTS_PER_SECOND);
-    advisedDelayMillis = (int) (MAX_DELAY_MILLIS * excess / BUSY_REQUESTS_PER_SECOND);
+    advisedDelayMillis =
+        (int) (RpcTimings.MAX_ADVISED_DELAY_MILLIS * excess / BUSY_REQUESTS_PER_SECOND);
     return rate;
   }
 

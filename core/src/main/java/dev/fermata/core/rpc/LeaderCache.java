@@ -3,6 +3,7 @@ package dev.fermata.core.rpc;
 import dev.fermata.core.port.ElectionCause;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.View;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -137,7 +138,7 @@ final class LeaderCache {
 
   void noteAdvice(int group, int delayMillis) {
     if (delayMillis > 0) {
-      advisedDelays.put(group, Math.min(delayMillis, HostedServer.MAX_DELAY_MILLIS));
+      advisedDelays.put(group, Math.min(delayMillis, RpcTimings.MAX_ADVISED_DELAY_MILLIS));
     } else if (!advisedDelays.isEmpty()) {
       advisedDelays.remove(group);
     }

@@ -1,5 +1,6 @@
 package dev.fermata.core.sandbox;
 
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
 import dev.fermata.core.workflow.CheckpointPieces;
@@ -12,9 +13,6 @@ import org.slf4j.LoggerFactory;
 /** Decides where one workflow runs, for as long as a worker has it in memory. */
 public final class Supervision {
   private static final Logger LOG = LoggerFactory.getLogger(Supervision.class);
-
-  /** A workflow that yields when asked, but keeps the lane this busy, moves to a sandbox too. */
-  private static final long MAX_LANE_MILLIS = 2_000;
 
   /** While the heap is low, a workflow that has allocated more than this leaves the lane. */
   private static final long SMALL_BYTES = 1 << 20;
@@ -108,7 +106,8 @@ public final class Supervision {
   }
 
   <T> T guarded(Supplier<T> code) {
-    long cpuMillis = Math.min(supervisor.cpuLimit(type), MAX_LANE_MILLIS - usedMillis());
+    long cpuMillis =
+        Math.min(supervisor.cpuLimit(type), WorkflowTimings.MAX_LANE_MILLIS - usedMillis());
     long maxBytes = guard.isHeapLow() ? SMALL_BYTES : supervisor.isolation.maxBytes();
     try {
       return guard.call(usage, new Guard.Limits(cpuMillis, maxBytes - usage.bytes()), code);

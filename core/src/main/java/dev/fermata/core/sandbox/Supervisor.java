@@ -2,6 +2,7 @@ package dev.fermata.core.sandbox;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
@@ -32,19 +33,12 @@ import org.slf4j.LoggerFactory;
 public final class Supervisor {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
 
-  /**
-   * The CPU limit between two waits. It is well below the silence after which a leader is replaced.
-   */
-  public static final long MAX_STEP_MILLIS = 80;
-
   /** As many events as a load may replay. */
   private static final int MAX_EVENTS_REPLAYED_ON_LANE = 1_000;
 
   private static final int MAX_STRIKES = 4;
-  private static final long STRIKE_MILLIS = 1_000;
 
   private static final int MAX_RECENT_OVERRUNS = 256;
-  private static final long RECENT_MILLIS = 30_000;
 
   final Isolation isolation;
   final CrashSuspects suspects;
@@ -226,11 +220,11 @@ public final class Supervisor {
   boolean needsSandbox(String workflow) {
     Long overranAt = recentOverruns.get(workflow);
     return suspects.contains(workflow)
-        || (overranAt != null && loop.millis() - overranAt < RECENT_MILLIS);
+        || (overranAt != null && loop.millis() - overranAt < WorkflowTimings.RECENT_OVERRUN_MILLIS);
   }
 
   long cpuLimit(String type) {
-    return MAX_STEP_MILLIS >> strikesOf(type);
+    return WorkflowTimings.MAX_STEP_MILLIS >> strikesOf(type);
   }
 
   boolean hasStrikes(String type) {
@@ -250,7 +244,7 @@ public final class Supervisor {
     if (record == null) {
       return 0;
     }
-    long left = record.count - (loop.millis() - record.lastAt) / STRIKE_MILLIS;
+    long left = record.count - (loop.millis() - record.lastAt) / WorkflowTimings.STRIKE_MILLIS;
     if (left <= 0) {
       strikes.remove(type);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.ChangedChannels;
@@ -37,17 +38,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Deltas are stored in segments, which are cut by shard time so that all replicas have the same
  * segments. Nearly every snapshot is only milliseconds old, so memory holds just the last two
  * segments and a summary of each other one. Segments that older snapshots need are cached as {@link
- * SegmentIndex indexes}. After {@link #KEEP_MILLIS}, segments pass to the {@link DeltaArchive}.
+ * SegmentIndex indexes}. After {@link ShardTimings#KEEP_DELTAS_MILLIS}, segments pass to the {@link
+ * DeltaArchive}.
  */
 public final class RecentDeltas {
-  /** A snapshot is promised for 30 s after its first page, which may take 10 s. */
-  public static final long KEEP_MILLIS = 45_000;
 
-  private static final long SEGMENT_MILLIS = 125;
   private static final int MAX_SEGMENT_BYTES = 1 << 20;
-
-  /** Covers the commits whose wakes may have been on their way when a leader failed. */
-  private static final long LATELY_MILLIS = 5_000;
 
   /**
    * The size of the cache of segments that were read back, which covers seconds of a busy shard.
@@ -275,7 +271,8 @@ public final class RecentDeltas {
   private long firstOfLately() {
     long first = openNumber();
     for (var segment : segments.reversed()) {
-      if (segment.summary.getTime() + LATELY_MILLIS < segments.getLast().summary.getTime()) {
+      if (segment.summary.getTime() + ShardTimings.LATELY_MILLIS
+          < segments.getLast().summary.getTime()) {
         break;
       }
       first = segment.number;
@@ -363,10 +360,12 @@ public final class RecentDeltas {
   }
 
   void trim(long time) {
-    if (!open.isEmpty() && time / SEGMENT_MILLIS != openTime / SEGMENT_MILLIS) {
+    if (!open.isEmpty()
+        && time / ShardTimings.SEGMENT_MILLIS != openTime / ShardTimings.SEGMENT_MILLIS) {
       close();
     }
-    while (!segments.isEmpty() && segments.getFirst().summary.getTime() + KEEP_MILLIS < time) {
+    while (!segments.isEmpty()
+        && segments.getFirst().summary.getTime() + ShardTimings.KEEP_DELTAS_MILLIS < time) {
       retireFirst();
     }
     archive.trim(time);

@@ -4,6 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.sandbox.ExecutionHandle;
@@ -54,9 +55,6 @@ final class Run {
 
   /** What a run is given is held as it came, in its journal, in its claims and in its waits. */
   private static final int COPIES = 4;
-
-  /** A check at an older position would make a shard undo too many changes in one step. */
-  private static final long MAX_VIEW_AGE_MILLIS = 10_000;
 
   /** What the home knows of the workflow, as of the last accepted append or load. */
   private enum Phase {
@@ -557,7 +555,7 @@ final class Run {
     if (stale.isEmpty()
         || view == null
         || !view.claims().containsAll(stale)
-        || worker.loop.millis() - view.checkedAtMillis() > MAX_VIEW_AGE_MILLIS) {
+        || worker.loop.millis() - view.checkedAtMillis() > WorkflowTimings.MAX_VIEW_AGE_MILLIS) {
       judge(execution, stale, ifTrue);
       return;
     }

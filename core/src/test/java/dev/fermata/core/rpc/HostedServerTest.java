@@ -2,6 +2,7 @@ package dev.fermata.core.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Response;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ class HostedServerTest {
       assertThat(server.takeRate(1_000)).isBetween(perSecond, perSecond + 1);
       server.serve("n1", REQUEST.toBuilder().setDelayMillis(7).build());
       assertThat(sent.getLast().getAdvisedDelayMillis())
-          .isEqualTo(perSecond > 1_000 ? HostedServer.MAX_DELAY_MILLIS : 0);
+          .isEqualTo(perSecond > 1_000 ? RpcTimings.MAX_ADVISED_DELAY_MILLIS : 0);
       assertThat(sent.getLast().getDelayMillis()).isEqualTo(7);
     }
   }

@@ -4,6 +4,7 @@ import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.NodeInfo;
@@ -101,7 +102,7 @@ final class Options {
       paramLabel = "TIME",
       converter = Times.class,
       description = "How long a node may be down before its replicas are rebuilt elsewhere.")
-  Duration rebuildAfter = Duration.ofMillis(Settings.REBUILD_AFTER_MILLIS);
+  Duration rebuildAfter = Duration.ofMillis(ControlTimings.REBUILD_AFTER_MILLIS);
 
   /**
    * Lets a group go on by itself after a reboot, where it would wait for a node that is gone. The

@@ -1,8 +1,8 @@
 package dev.fermata.verification.simulation;
 
-import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.verification.simulation.load.Services;
@@ -98,7 +98,7 @@ public record IdleTraffic(
             false,
             false,
             HomePolicy.DEFAULT,
-            Settings.REBUILD_AFTER_MILLIS,
+            ControlTimings.REBUILD_AFTER_MILLIS,
             ClusterShape.Theme.PLAIN);
     LogWatch.over(
         world,

@@ -3,8 +3,8 @@ package dev.fermata.verification.simulation;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Budgets;
-import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.memory.MemoryLoop;
 import dev.fermata.verification.simulation.load.SteadyTrade;
 import dev.fermata.verification.simulation.world.Check;
@@ -36,7 +36,7 @@ public final class Recovery {
           false,
           false,
           HomePolicy.DEFAULT,
-          Settings.REBUILD_AFTER_MILLIS,
+          ControlTimings.REBUILD_AFTER_MILLIS,
           ClusterShape.Theme.PLAIN);
   private static final long MICROS_PER_TASK = 150;
   private static final double FIRST_RATE = 30;

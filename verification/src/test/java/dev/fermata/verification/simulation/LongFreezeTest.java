@@ -2,8 +2,8 @@ package dev.fermata.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.memory.MemoryLoop;
 import dev.fermata.verification.simulation.load.SteadyTrade;
 import dev.fermata.verification.simulation.world.Clients;
@@ -34,7 +34,7 @@ class LongFreezeTest {
           false,
           false,
           HomePolicy.DEFAULT,
-          Settings.REBUILD_AFTER_MILLIS,
+          ControlTimings.REBUILD_AFTER_MILLIS,
           ClusterShape.Theme.PLAIN);
 
   private static final long FREEZE_MILLIS = 28_000;

@@ -4,6 +4,7 @@ import dev.fermata.core.home.state.Starvation;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Delta;
@@ -25,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HomeMetrics implements LeaderTask {
   private static final Logger LOG = LoggerFactory.getLogger(HomeMetrics.class);
-  private static final long WINDOW_MILLIS = 5_000;
 
   /**
    * The most channels that one window counts. Later ones are ignored, since a hot channel almost
@@ -171,7 +171,7 @@ final class HomeMetrics implements LeaderTask {
 
   @Override
   public void tick() {
-    if (loop.millis() - current.since >= WINDOW_MILLIS) {
+    if (loop.millis() - current.since >= WorkflowTimings.METRICS_WINDOW_MILLIS) {
       earlier = current;
       current = new Window(loop.millis());
     }

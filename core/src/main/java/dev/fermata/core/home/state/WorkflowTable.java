@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
@@ -40,12 +41,6 @@ public final class WorkflowTable {
 
   /** The last large workflows that were used stay, since the current command may hold them. */
   private static final int MIN_LARGE_IN_MEMORY = 4;
-
-  /**
-   * A changed workflow is written after being idle for this long. That is longer than the gaps
-   * within a burst of commands, such as a start and its first answers.
-   */
-  private static final long IDLE_MILLIS = 50;
 
   /**
    * A restored record above this size is in the old format without pages. This version writes no
@@ -354,7 +349,7 @@ public final class WorkflowTable {
    */
   public void writeIdle(long time) {
     while (!recentlyChanged.isEmpty()
-        && time - recentlyChanged.firstEntry().getValue() >= IDLE_MILLIS) {
+        && time - recentlyChanged.firstEntry().getValue() >= WorkflowTimings.IDLE_RECORD_MILLIS) {
       var workflow = recentlyChanged.pollFirstEntry().getKey();
       changed.remove(workflow);
       write(workflow);

@@ -2,6 +2,9 @@ package dev.fermata.core.port.timing;
 
 /** Timings of a lane's scheduler and of its concurrency limit. */
 public final class AdmissionTimings extends TimingGroup {
+  /** An overload is logged as over once a lane has refused nothing for this long. */
+  public static final long QUIET_REFUSALS_MILLIS = 1_000;
+
   /** How long queued work may run before the loop returns to its sockets, and so to replication. */
   public final long timeSliceMicros = vary(1_000);
 

@@ -2,6 +2,18 @@ package dev.fermata.core.port.timing;
 
 /** Timings of the control group: positions, heartbeats of nodes, and the placement of leads. */
 public final class ControlTimings extends TimingGroup {
+  /**
+   * How long to wait for the remaining answers, which usually make a second round unnecessary. It
+   * is the shortest possible timer, and doubles for each further round.
+   */
+  public static final long SECOND_ROUND_MILLIS = 1;
+
+  /** Long enough for a restart, since a dropped voter cannot stand in for one that fails next. */
+  public static final long DROP_ABSENT_AFTER_MILLIS = 20_000;
+
+  /** By default, how long a node is down before its replicas are rebuilt elsewhere. */
+  public static final long REBUILD_AFTER_MILLIS = 20_000;
+
   /** The step in which the control leader and each group's reconciler count time. */
   public static final long TICK_MILLIS = 100;
 

@@ -4,6 +4,9 @@ package dev.fermata.core.port.timing;
  * Timings of Raft: elections, heartbeats, changes of membership, and copies of state to a replica.
  */
 public final class RaftTimings extends TimingGroup {
+  /** A slice also ends after this long, since a small entry may cause much work. */
+  public static final long APPLY_SLICE_MICROS = 8_000;
+
   /** Raft's heartbeat. It is fixed, since MicroRaft's clock is scaled to make it one second. */
   public static final long HEARTBEAT_MILLIS = 100;
 

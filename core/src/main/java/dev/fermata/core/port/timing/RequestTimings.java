@@ -2,6 +2,9 @@ package dev.fermata.core.port.timing;
 
 /** Timeouts of the requests of clients and operators, and the pauses within them. */
 public final class RequestTimings extends TimingGroup {
+  /** A new leader's counts are divided by at least this time, or a few would give a huge rate. */
+  public static final long MIN_RATE_SPAN_MILLIS = 1_000;
+
   /** How long a client's request may take before its outcome is unknown. It outlasts a failover. */
   public final long timeoutMillis = vary(10_000);
 

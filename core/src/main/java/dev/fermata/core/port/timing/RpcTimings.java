@@ -2,6 +2,12 @@ package dev.fermata.core.port.timing;
 
 /** Timings of requests between nodes, and of relays around a broken link. */
 public final class RpcTimings extends TimingGroup {
+  /** A peer that keeps sending malformed packets must not flood the log. */
+  public static final long MILLIS_BETWEEN_WARNINGS = 10_000;
+
+  /** Far below the silence after which a node is pinged. */
+  public static final int MAX_ADVISED_DELAY_MILLIS = 32;
+
   /** The step in which the router and the relays count time. */
   public static final long TICK_MILLIS = 50;
 

@@ -2,6 +2,15 @@ package dev.fermata.core.port.timing;
 
 /** Timings of a shard's leader: its log, its long polls, and its splits. */
 public final class ShardTimings extends TimingGroup {
+  /** Covers the commits whose wakes may have been on their way when a leader failed. */
+  public static final long LATELY_MILLIS = 5_000;
+
+  /** The deltas of this much shard time are stored together. */
+  public static final long SEGMENT_MILLIS = 125;
+
+  /** A snapshot is promised for 30 s after its first page, which may take 10 s. */
+  public static final long KEEP_DELTAS_MILLIS = 45_000;
+
   /** The period of the leader's checks of its home and its backup. */
   public static final long TICK_MILLIS = 100;
 

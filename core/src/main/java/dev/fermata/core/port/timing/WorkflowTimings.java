@@ -2,6 +2,38 @@ package dev.fermata.core.port.timing;
 
 /** Timings of homes and workers: wakes, caches, timers, calls and triggers. */
 public final class WorkflowTimings extends TimingGroup {
+  /** A time is missed once it is this far in the past. It is well above a failover. */
+  public static final long MISSED_AFTER_MILLIS = 60_000;
+
+  /** The timeout of one attempt at a detached call, if its operation has none. */
+  public static final long DETACHED_TIMEOUT_MILLIS = 60_000;
+
+  /** A check at an older position would make a shard undo too many changes in one step. */
+  public static final long MAX_VIEW_AGE_MILLIS = 10_000;
+
+  /** How long a workflow that has overrun its step is sent straight to a sandbox. */
+  public static final long RECENT_OVERRUN_MILLIS = 30_000;
+
+  /** A workflow type's strikes, each a step that had to be stopped, fade by one in this time. */
+  public static final long STRIKE_MILLIS = 1_000;
+
+  /**
+   * The CPU limit between two waits. It is well below the silence after which a leader is replaced.
+   */
+  public static final long MAX_STEP_MILLIS = 80;
+
+  /** A workflow that yields when asked, but keeps the lane this busy, moves to a sandbox too. */
+  public static final long MAX_LANE_MILLIS = 2_000;
+
+  /**
+   * A changed workflow is written after being idle for this long. That is longer than the gaps
+   * within a burst of commands, such as a start and its first answers.
+   */
+  public static final long IDLE_RECORD_MILLIS = 50;
+
+  /** The length of each of the two windows over which a home's rates are counted. */
+  public static final long METRICS_WINDOW_MILLIS = 5_000;
+
   /** How often a worker looks for workflows to park or evict. */
   public final long workerTickMillis = vary(250);
 

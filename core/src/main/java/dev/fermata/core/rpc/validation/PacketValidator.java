@@ -1,6 +1,7 @@
 package dev.fermata.core.rpc.validation;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Request;
@@ -15,7 +16,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class PacketValidator {
   private static final Logger LOG = LoggerFactory.getLogger(PacketValidator.class);
-  private static final long MILLIS_BETWEEN_WARNINGS = 10_000;
 
   private final Loop loop;
   private long nextWarningAt = Long.MIN_VALUE;
@@ -65,7 +65,7 @@ public final class PacketValidator {
 
   private void complain(String node, @Nullable String why) {
     if (loop.millis() >= nextWarningAt) {
-      nextWarningAt = loop.millis() + MILLIS_BETWEEN_WARNINGS;
+      nextWarningAt = loop.millis() + RpcTimings.MILLIS_BETWEEN_WARNINGS;
       LOG.warn("Dropped a malformed packet from {}: {}", node, why);
     }
   }

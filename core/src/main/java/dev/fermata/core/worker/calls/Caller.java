@@ -5,6 +5,7 @@ import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
@@ -40,9 +41,6 @@ public final class Caller {
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
   private static final int NOT_IMPLEMENTED = 501;
-
-  /** The timeout of one attempt at a detached call, if its operation has none. */
-  private static final long DETACHED_TIMEOUT_MILLIS = 60_000;
 
   /**
    * How much is kept of an oversized answer or of a failed attempt's body, so that error pages
@@ -322,7 +320,7 @@ public final class Caller {
   private long timeoutMillis(Intent intent) {
     long timeout = intent.getTimeoutMillis();
     if (intent.getDetached()) {
-      return timeout == 0 ? DETACHED_TIMEOUT_MILLIS : timeout;
+      return timeout == 0 ? WorkflowTimings.DETACHED_TIMEOUT_MILLIS : timeout;
     }
     return timeout == 0
         ? 0

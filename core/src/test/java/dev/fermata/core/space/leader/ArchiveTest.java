@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChangePage;
@@ -23,7 +24,6 @@ import dev.fermata.core.schema.ReadChanges;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.space.ChangeScan;
-import dev.fermata.core.space.RecentDeltas;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.Patterns;
@@ -108,7 +108,7 @@ class ArchiveTest {
     commit(1, "busy");
     retain(DAY_MILLIS, 0);
     commit(2, "busy");
-    time += 2 * RecentDeltas.KEEP_MILLIS;
+    time += 2 * ShardTimings.KEEP_DELTAS_MILLIS;
     commit(3, "busy");
 
     assertThat(page("busy", Position.getDefaultInstance(), 10).getHorizon()).isEqualTo(position(1));

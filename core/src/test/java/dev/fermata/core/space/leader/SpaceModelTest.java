@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Checked;
@@ -21,7 +22,6 @@ import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
-import dev.fermata.core.space.RecentDeltas;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayDeque;
@@ -307,7 +307,7 @@ class SpaceModelTest {
     }
 
     private boolean hasExpired(Snapshot snapshot, boolean expired) {
-      assertThat(expired && time - snapshot.time() <= RecentDeltas.KEEP_MILLIS)
+      assertThat(expired && time - snapshot.time() <= ShardTimings.KEEP_DELTAS_MILLIS)
           .as("expired early")
           .isFalse();
       return expired;

@@ -3,13 +3,13 @@ package dev.fermata.core.space.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
-import dev.fermata.core.space.RecentDeltas;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.Limits;
@@ -124,7 +124,7 @@ class StoreWorkTest {
     index(Messages.pattern("jobs", "~{'odd':1}"));
     take("~{'odd':1}", 500);
     space.save();
-    commit(RecentDeltas.KEEP_MILLIS + 1, List.of());
+    commit(ShardTimings.KEEP_DELTAS_MILLIS + 1, List.of());
     space.save();
 
     assertThat(store.size()).as("the last age, the settled attempts and the horizon").isEqualTo(3);

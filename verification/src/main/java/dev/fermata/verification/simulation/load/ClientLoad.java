@@ -2,8 +2,8 @@ package dev.fermata.verification.simulation.load;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.program.ServiceSettings;
-import dev.fermata.core.space.RecentDeltas;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.classics.probes.Conflicts;
 import dev.fermata.examples.classics.probes.Histories;
@@ -148,7 +148,7 @@ public final class ClientLoad {
 
   /** Transfers after the pause make the shards archive the changes that the report must undo. */
   private void reportSlowly(int flowMillis) {
-    long pause = RecentDeltas.KEEP_MILLIS + flowMillis;
+    long pause = ShardTimings.KEEP_DELTAS_MILLIS + flowMillis;
     place(inputs.report(pause + 2_000));
     for (int i = 0; i < 4; i++) {
       clients.later("a late transfer", pause, () -> place(inputs.transfer()));

@@ -3,6 +3,7 @@ package dev.fermata.verification.simulation.world;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import java.time.Duration;
@@ -122,8 +123,8 @@ public record ClusterShape(
 
   /** In most runs an absent voter is dropped soon enough for that to happen during the faults. */
   long dropAbsentAfterMillis() {
-    return rebuildAfterMillis == Settings.REBUILD_AFTER_MILLIS && tinyLogs
-        ? Settings.DROP_ABSENT_AFTER_MILLIS
+    return rebuildAfterMillis == ControlTimings.REBUILD_AFTER_MILLIS && tinyLogs
+        ? ControlTimings.DROP_ABSENT_AFTER_MILLIS
         : 200;
   }
 
