@@ -62,3 +62,17 @@ No run refused a purchase or broke a promise. Which fix costs what was not measu
 for each call and fork probably explain most of the bytes. The highest sustained rate was not measured again.
 
 One cost is in availability: during an upgrade, `migrate` refuses a workflow whose home still runs the older version, since that cannot report all of its calls. The audit's part `upgrade` forbids any such refusal, and [fails for it](checks/2027-01-06-third.md).
+
+## One rule for rewinds, and the fixes beside it
+
+`c80dc072` and `bcedff19` were run alternately with the same command, three times each. Every run kept every promise.
+
+| For each purchase: median, and range | `c80dc072` | `bcedff19` | Change |
+| --- | --- | --- | --- |
+| CPU, in ms | 3.46 (3.45 to 3.51) | 3.29 (3.25 to 3.38) | 5% less |
+| From the last answer to the ack, p50 in ms | 11.5 (11.2 to 12.9) | 10.3 (9.6 to 11.9) | The ranges overlap |
+| The same, p99 | 23.2 (21.1 to 39.7) | 18.9 (17.2 to 21.6) | The ranges overlap |
+| Written to disk, in kB | 28.0 (27.7 to 28.7) | 22.1 (21.5 to 22.8) | 21% less |
+| Sent between nodes, in kB | 35.1 (35.1 to 35.3) | 40.8 (40.8 to 40.9) | 16% more |
+
+The changes were not measured one by one. The guess is that the notes of the old rewinds were the disk's share, and that a call's facts in the call table, which travel in followers' diffs, are the network's.

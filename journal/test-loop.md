@@ -1,0 +1,47 @@
+# The test loop
+
+`.ci/run` took 48 minutes on 32 cores. It built three times, and Maven ran one class at a time in each module, and a module only after those below it.
+A build with no change compiled all of `core` again, since the schema's classes were deleted and generated each time.
+
+## What the work is
+
+Measured on 8 cores, each part by itself, through the new runner:
+
+| Part | CPU minutes | Elapsed minutes |
+| --- | --- | --- |
+| A build with the static checks | 5.5 | 1.7 |
+| The tests in one JVM, without the 2,048 seeds | 42 | 6.5 |
+| The tests on real processes, without `ChaosIT` | 38, and that of detached nodes | 13 |
+| `ChaosIT`, at 80 purchases a second | 50 | 11 |
+| 1,000 seeds | About 19 | 2.4 |
+
+On 32 cores `ChaosIT` runs at 200 a second, and its three cases side by side. It then takes 9 to 11 minutes, most of them spent waiting for calm after each of its 20 faults.
+So it is the floor, and the design is to start it early and fit everything else beside it.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Surefire's `forkCount`, and Maven's threads | Not tried. Modules still wait for those below them, so `ChaosIT` would start last, and forks share one network. |
+| A JVM for each class | About 300 JVMs would each compile the product anew. Short classes of one module share one, for up to 45 s. |
+| Pin each job to cores, and pass in the rate, the seeds and the lanes | The first plan. Each number that follows the cores would need a flag, and a new one would weaken a test in silence. |
+| **Count cores, pin nothing, and order by `nice`** | Chosen. Every process still sees all cores, so nothing needs passing in. Tests against the real clock come first, those in virtual time next, and the seeds take what is left. |
+
+Each job has a network namespace of its own, since a port is tested before it is bound. Where a machine allows none, jobs run in turn.
+
+## What each change gains by itself
+
+- Generating the schema's classes only when it has changed: a build with no change takes 4 s. A clean one takes 25 s on 32 cores.
+  The plugin's own incremental mode leaves the class of a deleted message behind, so the launcher removes them when a schema is newer than the last build.
+- Building once: publishing and the TypeScript clients now run beside the tests, and add nothing to the time.
+- The runner: the rest.
+
+## Wrong guesses
+
+- I booked 12 cores for `ChaosIT`. It uses about 18 while nodes restart and warm up. Booking 18 would leave the others 10, and by arithmetic they would then end last.
+  So the booking stays, and tests in virtual time give way. Tests on real processes take up to three times as long as on an idle machine, and pass.
+- I thought that `ReproductionsIT` could share the machine. It pins its nodes to three cores, which others then used too, and known bug 96 showed at once. That makes its verdicts
+  a matter of luck, so it now runs first and alone, which costs about a minute.
+- The static checks run inside the compiler, so an incremental build skips them for whatever was compiled without them. `./fermata lint` removes such classes first.
+- The first rule for keeping logs took a node's Raft segments, which also end in `.log`.
+- `fermata check` was already a command, for the histories of a load from many machines. That is now `judge`.
