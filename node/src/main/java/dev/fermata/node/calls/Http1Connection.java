@@ -9,8 +9,6 @@ import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -47,7 +45,6 @@ final class Http1Connection extends ServiceConnection {
   private long idleMillis = -1;
   private boolean spent;
   private final @Nullable SendTimeout sendTimeout;
-  private final @Nullable EarlyClose earlyClose;
 
   /** Whether the server has shown, by a TLS handshake or a response, that it has accepted. */
   private boolean accepted;
@@ -58,8 +55,6 @@ final class Http1Connection extends ServiceConnection {
     this.channel = channel;
     this.sendTimeout = channel.pipeline().get(SendTimeout.class);
     this.accepted = channel.pipeline().get(SslHandler.class) != null;
-    this.earlyClose =
-        !accepted && channel instanceof EpollSocketChannel socket ? new EarlyClose(socket) : null;
   }
 
   @Override
@@ -110,9 +105,6 @@ final class Http1Connection extends ServiceConnection {
     if (sendTimeout != null) {
       // Any other call is better sent afresh, since it must not arrive after its repeat.
       sendTimeout.awaitAcceptance(!accepted && next.post.once());
-    }
-    if (earlyClose != null) {
-      earlyClose.sendsRequest((long) head.length + next.post.body().size());
     }
     writeBuffer.buffer().writeBytes(head);
     writeBuffer.add(next.post.body());
@@ -205,24 +197,6 @@ final class Http1Connection extends ServiceConnection {
   @Override
   void hangUp() {
     writeBuffer.hangUp();
-  }
-
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!(event instanceof ChannelInputShutdownEvent)) {
-      super.userEventTriggered(context, event);
-    } else if (pendingCall == null || earlyClose == null) {
-      breakOff("the connection was closed");
-    } else {
-      var current = pendingCall;
-      earlyClose.judge(
-          neverArrived -> {
-            if (neverArrived) {
-              current.failAsUnsent("the service closed the connection before the request came");
-            }
-            breakOff("the connection was closed");
-          });
-    }
   }
 
   @Override

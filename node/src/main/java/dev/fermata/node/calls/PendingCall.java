@@ -239,11 +239,6 @@ final class PendingCall {
     finish(new Responded(BAD_REQUEST, ByteString.copyFromUtf8("The call cannot be sent: " + why)));
   }
 
-  /** For a request that has left, but is proven never to have reached its service. */
-  void failAsUnsent(String why) {
-    finish(new Broken(why, true));
-  }
-
   void fail(String why) {
     finish(new Broken(why, !sent));
   }

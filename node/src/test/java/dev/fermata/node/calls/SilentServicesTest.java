@@ -128,16 +128,52 @@ class SilentServicesTest {
     }
   }
 
-  /** The service's machine drops the request until the service has hung up. */
+  /**
+   * The service ends its side of an idle connection as a request comes, reads that all the same,
+   * and closes. Its acknowledgement was delayed, and so is never sent.
+   */
+  @Test
+  void aRequestThatCrossesTheEndOfAnIdleConnectionMayHaveBeenRead() throws Exception {
+    try (var listener = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      var target = Target.parse("http://127.0.0.1:" + listener.getLocalPort());
+      var pool = poolOf(target, dial(target));
+      CompletableFuture<Result> crossing;
+      try (var socket = listener.accept()) {
+        var first = call(pool, target, true);
+        assertThat(socket.getInputStream().read(new byte[4_096])).isPositive();
+        socket.getOutputStream().write("HTTP/1.1 204 OK\r\n\r\n".getBytes(ISO_8859_1));
+        assertThat(first.join()).isInstanceOf(Responded.class);
+
+        // The lane sends the request before it next looks at its sockets.
+        var busy = new CompletableFuture<Void>();
+        var ended = new CompletableFuture<Void>();
+        loop.execute(
+            () -> {
+              busy.complete(null);
+              ended.join();
+            });
+        busy.join();
+        crossing = call(pool, target, true);
+        socket.shutdownOutput();
+        ended.complete(null);
+        assertThat(socket.getInputStream().readNBytes(9)).asString().isEqualTo("POST /ask");
+      }
+      assertThat(((Broken) crossing.join()).unsent()).isFalse();
+    }
+  }
+
+  /**
+   * The service's machine drops the request until the service has hung up, which looks the same.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCallThatMeetsAClosedSocketIsUnsent(boolean afterAnother) throws Exception {
+  void soOneThatMeetsAClosedSocketIsNotUnsent(boolean afterAnother) throws Exception {
     assumeTrue(Netty.usesEpoll(loop.thread()));
-    assertThat(callWhileTheServiceHangsUp(afterAnother, Channel::close).unsent()).isTrue();
+    assertThat(callWhileTheServiceHangsUp(afterAnother, Channel::close).unsent()).isFalse();
   }
 
   @Test
-  void oneThatItCanStillReadIsNot() throws Exception {
+  void norIsOneThatItCanStillRead() throws Exception {
     assumeTrue(Netty.usesEpoll(loop.thread()));
     assertThat(callWhileTheServiceHangsUp(false, EpollSocketChannel::shutdownOutput).unsent())
         .isFalse();
