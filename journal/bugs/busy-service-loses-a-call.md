@@ -49,6 +49,7 @@ Three changes:
    and the reset that it had stopped reading too. The home offers the call again, as after a refused connection. This also ends the loss of a call that crosses the close of an idle connection.
    To be wrong, a service would have to shut its socket for writing before a request has come, act on that request all the same, and have its acknowledgement lost.
    The FIN alone was the first idea, but that would have repeated calls to a service which half closes, with no loss at all.
+   **This was wrong, and has been removed:** [it repeats calls](early-close-repeats-a-once-call.md), since acknowledgements are delayed. The table below is with it.
 
 [Overflow.java](../experiments/listen-queue/Overflow.java) has a service with one worker and a queue of 5. This kernel has no `netem`, so loopback was slowed to 100 kbit/s with `tbf`, which makes handshakes overlap as a delay does. One run each:
 
@@ -59,6 +60,21 @@ Three changes:
 | 0.3 s a call, waits 1 s | 100 | 2 | 0 | 29, 30 |
 
 None arrived twice. The changes were not measured one by one. The first two cannot help against other lanes and nodes, and the third cannot help the patient service.
+
+### What is left
+
+The bug is open again. The same test, 40 copies at a time on three cores, each for 17 s:
+
+| Build | Runs | Runs that lost a call |
+| --- | --- | --- |
+| c80dc072 | 40 | 39 |
+| All three changes | 280 | 8 |
+| Without `EarlyClose` | 360 | 18 |
+
+So the gain is that of the first two changes. Run side by side, the last two builds lost a call in 5 and 2 of 120. Each loss whose reason was printed was a bare reset, which `EarlyClose` never covered.
+In 240 runs there were 16, and the kernel counted 16 failed SYN cookies. We did not find why a cookie fails so soon.
+
+On the slowed loopback, `EarlyClose` did help: without it the second service of the table lost 2 of 80, one of them to a reset.
 
 ### What no client can fix
 

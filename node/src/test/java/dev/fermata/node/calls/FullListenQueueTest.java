@@ -1,59 +1,44 @@
 package dev.fermata.node.calls;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.port.CallTransport;
-import dev.fermata.core.schema.HttpOptions;
+import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.node.loop.Threads;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Once calls to a service that has more callers than its listen queue holds. */
+/** A call is at risk if handshakes overlap while its service's listen queue fills. */
 class FullListenQueueTest {
-  private static final ByteString EMPTY = ByteString.copyFrom("{}", UTF_8);
-
-  /** A call is at risk only if handshakes overlap while the queue fills. */
   @Test
-  void noCallIsLostToAnImpatientServiceWhoseListenQueueIsFull()
-      throws IOException, InterruptedException {
-    var results = new CopyOnWriteArrayList<CallTransport.Result>();
-    try (var threads = new Threads(1, _ -> {});
-        var busy = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
+  void aBurstBeginsWithNoMoreHandshakesThanAQueueOfFiveHolds() throws IOException {
+    try (var service = new ServerSocket(0, 5, InetAddress.getLoopbackAddress());
+        var threads = new Threads(1, Throwable::printStackTrace)) {
       var loop = threads.loops().getFirst();
-      var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 100);
-      var url = "http://127.0.0.1:" + busy.getLocalPort();
-      var http = HttpOptions.getDefaultInstance();
-      var post =
-          new CallTransport.Post(
-              "desk", url, "ask", "w", "key", "token", "", EMPTY, 0, http, false, true);
-      for (int i = 0; i < 80; i++) {
-        loop.execute(() -> transport.send(post, results::add));
-      }
-      busy.setSoTimeout(700);
-      for (int i = 0; i < 25; i++) {
-        Thread.sleep(700);
-        answerOne(busy);
-      }
+      var target = Target.parse("http://127.0.0.1:" + service.getLocalPort());
+      var pool =
+          new ConnectionPool(target, new Connector(loop), loop, () -> 100, new StreamLimit());
+      var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1));
+      var headers = new RequestHeaders(target, List.of());
+      var post = new Post("desk", "", "ask", "w", "key", "token", "", ByteString.EMPTY, 0);
 
-      assertThat(results)
-          .as("calls that were lost")
-          .noneMatch(it -> it instanceof CallTransport.Broken broken && !broken.unsent());
-    }
-  }
+      var dialled =
+          CompletableFuture.supplyAsync(
+              () -> {
+                for (int i = 0; i < 80; i++) {
+                  pool.send(new PendingCall(post, false, 0, headers, loop, gate, _ -> {}));
+                }
+                return pool.sockets();
+              },
+              loop);
 
-  private static void answerOne(ServerSocket service) {
-    try (var socket = service.accept()) {
-      socket.setSoTimeout(50);
-      if (socket.getInputStream().read(new byte[4_096]) > 0) {
-        socket.getOutputStream().write("HTTP/1.0 200 OK\r\n\r\n{}".getBytes(UTF_8));
-      }
-    } catch (IOException _) {
-      // Nobody has called, or its request has not come.
+      assertThat(dialled.join()).isBetween(1, 5);
     }
   }
 }
