@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One lane's scratch file, for the answers that the heap has no room for. It has no name and is
  * never synced, so it ends with the process, as the calls in flight do. It exists only while it
- * holds something.
+ * holds something. It never grows beyond what it leaves free, since a log that finds the disk full
+ * ends the node, and with it all calls.
  */
 public final class Spool {
   private static final int BLOCK_BYTES = 16 << 10;
@@ -64,6 +65,7 @@ public final class Spool {
   }
 
   private final Path folder;
+  private final LongSupplier freeBytes;
   private final LongSupplier allowance;
   private final BitSet taken = new BitSet();
 
@@ -75,12 +77,17 @@ public final class Spool {
   /** One of so many spools that share a quarter of this folder's free space. */
   public Spool(Path folder, int spools) {
     this.folder = folder;
-    this.allowance =
-        () -> (folder.toFile().getUsableSpace() / spools + fileBytes) / FREE_SPACE_DIVISOR;
+    this.freeBytes = folder.toFile()::getUsableSpace;
+    this.allowance = () -> (freeBytes.getAsLong() / spools + fileBytes) / FREE_SPACE_DIVISOR;
   }
 
   Spool(Path folder, LongSupplier allowance) {
+    this(folder, folder.toFile()::getUsableSpace, allowance);
+  }
+
+  Spool(Path folder, LongSupplier freeBytes, LongSupplier allowance) {
     this.folder = folder;
+    this.freeBytes = freeBytes;
     this.allowance = allowance;
   }
 
@@ -97,8 +104,11 @@ public final class Spool {
     return fileBytes;
   }
 
-  private int takeBlock() {
+  private int takeBlock() throws IOException {
     int block = taken.nextClearBit(0);
+    if ((long) block * BLOCK_BYTES >= fileBytes && fileBytes > freeBytes.getAsLong()) {
+      throw new IOException("it is nearly full");
+    }
     taken.set(block);
     fileBytes = Math.max(fileBytes, (block + 1L) * BLOCK_BYTES);
     return block;
