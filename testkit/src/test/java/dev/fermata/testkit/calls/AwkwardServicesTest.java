@@ -116,6 +116,15 @@ class AwkwardServicesTest {
     assertThat(cluster.arrivals).hasSize(1);
   }
 
+  @Test
+  void aLargeDocumentWithNoProvenEndIsRead() {
+    var body = "{\"note\": \"%s\", \"attempts\": 1}".formatted("x".repeat(100_000));
+    cluster.service =
+        _ -> new Responded(200, ByteString.copyFromUtf8(body), List.of(), true, false);
+    cluster.start("w", "weigh", 8);
+    assertThat(cluster.result("w")).isEqualTo("answered");
+  }
+
   /** After a backoff, the connection that took so long to open would have been closed as idle. */
   @Test
   void aStaleRepeatIsDecidedAgainAtOnce() {

@@ -48,7 +48,7 @@ public final class Caller {
    */
   private static final int MAX_EXCERPT_BYTES = 16 << 10;
 
-  /** A body that is truncated for its size has at least this much. It only chooses a message. */
+  /** A body that is truncated for its size has at least this much. */
   private static final int LEAST_OVERSIZED_BYTES = 900 << 10;
 
   /** One call that the request with this nonce has given to this process. */
@@ -395,10 +395,11 @@ public final class Caller {
       answer.setAttempt(
           attemptOf(grant).setRetryAfterMillis(retryAfter).setTokenRejected(tokenRejected));
     }
-    if (answer.hasAttempt() || response.truncated()) {
+    // A body that only lacks a proven end is kept whole, since it may be a whole document.
+    answer.setUnended(truncated && body.size() < LEAST_OVERSIZED_BYTES);
+    if (answer.hasAttempt() || (response.truncated() && !answer.getUnended())) {
       answer.setBody(body.substring(0, Math.min(body.size(), MAX_EXCERPT_BYTES)));
     }
-    answer.setUnended(truncated && body.size() < LEAST_OVERSIZED_BYTES);
     return answer.setTruncated(truncated).build();
   }
 
