@@ -58,3 +58,28 @@ The ledger fits. That the *heap* does rests on two more things. Charges are esti
 each call in flight, whose sum depends on the cluster's shape. Bringing the queues of the lanes into the ledger belongs with having one admission in place of seven.
 
 The cost to the main job was not measured. A node keeps about a quarter fewer idle runs, so it may replay more.
+
+## What the smaller shares refuse
+
+One node with 1,600 MiB and four lanes, each client on a connection of its own. One run each.
+
+| At once | c80dc072 served | The ledger | Now |
+| --- | --- | --- | --- |
+| 50 uploads of 1 MB, which take 0.3 s each | 50 | 48 | 50 |
+| 100, as fast as they can | 96 | 50 | 98 |
+| 200, at 0.3 s each | 129 | 48 | 103 |
+| 100 pages of 1 MB that are read at once, or 30 that are read 2 s late | All | | All |
+| 100 such pages that are read 2 s late | 100 | | 90 and 95 |
+
+The uploads that were not served got 429. Unfinished bodies had fallen from 128 MiB a lane to 12, while the share that they go to next stood empty. They can be dropped at any time, so they may borrow:
+what they have beyond their own share is charged to open requests, up to half of that. The sum of the ceilings is the same.
+
+The late readers' connections were closed. That was left, since no other share is free to lend.
+
+**Why three uses passed their ceilings**, by reading. Each looks before it charges, so the item that crosses the line is let in whole.
+
+- Active runs, 40 MiB. Giving way begins only *at* the ceiling. Each lane's two oldest runs never give way, nor does one that has begun an append, and a step is charged after it has run. That is 10 MiB a lane.
+- Woken workflows, 12 MiB. Their ceiling is their share, a history is let in while any of it is free, and each home may always have one.
+- Holds, 4 MiB. A hold is charged when it is granted, so the prepares that are on their way through a shard's log are not seen. Each pair of home and shard may also have one.
+
+None grows with the backlog. They come out of the last fifth, of which this was a sixth.

@@ -10,9 +10,10 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * Buffers the request bodies of one lane, with a limit for each body and one for the total. At the
- * total limit it drops the bodies that have stalled longest, so they cannot starve others. A whole
- * request is then charged to a budget until it is answered.
+ * Buffers the request bodies of one lane, with a limit for each body and one for the total. A whole
+ * request is then charged to the budget of open requests until it is answered. Bodies beyond the
+ * total may borrow from the first half of that budget. After that, those that have stalled longest
+ * are dropped, so they cannot starve others.
  */
 final class BodyAggregator {
   /** About what an open request keeps in this node, besides its target and its body. */
@@ -35,6 +36,24 @@ final class BodyAggregator {
 
   Request.Body gather(Request request, Route route, Exchange exchange) {
     return new Body(request, route, exchange);
+  }
+
+  private long borrowedBytes() {
+    return Math.max(0, gatheredBytes - maxGatheredBytes);
+  }
+
+  private void addGathered(long bytes) {
+    long before = borrowedBytes();
+    gatheredBytes += bytes;
+    if (borrowedBytes() != before) {
+      openRequests.add(borrowedBytes() - before);
+    }
+  }
+
+  private void dropWhatHasNoRoom() {
+    while (borrowedBytes() > 0 && openRequests.isHalfSpent()) {
+      unfinished.getFirst().drop();
+    }
   }
 
   private final class Body implements Request.Body {
@@ -60,12 +79,10 @@ final class BodyAggregator {
       } else if (length > route.maxBodyBytes()) {
         drop();
       } else if (!dropped) {
-        gatheredBytes += chunk.readableBytes();
+        addGathered(chunk.readableBytes());
         bytes = bytes.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
         unfinished.addLast(this);
-        while (gatheredBytes > maxGatheredBytes) {
-          unfinished.getFirst().drop();
-        }
+        dropWhatHasNoRoom();
       }
     }
 
@@ -86,6 +103,7 @@ final class BodyAggregator {
     private void handle(ByteString whole) {
       if (!route.isLiveness()) {
         long cost = (long) REQUEST_OVERHEAD_BYTES + request.target().length() + whole.size();
+        dropWhatHasNoRoom();
         // Any room will do, so that no request is too large to be served ever.
         if (openRequests.isSpent()) {
           exchange.refuse(new Problem(429, "This node holds too many open requests."));
@@ -112,7 +130,7 @@ final class BodyAggregator {
     private void drop() {
       dropped = true;
       unfinished.remove(this);
-      gatheredBytes -= bytes.size();
+      addGathered(-bytes.size());
       bytes = ByteString.EMPTY;
     }
   }

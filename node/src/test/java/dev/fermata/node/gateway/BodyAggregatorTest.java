@@ -20,9 +20,11 @@ class BodyAggregatorTest {
   private static final Route ROUTE =
       new Route(Role.ADMIN, HttpMethod.POST, "/", it -> it.refuse(new Problem(HANDLED, "")));
 
+  /** Open requests have 7.7 MiB, so bodies may borrow three. */
+  private final MemoryBudget budget = new MemoryBudget(110 * MEBIBYTE);
+
   private final BodyAggregator bodyAggregator =
-      new BodyAggregator(
-          128 * MEBIBYTE, new MemoryBudget(110 * MEBIBYTE).open(MemoryBudget.Use.OPEN_REQUESTS));
+      new BodyAggregator(125 * MEBIBYTE, budget.open(MemoryBudget.Use.OPEN_REQUESTS));
 
   @Test
   void bodiesThatNeverEndLeaveRoomForOthers() {
@@ -35,6 +37,25 @@ class BodyAggregatorTest {
   @Test
   void noMoreThanTheBoundIsKept() {
     assertThat(stall(200)).filteredOn(upload -> upload.end() == HANDLED).hasSize(128);
+  }
+
+  @Test
+  void whatBodiesBorrowIsChargedAndGivenBack() {
+    var stalled = stall(200);
+    assertThat(budget.used(MemoryBudget.Use.OPEN_REQUESTS)).isEqualTo(3 * MEBIBYTE);
+
+    stalled.forEach(Upload::end);
+    assertThat(budget.used(MemoryBudget.Use.OPEN_REQUESTS)).isZero();
+  }
+
+  @Test
+  void stalledBodiesGiveWayToOpenRequests() {
+    stall(200);
+    var waiting = new ArrayList<Exchange>();
+    var slow = new Route(Role.READ, HttpMethod.POST, "/", waiting::add);
+    Stream.generate(() -> new Upload(slow)).limit(5_000).forEach(Upload::end);
+
+    assertThat(waiting.size() * 2_049L).isGreaterThan(budget.share(MemoryBudget.Use.OPEN_REQUESTS));
   }
 
   @Test
