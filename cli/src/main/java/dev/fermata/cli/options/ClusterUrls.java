@@ -2,9 +2,9 @@ package dev.fermata.cli.options;
 
 import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
+import dev.fermata.node.security.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ public final class ClusterUrls {
     try {
       return new Credentials(
           authority == null ? inherited.authority() : authority,
-          tokenFile == null ? inherited.token() : Files.readString(tokenFile).strip());
+          tokenFile == null ? inherited.token() : TextFiles.read(tokenFile).strip());
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read a token from " + tokenFile + ".", e);
     }

@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.node.security.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ public final class ServiceHeaders {
     if (!Files.isReadable(file)) {
       throw new IOException("Cannot read " + file + ". Check --service-headers.");
     }
-    var lines = Files.readAllLines(file);
+    var lines = TextFiles.read(file).lines().toList();
     var headers = new ArrayList<Header>();
     var clients = new ArrayList<OAuthClient>();
     for (int i = 0; i < lines.size(); i++) {

@@ -24,7 +24,7 @@ record Folder(Path path) {
 
   String read(String name) {
     try {
-      return Files.readString(path.resolve(name));
+      return TextFiles.read(path.resolve(name));
     } catch (IOException e) {
       throw new UncheckedIOException(
           "Cannot read %s (%s). 'fermata certify' makes it."

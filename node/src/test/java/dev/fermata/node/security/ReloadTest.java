@@ -110,6 +110,13 @@ class ReloadTest {
   }
 
   @Test
+  void aListMayBeginWithAByteOrderMark() throws IOException {
+    Files.writeString(folder.resolve("revoked"), "\uFEFFann\r\n");
+    assertThat(security.reload(HOST)).isEmpty();
+    assertThat(accepts()).isFalse();
+  }
+
+  @Test
   void onlyThisAuthoritysNodesCanBeRevoked() {
     var foreign = new Authority(dir.resolve("theirs")).certify(HOST, YEAR).resolve("node.pem");
     assertThatThrownBy(() -> authority.revokeCertificate(foreign))
