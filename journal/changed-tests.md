@@ -446,3 +446,18 @@ no test on real nodes saw the command's default pause a workflow, or the flag pr
 The allowance for `apply` is wider than the rule needs, since it does not ask whether that workflow was migrated. It cannot hide a second deed, as `apply` is never waived.
 The sentence in `promises.md` agrees with `ImprovisationModel.effects`, which checks it for plain takes in one branch. `RandomWaitsTest` now checks it for reads, joins, choices, ranges, puts and cancelled branches.
 `MigrationTest.aFixMayNotChangeWhatAMatch…` had been weakened to accept a conflict, and has its old assertions again.
+
+## A second reading of the transport's and the ledger's changes
+
+The rows of "Answers wait on disk" and "Netty's HTTP/2 client, the listen queue and the ledger" were read against the old tests. Each is as strict, or its subject is gone, with two exceptions:
+
+- Stalled answers that have all of the disk's allowance now delay their own service's, as its row says. That is the price of giving none up.
+- `FullListenQueueTest` lost its mark too early. It [still fails](bugs/busy-service-loses-a-call.md#what-is-left) in a few runs of a hundred on a busy machine.
+
+These changed then, and have had no second reader:
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `FullListenQueueTest.noCallIsLostToAnImpatientServiceWhoseListenQueueIsFull` | `KnownCallBugsTest`, exactly as in c80dc072, with its mark | The bug is open again. A new case in the old class holds the node to dialling few at once. |
+| `SilentServicesTest.aCallThatMeetsAClosedSocketIsUnsent` | `soOneThatMeetsAClosedSocketIsNotUnsent` | It demanded what [repeats a once call](bugs/early-close-repeats-a-once-call.md). |
+| `BodyAggregatorTest`, 128 MiB of its own | 125, and 3 that it borrows | The same bound and assertions. |

@@ -154,3 +154,21 @@ Wrong guesses: that Netty's first stream is 1 (it is 3, which spoils the count o
 
 A server that allowed no streams for a moment got up to 816 connections in 3 s, since a connection counted as made once its settings had come. It now counts as connecting until it has had room for a call,
 and as refused if it closes before. So the home's backoff applies, also to a server that says GOAWAY at once.
+
+## Netty's client against real servers
+
+Once calls went through the transport to servers with their default settings, on loopback. Each request had an id, which the last server counted, and each answer was checked.
+The servers were Node.js 20 (also with TLS), Tomcat 11, nginx 1.22 (also with TLS), HAProxy 2.6, Caddy 2.6 and Apache 2.4. One run each.
+
+| The load, for each server | Lost with no fault | Twice |
+| --- | --- | --- |
+| 3,000 small calls, 300 at once, which passes nginx's 1,000 on a connection | 0 | 0 |
+| 300 of 20 KB, 150 at once; 150 of 600 KB with answers of 900 KB; 2,500 of 600 KB | 0 | 0 |
+| 150 calls, small and of 500 KB, of which every third times out | 0 of the others | 0 |
+| Answers of 1.5 MB, which are reset, beside 1,500 of 70 KB | 0 | 0 |
+| Answers that take 22 s; calls 1.49 s apart | 0 | 0 |
+
+So none of the old client's bugs is back. One load loses calls with both clients. Node.js names no limit of streams, but resets new ones with `ENHANCE_YOUR_CALM` while it holds 10 MB, and ends the connection after 100 of those.
+Of 500 calls with answers of 900 KB, 30 at once, the new client lost 248 and the old one 242. With 10 at once neither lost any. That reset does not say that the request was unread, so the manual tells how to avoid it.
+
+Not tried: a link with delay or loss, and a server that restarts.
