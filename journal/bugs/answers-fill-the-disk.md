@@ -29,6 +29,7 @@ The file does not grow once it is larger than the free space. One lane then leav
 ## Cost
 
 A system call for each 16 KiB by which the file grows. A flood that would just have fitted now loses some calls.
+On the 20 MB, 8 to 10 MB now stayed free in every case, but 84 and 147 of the 300 large answers were broken, where none had been.
 
 ## Not tried
 
