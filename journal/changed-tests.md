@@ -248,6 +248,10 @@ A second reader accepted the mark, but found that its first form also excused a 
 | `ReplacementTest.fourVotersThatLoseTwoDisksSayWhichNodeTheyNeed` | The same | It begins with four voters. It used to get there by the old rule of admission. The faults and the assertions are the same. |
 | `RulesTest`, `ADMISSION_HEARS_EVERYONE` | `FENCED_VOTES_ARE_DISCARDED` | The same story. The old one showed harm only on a build without that later rule. |
 | `ReplicasTest.fiveAdmitAWipedReplicaByFirstRemovingOneThatStaysDown`, `SimulationTest.norInAGroupOfFiveDuringAnUpgrade`, `SplitTest.attemptsAreNumberedAsBefore…`, `RewindAfterUpgradeTest`, `CharsetsTest.noCharsetIsRecorded…`, `PositionsTest.noProxyIsAsked…`, `ExtraIndexesTest.noneIsBuiltBefore…`, `KnownLateRequestsTest.norOneInAClusterThatIsStillAtFormat7`, and three cases of `LoneVoterTest` under format 7 | None | Each tested a cluster that runs under a format before 8, which cannot exist any more. |
+
+**Second reader, by reading:** as strict, with one gap. `UpgradeIT` saw an old build refuse its folder and then, with an empty one, its cluster. Its successors only called the function that words the refusal.
+`FormatSwitchTest.anOldBuildRefusesToRunAfterwards` now demands both, in virtual time. No test sees the process exit. The last row was judged by the tests' names alone.
+
 ## One edition
 
 The interpreter now has one set of rules for values, so tests that held an old workflow to its old behaviour have nothing left to test.
@@ -364,6 +368,12 @@ Each conflict follows from the rule, and each test still counts what the bank sa
 | `OldBackupIT`, the workflow `priced` | `oneWhoseRequestWouldChangeIsPausedAndSendsNothing` | It went on under the first encoding, which is gone. It must now be paused with its reason, and send nothing. `OldReleasesIT` shows the way out, and the delivery of old after-commit calls. |
 | `DeferredIndexingTest`, `RetentionTest`, `LogFilesTest` | The same | They reach the moved code through `ImageConverter` and `Storage.open`. No assertion has changed. |
 | The audit's parts `upgrade` and `parked` | The same | They stop all nodes, since releases no longer mix. `upgrade` still has a node upgraded early, a kill, and the old build's refusal, and then two rounds of restarts, which a forgery needs. The judge of notices asks no name or own key of what the old build sent. The forgery of a conflict takes any committed case, since a program without questions commits no `forks`. |
+
+**Second reader, by reading:** `OldBackupIT` and the forgery are right. The judge of notices was **weaker**: nothing tied an old build's notice to its call but the token.
+It now demands the call's key of an old notice, as before, and that key as the name in a new notice of an old call. That edit has not been run, and has no second reader.
+`UpgradeCheckTest` demanded that `owing` is not listed, [which was a bug](bugs/dry-run-misses-owed-calls.md). It now demands that it is, and has no second reader either.
+`DeferredIndexingTest`, `RetentionTest` and `LogFilesTest` were not read.
+
 ## The rule of rewinds: the interpreter, migrations and limits
 
 See [rewinds.md](rewinds.md). `RuleTest` is new.

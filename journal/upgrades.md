@@ -71,6 +71,7 @@ at the place where it is first read.
 | A workflow | `WorkflowConverter` | One compare-and-set in the log. |
 
 Logged commands and stored records are not rewritten. A field that they lack has a safe meaning, and the fixtures' logs are applied whole to show it.
+That was [not enough](bugs/old-log-undoes-a-commit.md) for an append that asks for a call again, so `AppendConverter` applies those.
 Checkpoints and notes of format 8 are still read by a few inert records in `core.workflow`, and two branches in `CallTable` and `Delivery` serve d5e6845's backups.
 
 ## Replicas must not diverge

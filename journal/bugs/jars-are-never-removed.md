@@ -3,6 +3,8 @@
 **Open.** It loses nothing and gives no wrong answer. Each distinct JAR that was ever deployed stays on up to three shards, and so in every backup.
 Tidewell's has 28 KiB, and the limit is 32 MiB. Ten deploys a day of a 5 MiB JAR come to 18 GiB a year on each of those shards' replicas.
 
+`DeployTest.aJarThatWasReplacedAndNeverRanIsRemoved` shows it, as known bug 240.
+
 ## What was done
 
 A JAR was stored before its deploy was checked, so refused ones stayed too. It is now stored only once it has passed.

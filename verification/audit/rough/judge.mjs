@@ -133,7 +133,7 @@ const RULES = {
 
   *'rough-notices'(history) {
     const cases = history.cases('webhook').filter(({ id }) => history.end(id)?.result);
-    // An earlier release gave its calls no name, and its notices no key of their own.
+    // An earlier release named a call by its key, and sent its notice under that key.
     const upgrade = history.all('fault').find(({ name }) => name === 'stop all for an upgrade');
     const isOld = (send) => send?.arrived < upgrade?.stopped;
     let count = 0;
@@ -144,7 +144,8 @@ const RULES = {
       const timedOut = history.end(id).result[0].endsWith('TIMED_OUT');
       count += notices.length;
       if (notices.length > 0 && !timedOut) yield `${id} was answered, and withdrawn`;
-      if (notices.some(({ name, token }) => (!isOld(call) && (!name || name !== call?.name)) || token !== call.token)) yield `the notice of ${id} names another call`;
+      const name = isOld(call) ? call.key : call?.name;
+      if (notices.some((notice) => !name || (isOld(notice) ? notice.key : notice.name) !== name || notice.token !== call.token)) yield `the notice of ${id} names another call`;
       if (notices.some((notice) => !isOld(notice) && (!notice.key || notice.key === call?.key))) yield `the notice of ${id} has no key of its own`;
       if (notices.length === 0 && timedOut && history.isComplete && !history.isDisturbed(event)) yield `${id} timed out with no notice`;
     }

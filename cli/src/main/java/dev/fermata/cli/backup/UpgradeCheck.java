@@ -10,7 +10,6 @@ import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.workflow.ConversionCheck;
-import dev.fermata.core.workflow.MigrationCheck;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.MemoryStore;
 import java.io.IOException;
@@ -90,7 +89,7 @@ public final class UpgradeCheck {
     var detail =
         switch (programs.computeIfAbsent(start.getProgram(), this::open)) {
           case LoadResult.Accepted(var program) when program.objections().isEmpty() ->
-              MigrationCheck.of(program, question).getDifference();
+              ConversionCheck.obstacle(program, question).orElse("");
           case LoadResult.Accepted(var program) -> String.join(" ", program.objections());
           case LoadResult.Refused(var errors) -> String.join(" ", errors);
         };

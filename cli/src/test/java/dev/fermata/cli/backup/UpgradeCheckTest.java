@@ -18,7 +18,7 @@ class UpgradeCheckTest {
     var result = check(release);
 
     assertThat(result.running()).isEqualTo(running);
-    assertThat(result.obstacles()).extracting(Obstacle::id).containsExactly("misquoted");
+    assertThat(result.obstacles()).extracting(Obstacle::id).containsExactly("misquoted", "owing");
     assertThat(result.obstacles().getFirst().detail()).contains(call);
   }
 
@@ -31,11 +31,12 @@ class UpgradeCheckTest {
   }
 
   @Test
-  void allOfTheLastReleaseGoOn() throws IOException {
+  void andADeedThatARewindHasLeftBehind() throws IOException {
     var result = check("c80dc072");
 
     assertThat(result.running()).isEqualTo(11);
-    assertThat(result.obstacles()).isEmpty();
+    assertThat(result.obstacles()).extracting(Obstacle::id).containsExactly("owing");
+    assertThat(result.obstacles().getFirst().detail()).contains("conflict");
   }
 
   private static UpgradeCheck.Result check(String release) throws IOException {

@@ -45,9 +45,27 @@ public final class ConversionCheck {
     return new ConversionCheck(program, question).verdict();
   }
 
+  /** For a dry run: why the workflow would be paused, at once or at its next deed or commit. */
+  public static Optional<String> obstacle(Program program, MigrationQuestion question) {
+    var check = new ConversionCheck(program, question);
+    return check.difference().or(check::debt);
+  }
+
+  private Optional<String> difference() {
+    return replay().or(this::deriveCalls);
+  }
+
+  private Optional<String> debt() {
+    return execution.owed().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "A rewind has left %d of its calls unused. Unless it makes those again, it is paused as conflict."
+                .formatted(execution.owed().size()));
+  }
+
   private MigrationVerdict verdict() {
     var verdict = MigrationVerdict.newBuilder().setUntil(question.getHistory().getUntil());
-    var difference = replay().or(this::deriveCalls);
+    var difference = difference();
     if (difference.isPresent()) {
       return verdict.setDifference(difference.get()).build();
     }

@@ -14,7 +14,9 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.known.KnownBug;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -99,6 +101,25 @@ class DeployTest {
           fleet.await(then -> programLoader.load(view.getTypesOrThrow("greet"), then));
       assertThat(program.types()).containsExactly("greet");
     }
+  }
+
+  @Test
+  @KnownBug(number = 240, failsWith = "copies of a JAR that nothing needs")
+  void aJarThatWasReplacedAndNeverRanIsRemoved() {
+    var fleet = Fleet.founded(1, 3, 1, 3);
+    deploy(fleet, Program.pack(List.of(Greeter.class)));
+    var replaced = fleet.view().getTypesOrThrow("greet");
+    deploy(fleet, Program.pack(List.of(NewGreeter.class)));
+    assertThat(fleet.view().getTypesOrThrow("greet")).isNotEqualTo(replaced);
+    fleet.scheduler.runFor(600_000);
+
+    var node = fleet.node("n1");
+    var found = new ArrayList<Integer>();
+    new ProgramLoader(
+            node.lane(0).router(), node.loops().getFirst(), new ProgramCache(LoadResult::of))
+        .download(replaced, jar -> found.add(jar.size()));
+    fleet.scheduler.runFor(10_000);
+    assertThat(found).as("copies of a JAR that nothing needs").isEmpty();
   }
 
   private static Outcome<Admin.Deployed> deploy(Fleet fleet, ByteString jar) {

@@ -1,7 +1,9 @@
 package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.control.Formats;
 import dev.fermata.memory.MemoryNode;
 import java.util.List;
@@ -40,6 +42,24 @@ class FormatSwitchTest {
       assertThat(Formats.whyTooOld(Formats.NEWEST, fleet.node(node).view()))
           .hasValueSatisfying(why -> assertThat(why).contains("upgraded to format " + NEXT));
     }
+  }
+
+  /** First its folder tells it, and then, with an empty folder, the cluster does. */
+  @Test
+  void anOldBuildRefusesToRunAfterwards() {
+    NODES.forEach(node -> restart(node, NEXT));
+    fleet.awaitThat("it is on", () -> Formats.isOn(NEXT, fleet.node("n3").view()));
+    var refusal = "upgraded to format " + NEXT;
+
+    var records = fleet.machines.get("n3").records;
+    var old = MemoryNode.info("n3").toBuilder().setMaxFormat(Formats.NEWEST).build();
+    assertThatThrownBy(() -> NodeState.checkFormat(old, records::read))
+        .hasMessageContaining(refusal);
+
+    fleet.wipe("n3");
+    start("n3", Formats.NEWEST);
+    fleet.awaitThat("it gives up", () -> fleet.node("n3").refusal() != null);
+    assertThat(fleet.node("n3").refusal()).contains(refusal);
   }
 
   private void restart(String node, int maxFormat) {

@@ -333,7 +333,11 @@ public final class CallTable {
     boolean newDeed = false;
     var held = Set.copyOf(append.getHeldCallsList());
     for (var intent : progress.getIntentsList()) {
-      var delivery = enter(intent, time);
+      var known = entries.get(intent.getCall());
+      var delivery =
+          known != null && AppendConverter.isNeededFor(append)
+              ? new AppendConverter(this, time).enterAgain(known, intent)
+              : enter(intent, time);
       newDeed |= delivery != null && !intent.getQuestion() && !intent.getReopen();
       long notBefore =
           delivery == null ? 0 : Objects.requireNonNull(entries.get(intent.getCall())).notBefore;
@@ -415,7 +419,7 @@ public final class CallTable {
     list.add(at, entry);
   }
 
-  private static long deadline(Intent intent, long time) {
+  static long deadline(Intent intent, long time) {
     long timeout = Math.min(intent.getTimeoutMillis(), Long.MAX_VALUE - time);
     boolean timed = (timeout > 0 && !intent.getDetached()) || intent.getKind() == Intent.Kind.TIMER;
     return timed ? Math.max(1, time + timeout) : 0;
@@ -764,7 +768,7 @@ public final class CallTable {
   }
 
   /** Must follow every change of an entry, or the change may not be stored. */
-  private void changed(CallEntry entry) {
+  void changed(CallEntry entry) {
     pages.changed(entry.number);
   }
 
@@ -824,14 +828,17 @@ public final class CallTable {
    * was first sent as a once call, its key cannot be sent again. It is then answered as withdrawn.
    */
   private @Nullable Delivery reopen(CallEntry entry, Intent intent, long time) {
-    var givenUp = entry.answer();
-    boolean withdrawn = entry.kind == Intent.Kind.ONCE || isWithdrawn(entry);
-    removeAnswer(entry);
-    if (withdrawn) {
-      addAnswer(entry, givenUp.toBuilder().setWithdrawn(true).build());
+    if (entry.kind == Intent.Kind.ONCE || isWithdrawn(entry)) {
+      replaceAnswer(entry, entry.answer().toBuilder().setWithdrawn(true).build());
       return null;
     }
     entry.deadline = deadline(intent, time);
+    return openAgain(entry, intent);
+  }
+
+  /** Takes back an answer that only says that the call was given up, and returns its delivery. */
+  @Nullable Delivery openAgain(CallEntry entry, Intent intent) {
+    removeAnswer(entry);
     addInOrder(open, entry);
     if (entry.kind != Intent.Kind.TIMER) {
       var earlier = entry.delivery;
@@ -843,12 +850,18 @@ public final class CallTable {
   }
 
   /** Whether the service knows that nobody waits for this call, which has its answer. */
-  private boolean isWithdrawn(CallEntry entry) {
+  boolean isWithdrawn(CallEntry entry) {
     return entry.answer().getWithdrawn() || hasNotice(entry.call);
   }
 
   private boolean hasNotice(ByteString call) {
     return entries.containsKey(Delivery.keyOfNotice(call));
+  }
+
+  /** The new answer comes last, and no worker has seen it. */
+  void replaceAnswer(CallEntry entry, Answer answer) {
+    removeAnswer(entry);
+    addAnswer(entry, answer);
   }
 
   private void removeAnswer(CallEntry entry) {

@@ -210,7 +210,10 @@ final class Delivery {
     if (!intent.getKeepsTimeout()) {
       return timeout;
     }
-    return timeout.toBuilder().setTimeoutMillis(intent.getTimeoutMillis()).build();
+    return timeout.toBuilder()
+        .setTimeoutMillis(intent.getTimeoutMillis())
+        .setAccepted(stage == Stage.ACCEPTED)
+        .build();
   }
 
   /** Whether these terms give a 202 another meaning, and that may already have been read. */
