@@ -19,7 +19,7 @@ that was busy with other work; the pages say which.
 | [Replay cost](replay-cost.md) | The interpreter, and long histories |
 | [Values](values.md) | One edition, matching what a constructor makes, exact counts, and what is left |
 | [Expiry](expiry.md) | Seconds, local times, fast clocks and large channels |
-| [The test loop](test-loop.md) | From 48 minutes to a quarter of that, with no core pinned |
+| [The test loop](test-loop.md) | From 48 minutes to 14, with no core pinned |
 
 | The cluster | |
 | --- | --- |

@@ -45,3 +45,13 @@ Each job has a network namespace of its own, since a port is tested before it is
 - The static checks run inside the compiler, so an incremental build skips them for whatever was compiled without them. `./fermata lint` removes such classes first.
 - The first rule for keeping logs took a node's Raft segments, which also end in `.log`.
 - `fermata check` was already a command, for the histories of a load from many machines. That is now `judge`.
+
+## Results
+
+| Run | Seconds | Tests |
+| --- | --- | --- |
+| `.ci/run` at `015e9510`, with other work on the machine, before the reproductions ran alone | 740 | 3,717, of which one failed for a real reason |
+| `.ci/run` at `023f48e3` | 826 | 3,937, of which two known bugs did not show |
+| `./fermata check` after a change in `core`, on 21 cores | 86 | 2,025, and 100 seeds |
+
+The libraries were already downloaded. The whole suite has not yet run on two cores under this runner.
