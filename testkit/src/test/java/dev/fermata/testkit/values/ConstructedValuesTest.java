@@ -133,6 +133,19 @@ class ConstructedValuesTest {
     assertThat(run.result(Boolean.class)).isEqualTo(isAbsent);
   }
 
+  @ParameterizedTest
+  @CsvSource({"Ann@x.org, true", "ann@x.org, false"})
+  void soDoesOneToARecordThatChangesNothing(String stored, boolean isAbsent) {
+    var migrated = TestCluster.of(LookupAfter.class);
+    migrated.put(TYPED, typed(stored));
+    var run = migrated.start("isAbsent", new Mailing.Way("ann@x.org"));
+    migrated.skip(Duration.ofSeconds(5));
+    migrated.redeploy(LookupBefore.class);
+    run.migrate();
+
+    assertThat(run.result(Boolean.class)).isEqualTo(isAbsent);
+  }
+
   private Run start(String type, String input) {
     var run = cluster.start(type, new Mailing.Way(input));
     cluster.skip(Duration.ofMillis(500));

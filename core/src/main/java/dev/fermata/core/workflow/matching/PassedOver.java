@@ -1,10 +1,12 @@
 package dev.fermata.core.workflow.matching;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Tries the tuples that a recorded match passed over as malformed on another program's records. */
 public final class PassedOver {
@@ -30,7 +32,7 @@ public final class PassedOver {
 
   /**
    * Whether the finding says too little for these records. Their constructors may make a match of a
-   * tuple that it never fetched, or have changed one that it picked.
+   * tuple that it never fetched, or no longer of one that it picked.
    */
   public static boolean mustLookAgain(Finding finding, List<Want> wants, Fit fit) {
     for (var ceiling : finding.getCeilingsList()) {
@@ -42,8 +44,10 @@ public final class PassedOver {
       }
     }
     for (var pick : finding.getPicksList()) {
-      var filter = pick.getWant() < wants.size() ? fit.filterOf(pick.getWant()) : null;
-      if (filter != null && !filter.passes().test(pick.getTuple())) {
+      int index = pick.getWant();
+      if (index < wants.size()
+          && wants.get(index).shared()
+          && !matcherOf(index, wants.get(index), fit).test(pick.getTuple())) {
         return true;
       }
     }
@@ -55,11 +59,15 @@ public final class PassedOver {
     if (!ceiling.hasScope()) {
       return false;
     }
-    var filter = fit.filterOf(ceiling.getWant());
-    var passes = filter == null ? Patterns.matcher(want.pattern()) : filter.passes();
+    var passes = matcherOf(ceiling.getWant(), want, fit);
     return ceiling.getScope().getExceptList().stream()
         .map(Row::getTuple)
         .anyMatch(tuple -> passes.test(tuple) && fit.test(ceiling.getWant(), tuple));
+  }
+
+  private static Predicate<ByteString> matcherOf(int index, Want want, Fit fit) {
+    var filter = fit.filterOf(index);
+    return filter == null ? Patterns.matcher(want.pattern()) : filter.passes();
   }
 
   /** Returns the wants of the same alternative and channel that had too few tuples. */
