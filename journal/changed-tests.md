@@ -303,6 +303,8 @@ See [answers-on-disk.md](answers-on-disk.md).
 **Second reader: one was weaker, and is mended.** The old `aNodeThatWasAwayForLong…` was expected to fail only with a read that got no answer. The new one also excused a read that lacked the acknowledged
 puts, and so did its two neighbours. All three now fail on a wrong answer. (The old one read once after a minute too.) The other rows are as strict, or their subject is gone.
 
+Another reader checked that mend: only the assertion that there is an answer bears the excused message, so a wrong number fails.
+
 The arguments for the assumptions hold: T1 to T5, T7, T14, T15 and 27 each give two histories. That for an only replica is a proof on one node, and on several a price that the operator has chosen.
 
 ## Expiries of numbers that are no times
@@ -370,9 +372,11 @@ Each conflict follows from the rule, and each test still counts what the bank sa
 | The audit's parts `upgrade` and `parked` | The same | They stop all nodes, since releases no longer mix. `upgrade` still has a node upgraded early, a kill, and the old build's refusal, and then two rounds of restarts, which a forgery needs. The judge of notices asks no name or own key of what the old build sent. The forgery of a conflict takes any committed case, since a program without questions commits no `forks`. |
 
 **Second reader, by reading:** `OldBackupIT` and the forgery are right. The judge of notices was **weaker**: nothing tied an old build's notice to its call but the token.
-It now demands the call's key of an old notice, as before, and that key as the name in a new notice of an old call. That edit has not been run, and has no second reader.
-`UpgradeCheckTest` demanded that `owing` is not listed, [which was a bug](bugs/dry-run-misses-owed-calls.md). It now demands that it is, and has no second reader either.
-`DeferredIndexingTest`, `RetentionTest` and `LogFilesTest` were not read.
+It now demands the call's key of an old notice, as before, and that key as the name in a new notice of an old call.
+`UpgradeCheckTest` demanded that `owing` is not listed, [which was a bug](bugs/dry-run-misses-owed-calls.md). It now demands that it is.
+
+**Another reader, of those edits, by reading:** as strict. The judge demands of an old notice what it did in c80dc072, and of a new one a name and a key of its own.
+`UpgradeCheckTest` still demands the exact list, and `OldReleasesIT` shows that `owing` does end in a conflict. `DeferredIndexingTest`, `RetentionTest` and `LogFilesTest` keep their assertions.
 
 ## The rule of rewinds: the interpreter, migrations and limits
 
@@ -450,12 +454,15 @@ no test on real nodes saw the command's default pause a workflow, or the flag pr
 | `Repairs`: any other pause fails the seed, and equal code is never refused | A conflict is allowed, as a pause or as a refusal, for a generated program whose deeds depend on matches, and for `apply` once its reworded version is deployed | Those must conflict by the rule. `apply` is then cancelled, and never waived. |
 | `Repairs` at a restored cluster did not know that the reworded `apply` was deployed | It learns that from the old one | Seed 36001925 failed on a conflict that the rule demands, and that was allowed before the restore. |
 | `Repeats`: a keyed call comes again only after a loss or a failure | Also if the model says that it may have been given up | Only racers and calls with a timeout, in the generated programs. The key and the bytes must still be the same. |
-| `Repeats`: no repeat before the `Retry-After` is over | Except within 100 ms of the 429, for a call that may have been given up | Its sender cannot have known of the 429. The shortest `Retry-After` is a second, and all other calls are judged as before. Not yet seen by a second reader. |
+| `Repeats`: no repeat before the `Retry-After` is over | Except within 100 ms of the 429, for a call that may have been given up | Its sender cannot have known of the 429. The shortest `Retry-After` is a second, and all other calls are judged as before. |
 
 **Second reader**, of all rows but the last: as strict, or the subject is gone. The row about a restore also mends seed 429, whose conflict came 5 s before its restore.
 The allowance for `apply` is wider than the rule needs, since it does not ask whether that workflow was migrated. It cannot hide a second deed, as `apply` is never waived.
 The sentence in `promises.md` agrees with `ImprovisationModel.effects`, which checks it for plain takes in one branch. `RandomWaitsTest` now checks it for reads, joins, choices, ranges, puts and cancelled branches.
 `MigrationTest.aFixMayNotChangeWhatAMatch…` had been weakened to accept a conflict, and has its old assertions again.
+
+**Second reader, of the last row: right, but narrower than it was.** The promises now make the same exception. It lasts a tenth of the shortest `Retry-After`, and only for calls that can be given up.
+The planted `ignored-retry-after` is still caught, at seed 5. `ChangedTimeoutsTest.aCallThatIsWantedAgainStillWaitsOutItsRetryAfter` holds such a call to a 429 that is recorded.
 
 ## A second reading of the transport's and the ledger's changes
 
@@ -464,10 +471,17 @@ The rows of "Answers wait on disk" and "Netty's HTTP/2 client, the listen queue 
 - Stalled answers that have all of the disk's allowance now delay their own service's, as its row says. That is the price of giving none up.
 - `FullListenQueueTest` lost its mark too early. It [still fails](bugs/busy-service-loses-a-call.md#what-is-left) in a few runs of a hundred on a busy machine.
 
-These changed then, and have had no second reader:
+These changed then:
 
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `FullListenQueueTest.noCallIsLostToAnImpatientServiceWhoseListenQueueIsFull` | `KnownCallBugsTest`, exactly as in c80dc072, with its mark | The bug is open again. A new case in the old class holds the node to dialling few at once. |
 | `SilentServicesTest.aCallThatMeetsAClosedSocketIsUnsent` | `soOneThatMeetsAClosedSocketIsNotUnsent` | It demanded what [repeats a once call](bugs/early-close-repeats-a-once-call.md). |
 | `BodyAggregatorTest`, 128 MiB of its own | 125, and 3 that it borrows | The same bound and assertions. |
+
+**Second reader, by reading.** `KnownCallBugsTest` is that of c80dc072, byte for byte. It is weaker than the unmarked test, since it excuses a lost call, but the README lists that bug as open again.
+`SilentServicesTest` demands the opposite of what it did, and rightly: the old answer repeated a once call. `BodyAggregatorTest` still keeps exactly 128 bodies, and has two more cases.
+
+## A count's page brings the total
+
+`PagedCountTest` answered a separate request for the total, and now forbids one. **Second reader: stricter.** The pages and the count of 2 are the same, and a page has a total only if it is asked for.

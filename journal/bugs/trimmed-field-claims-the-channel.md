@@ -35,6 +35,9 @@ The worker still tests what comes, so a form that is too coarse costs only time.
 `TidiedValuesTest.aMissClaimsNothingOfOtherValues` fails without it. Its other case compares `count` with `equals` for 17 kinds of component and 22 tuples, four of which kinds must not be narrowed.
 `FoldingTest` tries every character.
 
+A later search in the test kit found no miss either. It had 48 awkward texts, missing fields, and 19 kinds of field: chains of cases and locales, nested helpers, loops, defaults of other types, and records in sets and maps.
+It compared counts by one and two conditions with `equals`, and demanded that a put wakes a take and rewinds a miss.
+
 ## Cost
 
 One more index for such a field. Any other change, such as `replace` or rounding, and any range, still fetches what the other conditions match.
