@@ -485,3 +485,11 @@ These changed then:
 ## A count's page brings the total
 
 `PagedCountTest` answered a separate request for the total, and now forbids one. **Second reader: stricter.** The pages and the count of 2 are the same, and a page has a total only if it is asked for.
+
+## Late tuples need proof
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `KnownWaitBugsTest` (250, 251), and `TimedOutWaitsTest.aChoiceThatIsServedAfterAllGetsItsFirstAlternative` | `aLateTupleGoesToTheWaitThatFollowsTheSameCall`, `aChangedWaitIgnoresTheReplyToADeedThatItOwes`, `aChoiceGetsItsSpareAlternativeAndNotTheOneThatCameLate` | They demand the right answers that the known bugs' tests did. The old test of the choice demanded the wrong one. |
+| `aRewindToAnEarlierMatchLeavesATupleWithTheWaitThatTookIt`, `aRestartedWaitTakesAnyOtherTupleAtOnce`, `aTupleThatNoLaterWaitTakesAnyMoreIsSpare` | The same results, but only after a conflict and a waiver | Their waits have no call between them, so the old results were guesses. They now also show that a plain resume is not enough. They are weaker on progress. |
+| `ImprovisationModel.judgeSignals`, and no conflict for a tame score | Listeners also move, narrow their pattern, lose their first wait and choose. A waiver after the signal excuses, and a tame score with several waits may pause over a late tuple | More programs are judged. The two allowances are the new rule's. |

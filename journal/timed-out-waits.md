@@ -50,9 +50,33 @@ The first test for it passed without the fix, since its take made an attempt to 
 
 Random scripts then found [two more such loops](bugs/timeouts-rewind-for-ever.md), with cancelled branches and with choices.
 
+## No wait is recognised any more
+
+That version knew a wait by its branch, its patterns and its number. A rewind that changed one of them [gave it the late tuple](bugs/250-late-reply-goes-to-a-moved-wait.md).
+
+No better name can mend that. The old run is "W1 times out, W2 takes". A new run's second wait may be W2, or W1 behind an added wait, and up to there both runs ask for the same things.
+So the burden of proof was turned round: the memo is now on the tuple, and every match must show that it is *not* one of the waits that timed out.
+
+| Proof that was weighed | Verdict |
+| --- | --- |
+| This run has had as many timeouts | Wrong with an added wait. It is used only to choose where to pause, and where a waived tuple goes. |
+| The wait is at the same line as the take | Wrong for a loop over a list, and after a migration. The ledger gave up lines for the same reason. |
+| No later wait takes it: pass over it to the end | A loop never ends, and sends reminders for ever. |
+| This run has had the very same timeouts | Chosen. The ledger keeps a timer only for the same past, so this is no guess. It covers every rewind that goes to after the timeouts, or to another branch. |
+| The match follows the same deed as the take, and no timed-out wait did | Chosen. That deed is what the outside world replied to. "The same or a later deed" would give the yes to a third question. |
+| The same for a question, after as many timeouts | Chosen, so that reminders may be questions. A call that a fork begins with counts for the parent, so they may be spawned too. |
+
+Without proof, a wait passes over the tuple while that deed is owed, or while timeouts are missing. After that the workflow is paused as `conflict`. The waiver is a memo that the pause lists as owed.
+
+**The price:** two waits with no call between them, or a loop that only polls, now pause if a match *before* the timeouts turns false *after* the take. They used to go on, rightly where the program's shape had not changed.
+
+A choice that passes over a late tuple and gets another alternative claims what a timeout claims. Its finding says so, since a replay must claim the same.
+
+On the way, a test found an older fault. A checkpoint that was taken after the root had returned forgot that, and the workflow then aborted as `deadlock`. None is taken there now.
+
 ## What is left
 
-- A choice that a spare copy serves after all gets its first alternative that is there, even one that came late.
-- A wait is known by its branch, its patterns, and its number among the timed waits for those. If a rewind changes one of these, [it can get the late tuple](bugs/250-late-reply-goes-to-a-moved-wait.md).
-- A take that has not reached the home is forgotten if the rewind has to load an earlier checkpoint. Nothing outside has learned of such a take.
+- Equal calls are told apart by their order. If a new run adds an equal call and a wait before the others, the tuple goes to the wait after the same *number* of them.
+- A take that has not reached the home is forgotten if the rewind has to load the history. Nothing outside has learned of such a take, and if a deed came between the waits, the rule for owed deeds covers it.
+- The memos are evicted with other unused entries, from 30,000 on.
 - A wait that timed out before a checkpoint of format 8 keeps its strict claim.

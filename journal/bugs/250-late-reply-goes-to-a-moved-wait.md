@@ -1,4 +1,4 @@
-# 250 and 251. A late reply can still go to the wait that had timed out
+# 250 and 251. A late reply could go to the wait that had timed out
 
 ## How it showed
 
@@ -9,7 +9,7 @@ At the new price the workflow made one more `read` before its questions. It comm
 
 A wait was known across rewinds by the number of *all* blocking matches before it in its branch. With another number it had no memo, and took the tuple at once.
 
-## Fix
+## The first fix
 
 Only timed waits for the same patterns are counted, as calls are counted by their requests.
 
@@ -17,13 +17,13 @@ Only timed waits for the same patterns are counted, as calls are counted by thei
 
 `TimedOutWaitsTest.aWaitIsKnownThoughARewindAddsOrRemovesOthersBeforeIt`.
 
-## Cost
+## What that left
 
-A branch keeps one counter for each set of patterns that it has waited for with a timeout.
-
-## Still open
-
-Both results are serializable, and are what every such wait did at c80dc072. `KnownWaitBugsTest` has them.
+Both results are serializable, and are what every such wait did at c80dc072.
 
 - **250.** The rewind gives the wait's branch another place among the forks, changes its patterns, or adds or removes a timed wait for the same ones. Which wait is "the same" cannot be decided in general.
-- **251.** The wait is a choice, and a later alternative has a spare copy. [It then gets its first](timeouts-rewind-for-ever.md#cost).
+- **251.** The wait is a choice, and a later alternative has a spare copy. [It then got its first](timeouts-rewind-for-ever.md#cost).
+
+## The second fix
+
+[No wait is recognised any more](../timed-out-waits.md#no-wait-is-recognised-any-more). `TimedOutWaitsTest` crosses seven changes with four ways of asking, and the simulation's listeners move, change and choose.

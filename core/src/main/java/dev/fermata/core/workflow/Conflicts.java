@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class Conflicts {
   public static final String REASON = "conflict";
 
+  public static final String LATE_TUPLE = "a tuple that came after a wait had timed out";
+
   /** How many of the latest false claims a conflict names. */
   public static final int MAX_CAUSES = 3;
 
@@ -60,6 +62,21 @@ public final class Conflicts {
         REASON,
         "It would %s, but it owes what an earlier run has sent: %s.\n%s"
             .formatted(next, owed, ADVICE));
+  }
+
+  static Stop overALateTuple(Branch reader) {
+    return new Stop(
+        REASON,
+        """
+        The match at %s would get %s. A rewind has undone that timeout, \
+        and nothing shows that this is not the same wait.
+        Nothing was committed. Resume the workflow with --waive if the match is to have the tuple. \
+        Otherwise take the tuple away and resume it, or cancel it.
+        The usual cures in the program:
+        - Make a call, such as a reminder, between a wait that times out and the next one.
+        - Give each wait a channel or a pattern of its own, or wait once in place of polling.
+        - Make the matches that may turn false after the waits."""
+            .formatted(reader.location(), LATE_TUPLE));
   }
 
   private static String describe(CallFacts deed, KnownCalls calls) {

@@ -1,45 +1,54 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
-import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.Finding;
-import dev.fermata.core.schema.journal.LateTake;
+import dev.fermata.core.schema.journal.LateTakes.Take;
+import dev.fermata.core.schema.journal.Lateness;
+import dev.fermata.core.schema.journal.Silence;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.TimeoutLog.Missed;
+import dev.fermata.core.workflow.TimeoutLog.Timeout;
+import dev.fermata.core.workflow.matching.Fit;
 import dev.fermata.core.workflow.matching.OwnChannels;
+import dev.fermata.core.workflow.matching.PageCache.PageWanted;
+import dev.fermata.core.workflow.matching.Want;
 import dev.fermata.core.workflow.matching.Withheld;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a rewind from giving a tuple to a wait that had timed out before it came. A wait is known
- * by its branch, its patterns and the number of timed waits for those before it. What happened to
- * it is kept in memos. See journal/timed-out-waits.md.
+ * Keeps a rewind from giving a tuple to a wait that had timed out before it came. It never asks
+ * which wait of a new run is which of the old. See journal/timed-out-waits.md.
  *
- * <p>In a new run such a wait passes over the copies that other waits have taken since. While a
- * deed is owed it passes over all, since a tuple may be the reply to that deed.
+ * <p>A copy that is taken after timeouts which it could have ended is <em>late</em>. In another run
+ * a match gets it only with proof that it is none of the waits that timed out: this run has had
+ * those very timeouts, or the match follows the same call as the take did, and none of them did.
+ * While a deed is owed, a copy that no run has taken may be the reply to it, and needs proof too.
  *
- * <p>Safety does not rest on this. A copy that is left at the end makes the wait's claim false, and
- * the rewind goes to its last read. That read passes over only what was taken, and if that is not
- * enough, the next one passes over nothing.
+ * <p>Without proof, a wait passes over the copy as long as its turn is plainly still to come. After
+ * that the workflow is paused, and a waiver stands in for the proof.
  */
 final class LateTuples {
-  private static final ByteString TIMED_OUT = ByteString.copyFromUtf8("timed out");
-  private static final ByteString SERVED = ByteString.copyFromUtf8("served");
-
-  /** A rewind has gone to its last read, which found only tuples that it had to pass over. */
-  private static final ByteString REFUSED = ByteString.copyFromUtf8("refused");
-
   private final KnownCalls calls;
   private final Ledger ledger;
   private final JournalTail journal;
   private final OwnChannels channels;
-  private final ByteString secret;
+  private final LateMemos memos;
+  private final TimeoutLog timeouts = new TimeoutLog();
 
-  /** The waits that have timed out since the last drain. Nothing outside knows of that yet. */
-  private final List<ByteString> undrained = new ArrayList<>(0);
+  /** The patterns that have timed out since the last drain. Nothing outside knows of that yet. */
+  private final Set<Pattern> undrained = new LinkedHashSet<>(0);
 
   private boolean mustDrain;
+  private boolean mustAppend;
+  private @Nullable Branch inDoubt;
 
   LateTuples(
       KnownCalls calls,
@@ -51,100 +60,298 @@ final class LateTuples {
     this.ledger = ledger;
     this.journal = journal;
     this.channels = channels;
-    this.secret = secret;
+    memos = new LateMemos(calls, secret);
   }
 
-  Withheld withheldFrom(Branch branch, Wait.Matching matching) {
-    var earlier = matching.timer() == null ? null : calls.answerTo(keyOf(branch, matching));
-    if (earlier == null || (earlier.getBody().equals(REFUSED) && isRewoundTo(matching))) {
-      return Withheld.NOTHING;
+  /**
+   * Reads the space for a match. Returns null if the match does not end: then its branch is either
+   * blocked or {@link #inDoubt}.
+   */
+  @Nullable Finding read(Branch branch, Wait.Matching matching, Fit fit) throws PageWanted {
+    var wants = matching.wants();
+    if (matching.form() != Wait.Form.COUNT && anyTimedOut(wants)) {
+      return new Read(branch, matching).decide(fit);
     }
-    if (!earlier.getBody().equals(SERVED) && ledger.isInDebt() && !isRewoundTo(matching)) {
-      return Withheld.EVERYTHING;
-    }
-    long wait = identity(branch, matching);
-    return new Withheld(
-        (channel, tuple) -> {
-          var take = lateTake(channel, tuple);
-          return take.getWait() == wait ? 0 : take.getCopies() - channels.taken(channel, tuple);
-        });
+    var finding = channels.match(wants, fit, Withheld.NOTHING);
+    return unlessBlocked(branch, matching, finding, Withheld.NOTHING);
   }
 
-  /** Notes the result of a new read, before it is journaled and its takes are staged. */
-  void found(Branch branch, Wait.Matching matching, Finding finding, Withheld withheld) {
-    if (finding.getAlternative() == 0 && matching.hasExpired()) {
-      mustDrain |= withheld.hidAny();
-      if (isRewoundTo(matching) && withheld.hidAny()) {
-        // The spare copy may be one that was taken by a cancelled branch, or by an older run.
-        calls.replaceMemo(keyOf(branch, matching), REFUSED);
-      } else {
-        undrained.add(keyOf(branch, matching));
+  /** The branch whose match would get a late tuple without proof, if there is one. */
+  @Nullable Branch inDoubt() {
+    return inDoubt;
+  }
+
+  ByteString askForWaiver() {
+    return memos.askForWaiver();
+  }
+
+  /** Notes a match that has ended after its timer fired, in a replay too. */
+  void expired(Branch branch, Wait.Matching matching, Fit fit) {
+    long timer = Keys.number(Objects.requireNonNull(matching.timer()).getCall());
+    var patterns = new LinkedHashSet<Pattern>();
+    for (int i = 0; i < matching.wants().size(); i++) {
+      if (matching.wants().get(i).shared()) {
+        var filter = fit.filterOf(i);
+        patterns.add(filter == null ? matching.wants().get(i).pattern() : filter.coarse());
       }
-    } else if (matching.timer() != null && calls.answerTo(keyOf(branch, matching)) != null) {
-      calls.replaceMemo(keyOf(branch, matching), SERVED);
     }
-    for (var pick : finding.getPicksList()) {
-      var want = matching.wants().get(pick.getWant());
-      if (want.takes() && channels.hasTimedOutOn(want.channel())) {
-        long needed = pick.getCopies() - channels.staged(want.channel(), pick.getTuple());
-        var take =
-            LateTake.newBuilder()
-                .setWait(matching.timer() == null ? 0 : identity(branch, matching))
-                .setCopies(Math.max(needed, channels.taken(want.channel(), pick.getTuple())));
-        calls.replaceMemo(keyOf(want.channel(), pick.getTuple()), take.build().toByteString());
-      }
+    for (var pattern : patterns) {
+      timeouts.add(new Timeout(pattern, timer, branch.past.latestDeed(), branch.lastCall));
+    }
+    undrained.addAll(patterns);
+  }
+
+  /** Copies whose takes were dropped with their branch are spare, and no longer late. */
+  void returned(ChannelId channel, ByteString tuple, long copies) {
+    if (journal.expected() != null) {
+      return;
+    }
+    var missed = timeouts.by(channel, tuple);
+    long kept = channels.taken(channel, tuple);
+    var takes = new ArrayList<>(memos.takesOf(channel, tuple));
+    takes.replaceAll(
+        it ->
+            missed.include(it.getLateness()) && it.getBefore() < kept + copies
+                ? withCopies(it, Math.min(it.getCopies(), kept - it.getBefore()))
+                : it);
+    if (!takes.isEmpty()) {
+      memos.write(channel, tuple, takes);
+      mustDrain = true;
     }
   }
 
   /**
-   * Whether a wait has timed out beside a tuple that it passed over. The home must have that read
-   * and its memo before the run ends. A rewind that loads the history would otherwise undo them,
-   * and could come again for ever.
+   * Whether the home must have the memos before the run goes on to its end. A rewind that loads the
+   * history would otherwise undo them, and could come again for ever.
    */
   boolean mustDrain() {
     return mustDrain;
   }
 
+  /** Whether nothing but an undrained memo shows that some tuple is late. */
+  boolean mustAppend() {
+    return mustAppend;
+  }
+
   /** The workflow goes on past its timeouts, which a check has confirmed. */
   void drained() {
-    undrained.forEach(wait -> calls.replaceMemo(wait, TIMED_OUT));
-    undrained.clear();
-    mustDrain = false;
-  }
-
-  private boolean isRewoundTo(Wait.Matching matching) {
-    return matching.hasExpired() && !journal.hasGrown();
-  }
-
-  private LateTake lateTake(ChannelId channel, ByteString tuple) {
-    var memo = calls.answerTo(keyOf(channel, tuple));
-    return memo == null
-        ? LateTake.getDefaultInstance()
-        : Stored.parse(LateTake.parser(), memo.getBody().toByteArray());
-  }
-
-  private ByteString keyOf(Branch branch, Wait.Matching matching) {
-    return Keys.derive(secret, identity(branch, matching), "timeout", ByteString.EMPTY);
-  }
-
-  private ByteString keyOf(ChannelId channel, ByteString tuple) {
-    return Keys.derive(
-        secret, channel.getSerializedSize(), "late", channel.toByteString().concat(tuple));
-  }
-
-  /** Counts a match that has ended, in a replay too. */
-  static void ended(Branch branch, Wait.Matching matching) {
-    if (matching.timer() != null && matching.involvesSpace()) {
-      var _ = branch.occurrenceOf(patternsOf(matching));
+    mustDrain = mustAppend = false;
+    if (!undrained.isEmpty() && journal.expected() == null) {
+      undrained.forEach(this::noteSilence);
+      undrained.clear();
     }
   }
 
-  private static long identity(Branch branch, Wait.Matching matching) {
-    long patterns = patternsOf(matching);
-    return Keys.mix(Keys.mix(branch.path, branch.occurrencesOf(patterns)), patterns);
+  List<Timeout> save() {
+    return timeouts.save();
   }
 
-  private static long patternsOf(Wait.Matching matching) {
-    return Keys.mix(Event.Verb.EXPIRE_VALUE, matching.event().getDigest());
+  void restore(List<Timeout> saved) {
+    saved.forEach(timeouts::add);
+  }
+
+  private boolean anyTimedOut(List<Want> wants) {
+    for (var want : wants) {
+      if (want.shared()
+          && (timeouts.anyOn(want.channel()) || !memos.silencesOn(want.channel()).isEmpty())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Finding unlessBlocked(
+      Branch branch, Wait.Matching matching, Finding finding, Withheld withheld) {
+    if (!matching.isBlockedBy(finding)) {
+      return finding;
+    }
+    branch.blockedOn = channels.blockedOn(finding, matching.wants(), withheld);
+    return null;
+  }
+
+  private void noteSilence(Pattern pattern) {
+    var missed = timeouts.of(pattern);
+    var earlier = memos.silenceOf(pattern);
+    if (earlier == null) {
+      channels.forEachTaken(pattern, (tuple, copies) -> noteTimely(pattern, tuple, copies));
+    } else if (ledger.isInDebt() && !missed.include(earlier.getLateness())) {
+      return; // The run that sent what is owed had got further.
+    }
+    var deed = ByteString.EMPTY;
+    for (var timeout : missed.all()) {
+      deed = calls.later(deed, timeout.deed());
+    }
+    var lateness = missed.named().setWaivers(memos.waivers());
+    memos.write(
+        Silence.newBuilder().setPattern(pattern).setLateness(lateness).setDeed(deed).build());
+  }
+
+  /** Notes the copies that were taken before there was a reason to note any. */
+  private void noteTimely(Pattern pattern, ByteString tuple, long taken) {
+    var takes = new ArrayList<>(memos.takesOf(pattern.getChannel(), tuple));
+    long copies = taken - takes.stream().mapToLong(Take::getCopies).sum();
+    if (copies > 0) {
+      takes.addFirst(Take.newBuilder().setCopies(copies).build());
+      memos.write(pattern.getChannel(), tuple, takes);
+    }
+  }
+
+  private static Take withCopies(Take take, long copies) {
+    return take.toBuilder().setCopies(Math.max(0, copies)).build();
+  }
+
+  /** One read of channels on which a wait has timed out. */
+  private final class Read {
+    private final Branch branch;
+    private final Wait.Matching matching;
+    private final int waivers = memos.waivers();
+
+    /** The key of the wait's timer, if a rewind may have gone to this very read. */
+    private final @Nullable ByteString rewoundTo;
+
+    /** What it has passed over was left at the end twice, so no later match will take that. */
+    private final boolean isLastChance;
+
+    private boolean lacksProof;
+
+    Read(Branch branch, Wait.Matching matching) {
+      this.branch = branch;
+      this.matching = matching;
+      var timer = matching.timer();
+      rewoundTo = timer == null || journal.hasGrown() ? null : timer.getCall();
+      isLastChance = rewoundTo != null && memos.wasRewoundInVain(rewoundTo);
+    }
+
+    @Nullable Finding decide(Fit fit) throws PageWanted {
+      var withheld = new Withheld(this::withheld);
+      var finding = channels.match(matching.wants(), fit, withheld);
+      if (finding.getOverlooks() && lacksProof) {
+        inDoubt = branch;
+        return null;
+      }
+      var overlooked = finding.getOverlooks() ? withheld : Withheld.NOTHING;
+      if (unlessBlocked(branch, matching, finding, overlooked) == null) {
+        return null;
+      }
+      if (finding.getOverlooks() && matching.timer() == null) {
+        inDoubt = branch; // Only a timed wait may claim less of an alternative that it passes over.
+        return null;
+      }
+      mustDrain |= finding.getOverlooks();
+      if (finding.getOverlooks() && rewoundTo != null) {
+        memos.rewoundInVain(rewoundTo);
+      }
+      noteTakes(finding);
+      return finding;
+    }
+
+    /** Returns how many of the committed copies that are left the match may not have. */
+    private long withheld(ChannelId channel, ByteString tuple, long left) {
+      var missed = timeouts.by(channel, tuple);
+      long late = 0;
+      long allowed = -channels.taken(channel, tuple);
+      for (var take : memos.takesOf(channel, tuple)) {
+        if (mayHave(take, missed)) {
+          allowed += take.getCopies();
+        } else {
+          late += take.getCopies();
+          boolean deedIsToCome = canWait() && ledger.owes(take.getDeed());
+          lacksProof |= !deedIsToCome && !timeoutsAreToCome(take.getLateness(), missed);
+        }
+      }
+      long untaken = left - late - Math.max(0, allowed);
+      return untaken > 0 && mayAnswerAnOwedDeed(channel, tuple) ? late + untaken : late;
+    }
+
+    private boolean mayHave(Take take, Missed missed) {
+      var lateness = take.getLateness();
+      // Equal questions are common, so following one is proof only after as many timeouts.
+      return missed.include(lateness)
+          || (!take.getDeed().isEmpty() && take.getDeed().equals(branch.past.latestDeed()))
+          || (take.hasCall() && take.getCall() == branch.lastCall && !missed.areFewerThan(lateness))
+          || isWaived(lateness, missed);
+    }
+
+    private boolean mayAnswerAnOwedDeed(ChannelId channel, ByteString tuple) {
+      if (!ledger.isInDebt() || matching.timer() == null || isLastChance) {
+        return false;
+      }
+      boolean may = false;
+      for (var silence : memos.silencesBrokenBy(channel, tuple)) {
+        var missed = timeouts.of(silence.getPattern());
+        var lateness = silence.getLateness();
+        if (!missed.include(lateness)
+            && calls.placeOf(branch.past.latestDeed()) <= calls.placeOf(silence.getDeed())
+            && !isWaived(lateness, timeouts.by(channel, tuple))) {
+          may = true;
+          lacksProof |= !timeoutsAreToCome(lateness, timeouts.by(channel, tuple));
+        }
+      }
+      return may;
+    }
+
+    private boolean isWaived(Lateness lateness, Missed missed) {
+      return lateness.getWaivers() < waivers && !timeoutsAreToCome(lateness, missed);
+    }
+
+    private boolean timeoutsAreToCome(Lateness lateness, Missed missed) {
+      return canWait() && matching.timer() != null && missed.areFewerThan(lateness);
+    }
+
+    private boolean canWait() {
+      return (matching.blocking() || matching.timer() != null) && !isLastChance;
+    }
+
+    private void noteTakes(Finding finding) {
+      var picked = new LinkedHashMap<Pattern, Long>();
+      for (var pick : finding.getPicksList()) {
+        var want = matching.wants().get(pick.getWant());
+        if (want.takes() && want.shared()) {
+          picked.merge(
+              Patterns.exactly(want.channel(), pick.getTuple()), pick.getCopies(), Long::sum);
+        }
+      }
+      picked.forEach((tuple, copies) -> noteTake(tuple.getChannel(), tuple.getExact(), copies));
+    }
+
+    private void noteTake(ChannelId channel, ByteString tuple, long picked) {
+      long before = channels.taken(channel, tuple);
+      long copies = picked - channels.staged(channel, tuple) - before;
+      var missed = timeouts.by(channel, tuple);
+      if (copies <= 0
+          || (missed.all().isEmpty() && memos.silencesBrokenBy(channel, tuple).isEmpty())) {
+        return;
+      }
+      // This take replaces as many that a rewind has cut off.
+      var takes = new ArrayList<Take>();
+      long again = copies;
+      for (var take : memos.takesOf(channel, tuple)) {
+        long own =
+            missed.include(take.getLateness())
+                ? Math.clamp(before - take.getBefore(), 0, take.getCopies())
+                : 0;
+        long replaced = mayHave(take, missed) ? Math.min(again, take.getCopies() - own) : 0;
+        takes.add(withCopies(take, take.getCopies() - replaced));
+        again -= replaced;
+      }
+      var take = takeAfter(missed).setBefore(before).setCopies(copies).build();
+      takes.add(take);
+      memos.write(channel, tuple, takes);
+      mustAppend |= !missed.all().isEmpty() && take.getDeed().isEmpty();
+    }
+
+    /** A call that a wait which timed out had followed too proves nothing, and is left out. */
+    private Take.Builder takeAfter(Missed missed) {
+      var take = Take.newBuilder().setLateness(missed.named().setWaivers(waivers));
+      var deed = branch.past.latestDeed();
+      if (missed.all().stream().noneMatch(it -> it.deed().equals(deed))) {
+        take.setDeed(deed);
+      }
+      if (branch.lastCall != 0
+          && missed.all().stream().noneMatch(it -> it.call() == branch.lastCall)) {
+        take.setCall(branch.lastCall);
+      }
+      return take;
+    }
   }
 }

@@ -42,6 +42,9 @@ final class Pasts {
         outcome = Keys.mix(outcome, Keys.number(Digests.sha256(header.toByteString())));
       }
     }
+    if (call.getKind() != Intent.Kind.TIMER) {
+      branch.lastCall = Keys.number(key);
+    }
     var deed = Ledger.isDeed(call) && KnownCalls.isResponse(answer) ? key : ByteString.EMPTY;
     branch.past = merged(branch.past, new Past(Keys.mix(Keys.number(key), outcome), deed));
   }
@@ -76,7 +79,7 @@ final class Pasts {
     }
     var before = channels.getOrDefault(channel, Past.NONE);
     // A sum, since the order in which branches reached the channel shows in the match's result.
-    var latestDeed = later(before.latestDeed(), by.past.latestDeed());
+    var latestDeed = calls.later(before.latestDeed(), by.past.latestDeed());
     channels.put(channel, new Past(before.hash() + Keys.mix(by.path, by.past.hash()), latestDeed));
   }
 
@@ -97,10 +100,6 @@ final class Pasts {
 
   private Past merged(Past own, Past other) {
     return new Past(
-        Keys.mix(own.hash(), other.hash()), later(own.latestDeed(), other.latestDeed()));
-  }
-
-  private ByteString later(ByteString one, ByteString other) {
-    return calls.placeOf(other) > calls.placeOf(one) ? other : one;
+        Keys.mix(own.hash(), other.hash()), calls.later(own.latestDeed(), other.latestDeed()));
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.api.Match;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.matching.Want;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +43,10 @@ sealed interface Wait {
     /** Returns the non-blocking form. After a timeout, one last read decides the result. */
     Matching expired() {
       return new Matching(wants, asked, form, false, timer);
+    }
+
+    boolean isBlockedBy(Finding finding) {
+      return blocking && finding.getAlternative() == 0;
     }
 
     boolean hasExpired() {

@@ -4,8 +4,11 @@ import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
+import dev.fermata.api.Pattern;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Optional;
 
 /** Programs that wait for replies on one channel, each for ten minutes. */
 final class Questions {
@@ -44,6 +47,80 @@ final class Questions {
       flow.read(PRICES, PATIENCE);
     }
     return price.text() + " " + asksTwice(flow, checked);
+  }
+
+  /** How the new price changes the two waits, and what is sent before each. */
+  record Variation(Change change, Asking asking) {}
+
+  enum Change {
+    NONE,
+    MOVED,
+    OTHER_PATTERN,
+    WAIT_ADDED,
+    WAIT_REMOVED,
+    NO_TIME_LEFT,
+    NO_TIMEOUT
+  }
+
+  enum Asking {
+    DEED,
+    QUESTION,
+    DEED_IN_A_BRANCH,
+    NOTHING
+  }
+
+  @Workflow
+  static String varies(Flow flow, Variation how) {
+    boolean isNew = flow.read(PRICES).text().equals("new");
+    var change = isNew ? how.change() : Change.NONE;
+    if (change == Change.MOVED) {
+      flow.spawn(_ -> {}).join();
+    }
+    if (how.change() == (isNew ? Change.WAIT_ADDED : Change.WAIT_REMOVED)) {
+      flow.take(REPLIES, PATIENCE).ifPresent(_ -> flow.put(PRICES, new Text("stolen")));
+    }
+    return pass(flow, flow.fork(branch -> bothQuestions(branch, change, how.asking())).join());
+  }
+
+  private static String bothQuestions(Flow flow, Change change, Asking asking) {
+    Pattern<Text> replies =
+        change == Change.OTHER_PATTERN ? REPLIES.where(Text::text, "yes") : REPLIES;
+    ask(flow, asking, "insurance?");
+    var first =
+        change == Change.NO_TIMEOUT
+            ? Optional.of(flow.take(replies))
+            : flow.take(replies, change == Change.NO_TIME_LEFT ? Duration.ZERO : PATIENCE);
+    ask(flow, asking, "confirm?");
+    return first.map(Text::text).orElse("none") + " " + reply(flow);
+  }
+
+  @Workflow
+  static String remindsForEver(Flow flow, Variation how) {
+    var price = flow.read(PRICES).text();
+    int reminders = 0;
+    for (; flow.take(REPLIES, PATIENCE).isEmpty(); reminders++) {
+      ask(flow, how.asking(), "well?");
+    }
+    return pass(flow, price + " " + reminders + " reminders");
+  }
+
+  /** Takes replies until there are three, however long the gaps are. */
+  @Workflow
+  static String collects(Flow flow, Text unused) {
+    var texts = new ArrayList<String>();
+    while (texts.size() < 3) {
+      flow.take(REPLIES, PATIENCE).ifPresent(it -> texts.add(it.text()));
+    }
+    return pass(flow, String.join(" ", texts));
+  }
+
+  private static void ask(Flow flow, Asking asking, String text) {
+    switch (asking) {
+      case DEED -> flow.call(MAIL, new Text(text));
+      case QUESTION -> flow.call(MAIL.question(), new Text(text));
+      case DEED_IN_A_BRANCH -> flow.spawn(branch -> branch.call(MAIL, new Text(text)));
+      case NOTHING -> {}
+    }
   }
 
   @Workflow

@@ -8,10 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.waits.Questions.Asking;
+import dev.fermata.testkit.waits.Questions.Change;
 import dev.fermata.testkit.waits.Questions.Text;
+import dev.fermata.testkit.waits.Questions.Variation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wait that has timed out claims that nothing is left beyond what the workflow takes later. */
@@ -159,12 +165,12 @@ class TimedOutWaitsTest {
   }
 
   @Test
-  void aChoiceThatIsServedAfterAllGetsItsFirstAlternative() {
+  void aChoiceGetsItsSpareAlternativeAndNotTheOneThatCameLate() {
     var run = afterTimeouts("hasAChoice", 1);
     reply("yes");
     cluster.put(PRICES, new Text("new"));
 
-    assertThat(pass(run)).isEqualTo("reply none");
+    assertThat(pass(run)).isEqualTo("price yes");
   }
 
   @Test
@@ -193,6 +199,7 @@ class TimedOutWaitsTest {
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
+    waiveALateTuple(run);
     assertThat(run.result(String.class)).isEqualTo("new none yes");
   }
 
@@ -205,18 +212,20 @@ class TimedOutWaitsTest {
     cluster.skip(ofMinutes(1));
     reply("spare");
 
-    assertThat(run.isRunning()).isFalse();
+    cluster.skip(ofMinutes(10));
+    waiveALateTuple(run);
     assertThat(run.result(String.class)).isEqualTo("new spare yes");
   }
 
   @Test
-  void aTupleThatNoLaterWaitTakesAnyMoreIsSpare() {
+  void aTupleThatNoLaterWaitTakesAnyMoreNeedsAWaiver() {
     var run = atTheOldPrice("listensLess", 1);
     reply("yes");
     changeThePrice();
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
+    waiveALateTuple(run);
     assertThat(run.result(String.class)).isEqualTo("yes");
   }
 
@@ -254,6 +263,109 @@ class TimedOutWaitsTest {
 
     assertThat(run.result(String.class)).isEqualTo("new 3 reminders");
     assertThat(mail.requests()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, DEED",
+    "MOVED, DEED",
+    "OTHER_PATTERN, DEED",
+    "WAIT_ADDED, DEED",
+    "WAIT_REMOVED, DEED",
+    "NONE, QUESTION",
+    "MOVED, QUESTION",
+    "OTHER_PATTERN, QUESTION",
+    "NONE, DEED_IN_A_BRANCH"
+  })
+  void aLateTupleGoesToTheWaitThatFollowsTheSameCall(Change change, Asking asking) {
+    var run = rewoundAfterAYes(new Variation(change, asking));
+
+    assertThat(run.result(String.class)).isEqualTo("none yes");
+    assertThat(mail.requests()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MOVED, NOTHING", "OTHER_PATTERN, NOTHING", "WAIT_ADDED, NOTHING", "WAIT_REMOVED, NOTHING",
+    "WAIT_ADDED, QUESTION", "WAIT_REMOVED, QUESTION", "NO_TIME_LEFT, DEED", "NO_TIMEOUT, NOTHING"
+  })
+  void aLateTupleThatMayGoToTheEarlierWaitPausesTheWorkflow(Change change, Asking asking) {
+    var run = rewoundAfterAYes(new Variation(change, asking));
+
+    assertThat(run.paused().getDetail()).contains("came after a wait had timed out");
+    assertThat(cluster.count(REPLIES)).isOne();
+  }
+
+  @Test
+  void anEarlierWaitThatHasLostItsTimeoutWaitsForAReplyOfItsOwn() {
+    var run = rewoundAfterAYes(new Variation(Change.NO_TIMEOUT, Asking.DEED));
+    reply("no");
+
+    assertThat(run.result(String.class)).isEqualTo("no yes");
+  }
+
+  @Test
+  void aWorkflowGoesOnOnceTheLateTupleIsTakenAway() {
+    var run = rewoundAfterAYes(new Variation(Change.WAIT_ADDED, Asking.NOTHING));
+    cluster.take(REPLIES, new Text("yes"), 1);
+    run.resume();
+
+    assertThat(run.result(String.class)).isEqualTo("none none");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MOVED", "OTHER_PATTERN"})
+  void aChangedWaitIgnoresTheReplyToADeedThatItOwes(Change change) {
+    var run = atTheOldPrice("varies", new Variation(change, Asking.DEED), 1);
+    changeThePrice();
+    reply("yes");
+    cluster.skip(ofMinutes(11));
+
+    assertThat(pass(run)).isEqualTo("none yes");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEED", "QUESTION", "DEED_IN_A_BRANCH"})
+  void aLoopThatIsRewoundAfterItsReplySendsNoFurtherReminder(Asking asking) {
+    var run = atTheOldPrice("remindsForEver", new Variation(Change.NONE, asking), 3);
+    reply("yes");
+    changeThePrice();
+
+    assertThat(pass(run)).isEqualTo("new 3 reminders");
+    assertThat(mail.requests()).hasSize(3);
+  }
+
+  @Test
+  void aRewindThatUndoesNoTimeoutPausesNothing() {
+    var run = afterTimeouts("collects", 1);
+    List.of("a", "b", "c", "d").forEach(this::reply);
+    cluster.take(REPLIES, new Text("a"), 1);
+
+    assertThat(pass(run).split(" ")).containsExactlyInAnyOrder("b", "c", "d");
+  }
+
+  private Run rewoundAfterAYes(Variation how) {
+    var run = atTheOldPrice("varies", how, how.change() == Change.WAIT_REMOVED ? 2 : 1);
+    reply("yes");
+    changeThePrice();
+    gate.next().answer(new Text(""));
+    cluster.skip(ofMinutes(31));
+    return run;
+  }
+
+  /** A plain resume only leads to the same pause. */
+  private void waiveALateTuple(Run run) {
+    assertThat(run.status().getPaused().getReason()).isEqualTo("conflict");
+    run.resume();
+    assertThat(run.paused().getDetail()).contains("came after a wait had timed out");
+    run.waive();
+  }
+
+  private Run atTheOldPrice(String type, Variation how, int timeouts) {
+    cluster.put(PRICES, new Text("old"));
+    var run = cluster.start(type, how);
+    cluster.skip(ofMinutes(10L * timeouts + 1));
+    return run;
   }
 
   private Run atTheOldPrice(String type, int timeouts) {

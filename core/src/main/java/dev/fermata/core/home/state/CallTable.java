@@ -734,7 +734,7 @@ public final class CallTable {
     var entry = answered.get(index);
     var answer = answerOf(entry);
     history.addAnswers(answer);
-    if (entry.kind != Intent.Kind.MEMO) {
+    if (entry.kind != Intent.Kind.MEMO || entry.waived) {
       history.addFacts(entry.allFacts());
     }
     return answer.getSerializedSize() + entry.facts.getSerializedSize();

@@ -14,10 +14,6 @@ import java.util.function.ToLongFunction;
 
 /** Net changes to the counts of tuples. Those of private channels start from nothing. */
 final class Deltas {
-  interface Visitor {
-    void visit(ChannelId channel, ByteString tuple, long change);
-  }
-
   // Puts and takes are kept apart, so that a search among puts never scans the takes.
   private final Map<ChannelId, Bag> added = new LinkedHashMap<>(2);
   private final Map<ChannelId, Bag> removed = new LinkedHashMap<>(2);
@@ -77,7 +73,7 @@ final class Deltas {
     return bag == null ? new Candidates() : bag.gather(pattern, enough);
   }
 
-  void forEach(Visitor visitor) {
+  void forEach(OwnChannels.Visitor visitor) {
     removed.forEach((channel, bag) -> bag.forEach((tuple, n) -> visitor.visit(channel, tuple, -n)));
     added.forEach((channel, bag) -> bag.forEach((tuple, n) -> visitor.visit(channel, tuple, n)));
   }

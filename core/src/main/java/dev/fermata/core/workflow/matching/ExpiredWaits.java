@@ -92,10 +92,6 @@ final class ExpiredWaits {
     }
   }
 
-  boolean anyOn(ChannelId channel) {
-    return channels.contains(channel);
-  }
-
   List<Grounded> unconfirmed() {
     return unconfirmed;
   }

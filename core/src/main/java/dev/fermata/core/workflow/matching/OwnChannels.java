@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** One workflow's tuples: those on its private channels, those it has staged, and its claims. */
 public final class OwnChannels {
@@ -26,6 +26,11 @@ public final class OwnChannels {
 
     /** Whether this branch is the given one or its descendant. */
     boolean isWithin(int branch);
+  }
+
+  /** Hears of changes to the counts of tuples. */
+  public interface Visitor {
+    void visit(ChannelId channel, ByteString tuple, long change);
   }
 
   private final SizeEstimate sizeEstimate = new SizeEstimate();
@@ -91,8 +96,16 @@ public final class OwnChannels {
     return staging.net.removedOf(Patterns.any(channel));
   }
 
-  public boolean hasTimedOutOn(ChannelId channel) {
-    return expiredWaits.anyOn(channel);
+  /** Visits the tuples that match and are {@link #taken}, once a wait for them has timed out. */
+  public void forEachTaken(Pattern pattern, ObjLongConsumer<ByteString> action) {
+    var matches = Patterns.matcher(pattern);
+    expiredWaits.taken.net.forEachIn(
+        pattern.getChannel(),
+        (tuple, change) -> {
+          if (matches.test(tuple)) {
+            action.accept(tuple, -change);
+          }
+        });
   }
 
   public List<Delta> stagedPuts(ChannelId channel) {
@@ -133,13 +146,12 @@ public final class OwnChannels {
   /** Returns what these wants would find now. Nothing is claimed until {@link #apply}. */
   public Finding match(List<Want> wants, Fit fit, Withheld withheld) throws PageWanted {
     var finding = new Matcher(privateTuples, pageCache, wants, fit, withheld).match();
-    if (finding.getAlternative() > 0 && finding.getCeilingsCount() > 0 && withheld.hidAny()) {
-      // Only a timeout may overlook a tuple. An alternative that is passed over must really fail.
+    if (finding.getCeilingsCount() > 0 && withheld.hidAny()) {
       var plain = new Matcher(privateTuples, pageCache, wants, fit, Withheld.NOTHING).match();
       finding =
-          plain.getAlternative() == finding.getAlternative()
+          plain.getAlternative() == finding.getAlternative() && !wants.getFirst().isForAll()
               ? plain.toBuilder().clearPicks().addAllPicks(finding.getPicksList()).build()
-              : plain;
+              : finding.toBuilder().setOverlooks(true).build();
     }
     pageCache.matchEnded();
     if (!isReadOnly() || wants.stream().noneMatch(Want::shared)) {
@@ -168,17 +180,16 @@ public final class OwnChannels {
   }
 
   /**
-   * Like {@link #apply}, for the last read of a wait that has timed out.
+   * Like {@link #apply}, for a wait that has timed out or has overlooked a late tuple.
    *
    * @param confirmed whether a check has found before that the wait is right to time out
    */
   public void applyAfterTimeout(
       Finding finding, List<Want> wants, Observer observer, long event, boolean confirmed) {
-    if (finding.getAlternative() > 0 || finding.hasSnapshot()) {
+    if ((finding.getAlternative() > 0 && !finding.getOverlooks()) || finding.hasSnapshot()) {
       apply(finding, wants, observer, event);
       return;
     }
-    apply(finding.toBuilder().clearCeilings().build(), wants, observer, event);
     for (var ceiling : finding.getCeilingsList()) {
       var want = wants.get(ceiling.getWant());
       if (want.shared()) {
@@ -191,6 +202,7 @@ public final class OwnChannels {
         }
       }
     }
+    apply(finding.toBuilder().clearCeilings().build(), wants, observer, event);
   }
 
   /** Whether a journaled finding is of a read-only workflow while this is not, or the reverse. */
@@ -202,7 +214,7 @@ public final class OwnChannels {
 
   /** Returns claims on the space under which a failed match would fail again. */
   public List<Claim> blockedOn(Finding failed, List<Want> wants, Withheld withheld) {
-    if (hasSnapshot() || withheld == Withheld.EVERYTHING) {
+    if (hasSnapshot()) {
       return List.of();
     }
     // A new tuple may be of no use to a filtered take, which must not keep it from waking others.
@@ -221,11 +233,16 @@ public final class OwnChannels {
     expiredWaits.taken.merge(branch, parent);
   }
 
-  /** Drops what these branches staged. Returns a surviving branch that depended on it, if any. */
-  public Optional<Integer> drop(Set<Integer> branches, Consumer<ChannelId> changed) {
-    var _ = notes.drop(branches, _ -> {});
-    var _ = expiredWaits.taken.drop(branches, _ -> {});
-    return staging.drop(branches, changed);
+  /**
+   * Drops what these branches staged. Returns a surviving branch that depended on it, if any.
+   *
+   * @param returned hears of the committed copies that they took from channels with a timeout
+   */
+  public Optional<Integer> drop(Set<Integer> branches, Visitor changed, Visitor returned) {
+    var _ = notes.drop(branches, (_, _, _) -> {});
+    var survivor = staging.drop(branches, changed);
+    var _ = expiredWaits.taken.drop(branches, returned);
+    return survivor;
   }
 
   public List<Delta> deltas() {

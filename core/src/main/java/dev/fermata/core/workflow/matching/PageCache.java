@@ -238,7 +238,7 @@ public final class PageCache {
       throws PageWanted {
     var pattern = want.pattern();
     var found = staging.net.gatherAdded(pattern, enough);
-    if (found.total() >= enough || withheld == Withheld.EVERYTHING) {
+    if (found.total() >= enough) {
       return found;
     }
     for (var tuple : want.isSteerable() ? preferred.apply(pattern) : List.<ByteString>of()) {

@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -107,14 +106,14 @@ final class Staging {
   }
 
   /** Drops these branches' shares, and returns a survivor that relied on one, if there is any. */
-  Optional<Integer> drop(Set<Integer> branches, Consumer<ChannelId> changed) {
+  Optional<Integer> drop(Set<Integer> branches, OwnChannels.Visitor changed) {
     for (int branch : branches) {
       var share = shares.remove(branch);
       if (share != null) {
         share.forEach(
             (channel, tuple, change) -> {
               changeNet(channel, tuple, -change);
-              changed.accept(channel);
+              changed.visit(channel, tuple, -change);
             });
         share.discard();
       }

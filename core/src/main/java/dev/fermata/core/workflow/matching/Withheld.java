@@ -6,33 +6,36 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.tuple.Patterns;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.ToLongBiFunction;
 
 /** The committed copies that one read by a wait must pass over, since they came too late for it. */
 public final class Withheld {
-  public static final Withheld NOTHING = new Withheld((_, _) -> 0);
-  public static final Withheld EVERYTHING = new Withheld((_, _) -> Long.MAX_VALUE);
+  public static final Withheld NOTHING = new Withheld((_, _, _) -> 0);
+
+  public interface Rule {
+    /** Returns how many of these committed copies to pass over. It may say more than there are. */
+    long among(ChannelId channel, ByteString tuple, long committed);
+  }
 
   private record Tuple(ChannelId channel, ByteString bytes) {}
 
-  private final ToLongBiFunction<ChannelId, ByteString> copies;
+  private final Rule rule;
 
-  /** What the read has passed over. It stays empty in the two constants. */
+  /** What the read has passed over. It stays empty in {@link #NOTHING}. */
   private final Map<Tuple, Long> met = new LinkedHashMap<>(0);
 
-  public Withheld(ToLongBiFunction<ChannelId, ByteString> copies) {
-    this.copies = copies;
+  public Withheld(Rule rule) {
+    this.rule = rule;
   }
 
   /** Whether the read may have failed although its tuples are there. */
-  public boolean hidAny() {
-    return this == EVERYTHING || !met.isEmpty();
+  boolean hidAny() {
+    return !met.isEmpty();
   }
 
   /** Returns how many of these committed copies the read passes over. */
   long among(ChannelId channel, ByteString tuple, long committed) {
-    long withheld = Math.min(committed, copies.applyAsLong(channel, tuple));
-    if (withheld > 0 && this != EVERYTHING) {
+    long withheld = committed <= 0 ? 0 : Math.min(committed, rule.among(channel, tuple, committed));
+    if (withheld > 0) {
       met.put(new Tuple(channel, tuple), withheld);
     }
     return Math.max(0, withheld);

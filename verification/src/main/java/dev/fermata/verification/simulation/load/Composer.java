@@ -45,7 +45,14 @@ final class Composer {
     }
     int waits = random.pick(List.of(0, 0, 0, 1, 2, 2, 3));
     return new Score(
-        id, tame, random.chance(0.3), parts, waits, (int) random.scale(5, waits == 3 ? 30 : 200));
+        id,
+        tame,
+        random.chance(0.3),
+        parts,
+        waits,
+        (int) random.scale(5, waits == 3 ? 30 : 200),
+        random.chance(0.5),
+        random.chance(0.3));
   }
 
   private List<Part> parts(int depth, int most) {

@@ -119,42 +119,55 @@ final class ImprovisationModel implements Model {
 
   /**
    * No wait ends up with a signal that was made after it had timed out, and that a later wait took.
+   * Only a waiver after the signal excuses it.
    */
   private static void judgeSignals(WorkflowEvidence ended, List<Long> signals) {
     for (int wait = 0; wait < signals.size(); wait++) {
       long signal = signals.get(wait);
-      var timeouts = heard(ended, wait, 0);
+      var timeouts = heard(ended, Improvisations.HEARD + wait, 0);
       if (timeouts.isEmpty() || timeouts.getFirst().arrivedAt() >= signal) {
         continue;
       }
       for (int later = wait + 1; later < signals.size(); later++) {
-        for (var take : heard(ended, later, signal)) {
-          ended.violates(Rule.TRUE_RESULT, "wait %d has the signal of %s", wait, take);
+        var takes = new ArrayList<>(heard(ended, Improvisations.HEARD + later, signal));
+        if (wait > 0) {
+          takes.addAll(heard(ended, Improvisations.HEARD_SOONER + later, signal));
+        }
+        if (!takes.isEmpty() && ended.waiversBy(Long.MAX_VALUE) == ended.waiversBy(signal)) {
+          ended.violates(Rule.TRUE_RESULT, "wait %d has the signal of %s", wait, takes);
         }
       }
     }
   }
 
-  private static List<Call> heard(WorkflowEvidence ended, int wait, long signal) {
-    var subject = Improvisations.HEARD + wait + "=" + signal;
+  private static List<Call> heard(WorkflowEvidence ended, String slot, long signal) {
+    var subject = slot + "=" + signal;
     return ended.calls().stream().filter(call -> call.subject().equals(subject)).toList();
   }
 
-  /** A wait that timed out has seen no signal beyond those that the workflow takes. */
+  /**
+   * A wait that timed out, or passed over a channel, has seen no signal beyond those that the
+   * workflow takes.
+   */
   private static WorkflowEffects effects(Score score, Played played) {
     var seen = new ArrayList<WorkflowEffects.Observation>();
     for (var cue : played.cues()) {
       seen.add(Models.exactly(1, new Event.Query("cues", cue.key(), Json.write(cue))));
     }
-    var key = Improvisations.KEYS.getFirst();
+    var got = played.signals().stream().filter(madeAt -> madeAt > 0).toList();
     var taken =
-        played.signals().stream()
-            .filter(madeAt -> madeAt > 0)
-            .map(madeAt -> Models.delta("signals", key, new Signal(score.id(), madeAt), -1))
+        got.stream()
+            .map(
+                it ->
+                    Models.delta("signals", score.keyOfSignal(it), new Signal(score.id(), it), -1))
             .toList();
-    if (taken.size() < score.waits()) {
-      var own = new Event.Query("signals", key, Json.write(Map.of("score", score.id())));
-      seen.add(Models.exactly(taken.size(), own));
+    for (var key : Improvisations.KEYS.subList(0, score.chooses() ? 2 : 1)) {
+      long copies = got.stream().filter(it -> score.keyOfSignal(it).equals(key)).count();
+      boolean passedOver = key.equals(Improvisations.KEYS.getFirst()) && copies < got.size();
+      if (passedOver || played.signals().contains(0L)) {
+        var own = new Event.Query("signals", key, Json.write(Map.of("score", score.id())));
+        seen.add(Models.exactly(copies, own));
+      }
     }
     return new WorkflowEffects(seen, taken);
   }

@@ -230,9 +230,10 @@ final class InputGenerator {
       items.add(new Item("recue", (Dated) now -> new Improvisations.Cue(key, present, now)));
     }
     for (int i = random.between(score.waits() / 2, score.waits()); i > 0; i--) {
-      var key = Improvisations.KEYS.getFirst();
       Dated put =
-          now -> putting("signals", key, new Improvisations.Signal(score.id(), now)).input();
+          now ->
+              putting("signals", score.keyOfSignal(now), new Improvisations.Signal(score.id(), now))
+                  .input();
       items.add(new Item(Event.Submission.TRANSACTION, put));
     }
     return items;

@@ -132,7 +132,8 @@ final class Repairs {
         replace(FIXED);
       }
       migrate(order);
-    } else if (paused.getReason().equals(Conflicts.REASON) && mayConflict(order)) {
+    } else if (paused.getReason().equals(Conflicts.REASON)
+        && (mayConflict(order) || mayDoubt(order, paused))) {
       if (!held.contains(order) && considered.add(order)) {
         clients.later("a conflict", random.scale(1, 500), () -> settle(order));
       }
@@ -172,6 +173,13 @@ final class Repairs {
           !Json.parse(order.submission.input(), Improvisations.Score.class).tame();
       default -> false;
     };
+  }
+
+  /** A signal can be late only if there is more than one wait for it. */
+  private static boolean mayDoubt(Submission order, Paused paused) {
+    return paused.getDetail().contains(Conflicts.LATE_TUPLE)
+        && order.submission.type().equals(ImprovisationModel.TYPE)
+        && Json.parse(order.submission.input(), Improvisations.Score.class).waits() > 1;
   }
 
   /** A plain resume must only lead to the same conflict. */

@@ -3,7 +3,9 @@ package dev.fermata.verification.simulation.programs;
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Is;
 import dev.fermata.api.Operation;
+import dev.fermata.api.Pattern;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,9 +68,25 @@ public final class Improvisations {
    * @param forksFirst whether its first part, which reads a cue, has a branch of its own
    * @param waits how often it waits for a signal, beside its parts
    * @param patienceMillis the length of the first wait. Each is eight times the one before
+   * @param fickle whether its first cue decides on their branch, their pattern and the first of
+   *     them
+   * @param chooses whether each is a choice between two channels
    */
   public record Score(
-      int id, boolean tame, boolean forksFirst, List<Part> parts, int waits, int patienceMillis) {}
+      int id,
+      boolean tame,
+      boolean forksFirst,
+      List<Part> parts,
+      int waits,
+      int patienceMillis,
+      boolean fickle,
+      boolean chooses) {
+
+    /** The key of the channel for a signal that is made at this time. */
+    public String keyOfSignal(long madeAt) {
+      return KEYS.get(chooses ? Long.bitCount(madeAt) % 2 : 0);
+    }
+  }
 
   public record Cue(String key, int items, long madeAt) {}
 
@@ -83,7 +101,8 @@ public final class Improvisations {
   public record Made(String operation, String subject, String ref, long after) {}
 
   /**
-   * @param signals when each wait's signal was made, or 0 if the wait timed out
+   * @param signals when each wait's signal was made, or 0 if the wait timed out, or {@link
+   *     #LEFT_OUT}
    */
   public record Played(List<Cue> cues, List<Made> calls, List<Long> signals, long notBefore) {}
 
@@ -92,6 +111,7 @@ public final class Improvisations {
   /** What one branch knows. */
   private record Knowledge(Cue cue, long notBefore, long lastDeedAnswer) {}
 
+  public static final long LEFT_OUT = -1;
   public static final int ITEMS = 3;
   public static final List<String> KEYS = List.of("k0", "k1");
 
@@ -104,6 +124,9 @@ public final class Improvisations {
   public static final String TIME = "time";
 
   public static final String HEARD = "heard";
+
+  /** Takes the place of that where a run without the first wait has got a signal. */
+  public static final String HEARD_SOONER = "sooner";
 
   private static final Channels<Cue> CUES = Channels.named("cues", Cue.class);
   private static final Channels<Signal> SIGNALS = Channels.named("signals", Signal.class);
@@ -129,7 +152,12 @@ public final class Improvisations {
     } else {
       line.play(flow, first, "");
     }
-    var listener = flow.fork(branch -> listen(branch, score));
+    boolean skipsFirst = score.fickle() && line.has(0);
+    boolean narrows = score.fickle() && line.has(1);
+    if (score.fickle() && line.has(2)) {
+      flow.spawn(_ -> {}).join();
+    }
+    var listener = flow.fork(branch -> listen(branch, score, skipsFirst, narrows));
     line.playAll(flow, score.parts().subList(1, score.parts().size()), "");
     return new Played(line.cues, line.calls, listener.join(), line.known.notBefore());
   }
@@ -142,16 +170,26 @@ public final class Improvisations {
     return last;
   }
 
-  private static List<Long> listen(Flow flow, Score score) {
-    var own = SIGNALS.at(KEYS.getFirst()).where(Signal::score, score.id());
-    var signals = new ArrayList<Long>();
+  private static List<Long> listen(Flow flow, Score score, boolean skipsFirst, boolean narrows) {
+    var first = signals(score, KEYS.getFirst(), narrows).take();
+    var second = signals(score, KEYS.getLast(), narrows).take();
+    var signals =
+        new ArrayList<Long>(skipsFirst && score.waits() > 0 ? List.of(LEFT_OUT) : List.of());
     var line = new Line(new Knowledge(new Cue("", 0, 0), 0, 0));
-    for (int wait = 0; wait < score.waits(); wait++) {
-      var signal = flow.take(own, Duration.ofMillis((long) score.patienceMillis() << (3 * wait)));
-      signals.add(signal.map(Signal::madeAt).orElse(0L));
-      line.call(flow, ASK_ONCE, HEARD + wait + "=" + signals.getLast());
+    for (int wait = signals.size(); wait < score.waits(); wait++) {
+      var patience = Duration.ofMillis((long) score.patienceMillis() << (3 * wait));
+      var matched = flow.await(score.chooses() ? first.or(second) : first, patience);
+      long signal = matched.map(it -> it.get(it.has(first) ? first : second).madeAt()).orElse(0L);
+      signals.add(signal);
+      line.call(
+          flow, ASK_ONCE, (skipsFirst && signal > 0 ? HEARD_SOONER : HEARD) + wait + "=" + signal);
     }
     return signals;
+  }
+
+  private static Pattern<Signal> signals(Score score, String key, boolean narrows) {
+    var own = SIGNALS.at(key).where(Signal::score, score.id());
+    return narrows ? own.where(Signal::madeAt, Is.atLeast(0L)) : own;
   }
 
   /** One branch, with all that it and the branches that it has joined have done. */
