@@ -225,7 +225,7 @@ Each failure is in one of these rows.
 | [After a restore, a trigger's run paid again after its commit](bugs/restored-trigger-pays-after-commit.md) | Checking "they keep their keys" for each way that a workflow starts | `RestoredDeedsTest` |
 | [Resuming a consumer ended its pause after a restore](bugs/resumed-consumer-forgets-a-restore.md) | A caveat in the manual | `RestoredDeedsTest` |
 | [A true 409 to a shared key became a timeout](bugs/true-conflict-under-a-shared-key.md) | A consumer that takes 409 for "exists already" | `UnknownOutcomesTest` |
-| **Open.** [A later attempt sends a forgotten key](bugs/220-later-attempt-sends-a-forgotten-key.md) | Asking who counts a shared key's lifetime | `KnownKeyBugsTest` |
+| [A later attempt sends a forgotten key](bugs/220-later-attempt-sends-a-forgotten-key.md) | Asking who counts a shared key's lifetime | `SharedKeyLifetimeTest` |
 | [The test kit refused a second version in another package](bugs/kit-refuses-another-package.md) | Listing the callers of a deploy | `TakeoverTest` |
 
 ## Found by the last fault tests

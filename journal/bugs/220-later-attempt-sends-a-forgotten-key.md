@@ -11,13 +11,19 @@ The time of a key's first send is in the call table of one workflow. The next at
 
 ## Fix
 
-**Open.** Counting from when the tuple was first chosen would need nothing new. But it would also withhold deeds that no attempt has sent, such as the payment after a
-long approval, and would fail after-commit calls for nothing. An exact fix hands the time of an aborted attempt's first deed to the next attempt.
+An attempt ends with `SentKeys` in its status: a hash of each deed's key, and when it was first sent. The trigger keeps that with the tuple, and starts the next attempt with it.
+That attempt's home gives the time to the deed with the same key, which is then withheld like any other whose key has expired. Once calls count too, since they have the same keys.
+
+| Option | Why not |
+| --- | --- |
+| Count from when the tuple was first chosen | It needs nothing new, but withholds deeds that no attempt has sent, such as the payment after a long approval. |
+| Hand on only the time of an attempt's first deed, as first planned | The same, once any attempt has made any deed. It is kept for the keys beyond the 32 that a trigger's state has room for. |
+| Give all attempts one home | An id decides the home, and each attempt needs an id of its own. |
 
 ## Test
 
-`KnownKeyBugsTest`, with a control within the lifetime.
+`SharedKeyLifetimeTest`: within the lifetime and after it, over three attempts, a deed that is new, and one beyond the list.
 
 ## Cost
 
-It needs an attempt that makes an awaited deed and aborts, and the next to send it over a day later. An after-commit call is safe, since only one attempt commits.
+14 bytes for each deed of an attempt that aborts, in its outcome and in the trigger's state.

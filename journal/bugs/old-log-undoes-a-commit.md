@@ -40,7 +40,10 @@ Thirteen responses differed before the fix, besides notices, which have a key of
 
 90 lines that go when those releases' folders no longer open in place.
 
-## What is left
+## The limit on answers
 
-A rewound workflow's limit on answers is higher now. If the log's last seconds refused an answer at the old limit, it is now recorded, and the abort that followed is undone.
-This was judged by reading.
+That limit is another rule that has changed: it is higher for a rewound workflow, and memos no longer count. An answer that the log's last seconds had refused was recorded,
+and the abort that followed was undone. It was found by reading, and the last two cases of `OldAppendsTest` then showed it.
+
+An answer's command does not say which release logged it. But its workflow does, until it is converted, and the conversion is a command too. So `OldAnswerLimit` holds for just as long.
+Taking an old append's word for a refusal would have been shorter, but the bytes that were wrongly recorded before it could have had a later answer refused.

@@ -139,7 +139,7 @@ final class Round {
 
   private void end(Run run, RunWatcher.RunStatus how) {
     state.end(run, how, nowMillis);
-    if (how instanceof RunWatcher.Failed(var why, _)) {
+    if (how instanceof RunWatcher.Failed(var why, _, _)) {
       logAfterCommit(run.id() + " failed: " + why.lines().findFirst().orElse(""));
     }
   }

@@ -5,11 +5,13 @@ import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TriggerRun;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +42,10 @@ final class RunWatcher {
 
   /**
    * @param lostItsTuple whether something else has taken the tuple that it was to consume
+   * @param sentKeys what its series has sent; absent if it could not be started
    */
-  record Failed(String why, boolean lostItsTuple) implements RunStatus {}
+  record Failed(String why, boolean lostItsTuple, Optional<SentKeys> sentKeys)
+      implements RunStatus {}
 
   private static final RunStatus PAUSED = new Running(true);
 
@@ -74,7 +78,7 @@ final class RunWatcher {
     var id = run.id();
     var facts = TriggerRun.newBuilder().setDueWallMillis(run.scheduledMillis());
     if (!run.series().isEmpty()) {
-      facts.setSeries(trigger + "#" + run.series());
+      facts.setSeries(trigger + "#" + run.series()).setSentKeys(run.sentKeys());
     }
     runs.put(id, new Pending());
     client.startRun(trigger, id, type, input, take, facts.build(), observer(id));
@@ -108,7 +112,7 @@ final class RunWatcher {
         case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
             see(id, new Missing());
         case Outcome.Refused<Status>(var why, var detail) when why == Outcome.Why.INVALID ->
-            see(id, new Failed(detail, false));
+            see(id, new Failed(detail, false, Optional.empty()));
         default -> {
           see(id, new Pending());
           loop.after(loop.timings().workflow().triggerPollMillis, () -> poll(id, 0));
@@ -126,7 +130,8 @@ final class RunWatcher {
         ? new Committed()
         : new Failed(
             (ending.getReason() + " " + ending.getDetail()).strip(),
-            ending.getDetail().equals(Program.TUPLE_TAKEN));
+            ending.getDetail().equals(Program.TUPLE_TAKEN),
+            Optional.of(status.getSentKeys()));
   }
 
   private void see(String id, RunStatus runStatus) {

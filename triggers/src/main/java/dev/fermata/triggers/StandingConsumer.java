@@ -1,6 +1,7 @@
 package dev.fermata.triggers;
 
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
@@ -160,7 +161,8 @@ record StandingConsumer(
             continued == null ? random : continued.series(),
             earlier == null ? 0 : earlier.failures(),
             continued == null ? dueMillis(round) : continued.scheduledMillis(),
-            0);
+            0,
+            continued == null ? SentKeys.getDefaultInstance() : continued.sentKeys());
     round.state.runs.add(run);
     var input =
         keyField == null

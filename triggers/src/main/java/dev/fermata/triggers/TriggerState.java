@@ -3,11 +3,14 @@ package dev.fermata.triggers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ final class TriggerState {
    * @param scheduledMillis a schedule's time, or the earliest at which a consumer's tuple may have
    *     come, as far as a restore must know
    * @param notBeforeMillis when the retry is due; for a schedule, when the run was recorded
+   * @param sentKeys what the series' attempts have sent, up to the last that has ended
    */
   record Run(
       String id,
@@ -34,13 +38,19 @@ final class TriggerState {
       String series,
       int failures,
       long scheduledMillis,
-      long notBeforeMillis) {
+      long notBeforeMillis,
+      SentKeys sentKeys) {
     static Run ofSchedule(String id, long scheduledMillis, long nowMillis) {
-      return new Run(id, "", "", "", 0, scheduledMillis, nowMillis);
+      return new Run(id, "", "", "", 0, scheduledMillis, nowMillis, SentKeys.getDefaultInstance());
     }
 
-    Run awaitingRetry(int failuresSoFar, long atMillis) {
-      return new Run("", key, digest, series, failuresSoFar, scheduledMillis, atMillis);
+    Run awaitingRetry(int failuresSoFar, long atMillis, SentKeys sentSoFar) {
+      return new Run("", key, digest, series, failuresSoFar, scheduledMillis, atMillis, sentSoFar);
+    }
+
+    /** A tuple at which no attempt has been made. */
+    static Run unattempted(String key, String digest, long atMillis) {
+      return new Run("", key, digest, "", 0, 0, atMillis, SentKeys.getDefaultInstance());
     }
 
     static Run parse(Json json) {
@@ -52,12 +62,24 @@ final class TriggerState {
           run.has("series") ? run.text("series") : "",
           (int) run.number("failures", 0, 0, Integer.MAX_VALUE - 1),
           run.number("scheduled"),
-          run.number("notBefore"));
+          run.number("notBefore"),
+          parseKeys(run.has("sentKeys") ? run.text("sentKeys") : ""));
+    }
+
+    private static SentKeys parseKeys(String base64) {
+      try {
+        return SentKeys.parseFrom(Base64.getDecoder().decode(base64));
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalArgumentException("'sentKeys' cannot be read", e);
+      }
     }
 
     Json json() {
-      return new JsonObject()
-          .with("id", id)
+      var json = new JsonObject();
+      if (sentKeys.getSerializedSize() > 0) {
+        json = json.with("sentKeys", Base64.getEncoder().encodeToString(sentKeys.toByteArray()));
+      }
+      return json.with("id", id)
           .with("key", key)
           .with("digest", digest)
           .with("series", series)
@@ -151,7 +173,7 @@ final class TriggerState {
     boolean hadPlace = runs.remove(run);
     switch (how) {
       case RunWatcher.Committed _ -> committed++;
-      case RunWatcher.Failed(var why, var lostItsTuple) -> {
+      case RunWatcher.Failed(var why, var lostItsTuple, var sentKeys) -> {
         failed++;
         noteError(run.id() + ": " + why);
         if (run.digest().isEmpty()) {
@@ -165,13 +187,14 @@ final class TriggerState {
         // An equal tuple that is there by the retry of a lost one is another, and begins anew.
         runs.add(
             lostItsTuple
-                ? new Run("", run.key(), run.digest(), "", 0, 0, nowMillis + backoff)
-                : run.awaitingRetry(run.failures() + 1, nowMillis + backoff));
+                ? Run.unattempted(run.key(), run.digest(), nowMillis + backoff)
+                : run.awaitingRetry(
+                    run.failures() + 1, nowMillis + backoff, sentKeys.orElse(run.sentKeys())));
       }
       default -> {
         // It keeps its series, since the cluster that a backup came from may have started it.
         if (!run.digest().isEmpty()) {
-          runs.add(run.awaitingRetry(run.failures(), nowMillis));
+          runs.add(run.awaitingRetry(run.failures(), nowMillis, run.sentKeys()));
         }
       }
     }

@@ -10,18 +10,22 @@ import java.util.List;
 import java.util.Map;
 
 /** Format 8 kept the hashes of requests in memos of the call table. This reads them. */
-final class OldNotes {
+public final class OldNotes {
   /** How the key of such a memo begins. */
   private static final ByteString MARK = ByteString.copyFromUtf8("\0notes\0\0");
 
   private OldNotes() {}
+
+  public static boolean isKey(ByteString call) {
+    return call.startsWith(MARK);
+  }
 
   /** Returns {@link Keys#request} for each call that these answers have a note on. */
   static Map<ByteString, Long> requests(List<Answer> answers) {
     var requests = new HashMap<ByteString, Long>(0);
     try {
       for (var answer : answers) {
-        if (answer.getCall().startsWith(MARK)) {
+        if (isKey(answer.getCall())) {
           for (var note : NoteBatch.parseFrom(answer.getBody()).getCallsList()) {
             requests.put(note.getCall(), note.getRequest());
           }

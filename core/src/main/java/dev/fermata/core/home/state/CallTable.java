@@ -69,6 +69,10 @@ public final class CallTable {
   private long memoBytes;
 
   private boolean rewound;
+  private @Nullable OldAnswerLimit oldLimit;
+
+  /** Null unless the workflow is a consumer's. */
+  final @Nullable KeyAges keyAges;
 
   /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
   private final List<CallEntry> detached = new ArrayList<>();
@@ -78,6 +82,11 @@ public final class CallTable {
     this.queue = queue;
     this.workflow = record.getStatus().getWorkflow();
     rewound = record.getStatus().getRewinds() > 0;
+    oldLimit = OldAnswerLimit.of(record);
+    keyAges =
+        record.getStart().getRun().getSeries().isEmpty()
+            ? null
+            : new KeyAges(record.getStatus().getSentKeys());
     for (var call : pages.read(record)) {
       if (call.getCall().isEmpty()) {
         free.set(numbered.size());
@@ -106,8 +115,13 @@ public final class CallTable {
   /** Whether the workflow's limit on answers allows this one too. */
   public boolean hasRoomFor(Answer answer) {
     int bytes = Limits.bytesOf(answer);
+    if (bytes == 0 || answerBytes + bytes <= Limits.MAX_ANSWER_BYTES) {
+      return true;
+    } else if (oldLimit != null) {
+      return oldLimit.hasRoomFor(bytes, answered);
+    }
     long most = rewound ? Limits.MAX_REWOUND_ANSWER_BYTES : Limits.MAX_ANSWER_BYTES;
-    return bytes == 0 || answerBytes - memoBytes + bytes <= most;
+    return answerBytes - memoBytes + bytes <= most;
   }
 
   /** Whether the call is unanswered and not detached, so that a branch may be waiting for it. */
@@ -208,7 +222,8 @@ public final class CallTable {
   }
 
   /** Stores what a migration's program changes, and gives up the calls that it does not make. */
-  void migrate(MigrationVerdict verdict, long time) {
+  void migrate(MigrationVerdict verdict, boolean converted, long time) {
+    oldLimit = converted ? null : oldLimit;
     endConflict(false);
     for (var memo : verdict.getMemosList()) {
       var _ = enter(memo, time);
@@ -358,6 +373,9 @@ public final class CallTable {
     if (progress.getEvictionsCount() > 0) {
       evict(progress.getEvictionsList());
     }
+    if (append.getRenewsLimits()) {
+      oldLimit = OldAnswerLimit.renewedAt(answered);
+    }
     return newDeed;
   }
 
@@ -403,6 +421,9 @@ public final class CallTable {
     }
     if (entry.kind != Intent.Kind.TIMER) {
       entry.delivery = new Delivery(queue, workflow, intent);
+      if (keyAges != null && entry.isDeed() && !intent.getDetached()) {
+        entry.delivery.followEarlierRun(keyAges.firstSent(entry.delivery.idempotencyKey()));
+      }
     }
     addInOrder(entry.isDetached() ? detached : open, entry);
     return entry.delivery;
@@ -748,6 +769,7 @@ public final class CallTable {
   }
 
   void write(WorkflowRecord.Builder record) {
+    record.setAnswerBytesBeforeRewind(oldLimit == null ? 0 : oldLimit.exemptBytes());
     pages.write(numbered.size(), number -> toStoredReleasingBody(numbered.get(number)), record);
   }
 
@@ -877,6 +899,9 @@ public final class CallTable {
     open.remove(entry);
     addAnswer(entry, answer);
     if (entry.delivery != null) {
+      if (keyAges != null && entry.isDeed()) {
+        entry.delivery.noteKey(keyAges);
+      }
       detach(entry.delivery.close(answer, time), time);
     }
   }

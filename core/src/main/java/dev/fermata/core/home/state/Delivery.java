@@ -74,6 +74,9 @@ final class Delivery {
   /** When the service may first have seen the key, or 0. The key's lifetime runs from then. */
   private long firstSentWallMillis;
 
+  /** Whether a consumer's earlier attempt may have sent the key. */
+  private boolean sentByEarlierRun;
+
   private String lastError = "";
   private @Nullable Owner owner;
   private long nonce;
@@ -115,6 +118,7 @@ final class Delivery {
     delivery.firstSentWallMillis = stored.getFirstSentWallMillis();
     delivery.outcomeUnknown =
         state.hasOutcomeUnknown() ? state.getOutcomeUnknown() : state.getFailedAttempts() > 0;
+    delivery.sentByEarlierRun = state.getSentByEarlierRun();
     delivery.lastError = state.getLastError();
     delivery.owner = state.getStage() == Stage.SENDING ? stored.getOwner() : null;
     delivery.nonce = stored.getNonce();
@@ -148,6 +152,7 @@ final class Delivery {
           .setLastError(lastError)
           .setInProgressSince(inProgressSince)
           .setOutcomeUnknown(outcomeUnknown)
+          .setSentByEarlierRun(sentByEarlierRun)
           .setDetached(detached);
     }
   }
@@ -274,7 +279,7 @@ final class Delivery {
   private void assign(Grant grant) {
     owner = grant.sender();
     nonce = grant.nonce();
-    if (intent.getKind() == Intent.Kind.KEYED && (!reliesOnItsKey() || firstSentWallMillis == 0)) {
+    if (!reliesOnItsKey() || firstSentWallMillis == 0) {
       firstSentWallMillis = grant.wallMillis();
     }
     queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
@@ -288,12 +293,13 @@ final class Delivery {
     if (!reliesOnItsKey()) {
       return grant.restored() && !detached;
     }
-    return isInDoubt()
+    return firstSentWallMillis != 0
         && grant.wallMillis() - firstSentWallMillis >= Retries.keyLifetimeMillis(intent);
   }
 
   private boolean reliesOnItsKey() {
-    return (outcomeUnknown || inProgressSince != 0) && intent.getKind() == Intent.Kind.KEYED;
+    return sentByEarlierRun
+        || ((outcomeUnknown || inProgressSince != 0) && intent.getKind() == Intent.Kind.KEYED);
   }
 
   /**
@@ -335,7 +341,21 @@ final class Delivery {
     outcomeUnknown |= inProgressSince != 0;
     firstSentWallMillis = 0;
     inProgressSince = 0;
+    sentByEarlierRun = false;
     waitUntil(time);
+  }
+
+  /** Its key's lifetime runs from this send by a consumer's earlier attempt, unless that is 0. */
+  void followEarlierRun(long wallMillis) {
+    sentByEarlierRun = wallMillis != 0;
+    firstSentWallMillis = wallMillis;
+  }
+
+  /** Tells a consumer's next attempt of its key, unless no attempt can have arrived. */
+  void noteKey(KeyAges ages) {
+    if (firstSentWallMillis != 0 && (stage != Stage.WAITING || reliesOnItsKey())) {
+      ages.note(idempotencyKey(), firstSentWallMillis);
+    }
   }
 
   /** Goes on from a delivery of the same call that was given up, and so may have arrived. */

@@ -33,6 +33,7 @@ import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.workflow.Conflicts;
+import dev.fermata.core.workflow.binding.Encoder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -117,6 +118,9 @@ public final class WorkflowState {
             .setWorkflow(start.getWorkflow())
             .setType(start.getType())
             .setStartedWallMillis(start.getWallMillis());
+    if (start.getRun().hasSentKeys()) {
+      status.setSentKeys(start.getRun().getSentKeys());
+    }
     var record = WorkflowRecord.newBuilder().setStart(start).setStatus(status);
     return new WorkflowState(store, queue, record.setRevision(firstRevision(time)).build());
   }
@@ -148,6 +152,11 @@ public final class WorkflowState {
       status.clearAfterCommit();
     } else {
       status.setAfterCommit(afterCommit);
+    }
+    if (hasCommitted()) {
+      status.clearSentKeys();
+    } else if (calls.keyAges != null) {
+      status.setSentKeys(calls.keyAges.stored());
     }
     return status.setEvents(journal.length()).build();
   }
@@ -418,7 +427,7 @@ public final class WorkflowState {
     journal.append(
         (verdict.hasCheckpoint() ? progress.setCheckpoint(verdict.getCheckpoint()) : progress)
             .build());
-    calls.migrate(verdict, time);
+    calls.migrate(verdict, migrate.getEncoding() == Encoder.VERSION, time);
     int encoding = Math.max(start().getEncoding(), migrate.getEncoding());
     record.setStart(start().toBuilder().setProgram(migrate.getProgram()).setEncoding(encoding));
     record.setParked(record.getParked() && !record.hasBlocked() && verdict.getIdle());

@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.tuple.Limits;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,7 @@ class OldAppendsTest {
 
   @BeforeEach
   void start() {
-    apply(HomeCommand.newBuilder().setStart(Start.newBuilder().setWorkflow(ID)));
+    apply(HomeCommand.newBuilder().setStart(Start.newBuilder().setWorkflow(ID).setProgram(CALL)));
     revision = workflow().revision();
   }
 
@@ -109,6 +110,35 @@ class OldAppendsTest {
     intend(call(KEYED, 0).setReopen(true));
 
     assertThat(workflow().calls().givenBy(revision)).hasSize(1);
+  }
+
+  @Test
+  void anAbortAtTheOldLimitOfARewoundWorkflowStands() {
+    fetch("before", 1 << 20);
+    append(Append.newBuilder().setRewinds(1).setRenewsLimits(true));
+    var fitting = fetch("fits", Limits.MAX_ANSWER_BYTES);
+    append(Append.newBuilder().addSeen(Answers.seen(fitting.build())));
+
+    commitOn(fetch("over", 1).clearBody().setKind(Answer.Kind.OVER_LIMIT));
+  }
+
+  @Test
+  void soDoesOneThatAMemoHasLedTo() {
+    var memo = Intent.newBuilder().setKind(Intent.Kind.MEMO).setRequest(CALL);
+    intend(memo.setCall(CALL));
+    intend(memo.setCall(ByteString.copyFromUtf8("\0notes\0\0 never count")));
+    var fitting = fetch("fits", Limits.MAX_ANSWER_BYTES - CALL.size());
+    append(Append.newBuilder().addSeen(Answers.seen(fitting.build())));
+
+    commitOn(fetch("over", 1).clearBody().setKind(Answer.Kind.OVER_LIMIT));
+  }
+
+  private Answer.Builder fetch(String name, int bytes) {
+    var key = ByteString.copyFromUtf8(name);
+    intend(call(KEYED, 0).setCall(key));
+    var answer = Answer.newBuilder().setCall(key).setBody(ByteString.copyFrom(new byte[bytes]));
+    record(answer);
+    return answer;
   }
 
   private WorkflowState workflow() {

@@ -14,40 +14,67 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A consumer's attempts share their keys, and should share those keys' lifetime. */
-class KnownKeyBugsTest {
+/** A consumer's attempts share their keys, and so those keys' lifetime, which is a minute here. */
+class SharedKeyLifetimeTest {
+  private final List<String> keys = new ArrayList<>();
+  private final CallTransport bank =
+      (post, then) -> {
+        keys.add(post.idempotencyKey());
+        then.accept(new CallTransport.Responded(200, json("{}")));
+      };
+  private final SoloCluster cluster = new SoloCluster(1, 1, _ -> bank);
+
   @Test
   void aLaterAttemptSendsAKeyAgainWhileItLasts() {
-    var keys = keysSentByTwoAttempts(10);
+    consume("renew", 2, 10);
 
     assertThat(keys).hasSize(2).containsOnly(keys.getFirst());
   }
 
   @Test
-  @KnownBug(number = 220, failsWith = "Expected size: 1 but was: 2")
   void aLaterAttemptDoesNotSendAKeyThatItsServiceMayHaveForgotten() {
-    assertThat(keysSentByTwoAttempts(90)).hasSize(1);
+    consume("renew", 2, 90);
+
+    assertThat(keys).hasSize(1);
   }
 
-  private static List<String> keysSentByTwoAttempts(int secondsToFail) {
-    var keys = new ArrayList<String>();
-    CallTransport bank =
-        (post, then) -> {
-          keys.add(post.idempotencyKey());
-          then.accept(new CallTransport.Responded(200, json("{}")));
-        };
-    var cluster = new SoloCluster(1, 1, _ -> bank);
+  @Test
+  void theLifetimeRunsFromTheFirstAttempt() {
+    consume("renew", 3, 40);
+
+    assertThat(keys).hasSize(2);
+  }
+
+  @Test
+  void aDeedThatNoAttemptHasSentIsNotHeldBack() {
+    consume("renewAnew", 2, 90);
+
+    assertThat(keys).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aKeyThatTheListHasNoRoomForExpiresToo() {
+    consume("renewAfterManyDeeds", 2, 90);
+
+    assertThat(keys)
+        .hasSize(2 * Subscriptions.MANY + 1)
+        .containsOnlyOnce(keys.get(Subscriptions.MANY));
+  }
+
+  private void consume(String type, int attempts, int secondsToFail) {
     var lane = cluster.lane();
     var jar = Program.pack(List.of(Subscriptions.class));
     cluster.<Admin.Deployed>done(
         then -> lane.admin().deploy(jar, Map.of("bank", "http://bank"), then));
-    var spec = json("{'kind': 'consumer', 'type': 'renew', 'channel': 'due', 'attempts': 2}");
+    var spec =
+        json(
+            "{'kind': 'consumer', 'type': '%s', 'channel': 'due', 'attempts': %d}"
+                .formatted(type, attempts));
     cluster.<Json>done(then -> lane.triggers().define("c", Json.parse(spec), then));
     var put = "{'put': [{'channel': 'due', 'key': '', 'tuple': {'secondsToFail': %d}}]}";
     cluster.<Status>done(
         then -> lane.clientService().transact("t", json(put.formatted(secondsToFail)), then));
     cluster.scheduler().runFor(240_000);
-    return keys;
   }
 
   private static ByteString json(String text) {
