@@ -79,3 +79,4 @@ Now only the first edition gets the machine's, also in its constants: such a pro
 ## Since then
 
 `==` on the parts of a URI and the hashes of most enums have since been fixed, and the old editions are gone. [Values](../values.md) says how.
+So has the last miss in hash tables, which closes this bug.

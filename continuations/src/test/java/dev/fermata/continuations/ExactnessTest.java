@@ -201,6 +201,86 @@ class ExactnessTest {
         .isEqualTo(new Step.Returned(true));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"new Object()", "new int[0]", "java.time.temporal.ChronoField.YEAR", "One.class"})
+  void aHashTableFindsEqualCollectionsWhoeverHashesThem(String element) {
+    var members =
+        """
+        static class One extends AbstractList<Object> {
+          final Object item;
+          One(Object item) { this.item = item; }
+          public Object get(int i) { return item; }
+          public int size() { return 1; }
+          public int hashCode() { return 31 + item.hashCode(); }
+        }
+        static class Heir extends One {
+          Heir(Object item) { super(item); }
+          public final int hashCode() { return super.hashCode(); }
+        }
+        static class Cached extends AbstractSet<Object> {
+          final List<Object> items;
+          final int hash;
+          Cached(Object item) { items = List.of(item); hash = item.hashCode(); }
+          public Iterator<Object> iterator() { return items.iterator(); }
+          public int size() { return 1; }
+          public int hashCode() { return hash; }
+        }
+        static class Keyed {
+          Object key;
+          public final int hashCode() { return key.hashCode() ^ 1; }
+        }
+        static class Pair extends Keyed implements Map.Entry<Object, Object> {
+          Pair(Object key) { this.key = key; }
+          public Object getKey() { return key; }
+          public Object getValue() { return 1; }
+          public Object setValue(Object value) { return 1; }
+          public boolean equals(Object other) { return Map.entry(key, 1).equals(other); }
+        }
+        static class Table extends AbstractMap<Object, Object> {
+          final Map<Object, Object> all;
+          Table(Object key) { all = Map.of(key, 1); }
+          public Set<Entry<Object, Object>> entrySet() { return all.entrySet(); }
+          public int hashCode() { return all.hashCode(); }
+        }""";
+    var body =
+        """
+        Object e = %s;
+        List<Object> own = List.of(new Heir(e) {}, new Cached(e), new Pair(e), new Table(e), new One(Set.of(new One(e))));
+        List<Object> jdks = List.of(List.of(e), Set.of(e), Map.entry(e, 1), Map.of(e, 1), List.of(Set.of(List.of(e))));
+        var ofOwn = new HashSet<>(own);
+        var ofJdks = new HashSet<>(jdks);
+        host.take();
+        return ofOwn.containsAll(jdks) + " " + ofJdks.containsAll(own) + " " + (own.hashCode() == jdks.hashCode())
+            + " " + java.util.stream.Stream.concat(own.stream(), jdks.stream()).distinct().count();""";
+
+    endsAlike(members, body.formatted(element), "true true true 5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"return List.<Object>of(this).iterator();", "throw new IllegalStateException();"})
+  void aKeyThatCannotBeWalkedKeepsItsOwnHash(String iterator) {
+    var members =
+        """
+        static class Odd extends AbstractSet<Object> {
+          public Iterator<Object> iterator() { %s }
+          public int size() { return 1; }
+          public int hashCode() { return 5; }
+        }""";
+    var body =
+        "var k = new Odd(); var v = new HashSet<>(List.of(k)); host.take(); return \"\" + v.contains(k);";
+
+    endsAlike(members.formatted(iterator), body, "true");
+  }
+
+  private static void endsAlike(String members, String body, String result) {
+    var program = Source.load(members, body);
+    assertThat(Run.straight(program, "run")).isEqualTo(new Step.Returned(result));
+    var restored = Run.restore(program, Run.start(program, "run").save());
+    assertThat(restored.finish()).isEqualTo(new Step.Returned(result));
+  }
+
   @Test
   void theFormattersConstantsHaveTheRootLocale() {
     var body =

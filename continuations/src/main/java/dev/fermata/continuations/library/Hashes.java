@@ -54,6 +54,7 @@ public final class Hashes {
       case null -> 0;
       case String text -> text.hashCode();
       case Enum<?> constant -> constant.name().hashCode();
+      case SelfHashing collection -> collection.hashCode$own();
       case Object _ when BY_IDENTITY.get(value.getClass()) -> ofIdentity(value);
       case Object _ when Ordered.overrides(value, Ordered.OWN_HASH) -> value.hashCode();
       default -> ofContents(value);

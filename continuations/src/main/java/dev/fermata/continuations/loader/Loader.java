@@ -2,7 +2,6 @@ package dev.fermata.continuations.loader;
 
 import dev.fermata.continuations.codec.Codec;
 import dev.fermata.continuations.codec.ConstantRules;
-import dev.fermata.continuations.library.EnumHashes;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Location;
@@ -65,7 +64,6 @@ public final class Loader {
    * @throws ProgramRefusedException if that finds problems
    */
   public Loader(ClassFiles files, Host host) {
-    EnumHashes.ofTheJdkByName();
     this.host = host;
     known = new KnownClasses(host);
     tables = new LookupTables(known);
@@ -93,6 +91,7 @@ public final class Loader {
     }
     eachClass(type -> type.methods.forEach(method -> new AllocationChecks(method).apply()));
     eachClass(new Substitutions(known)::apply);
+    eachClass(new CollectionHashes(known)::apply);
     var waits = new WaitAnalysis(known);
     Map<String, byte[]> rewritten = new HashMap<>();
     eachClass(type -> rewritten.put(Code.readable(type.name), rewrite(type, waits)));

@@ -30,7 +30,6 @@ import static org.objectweb.asm.Opcodes.SWAP;
 
 import dev.fermata.continuations.library.Allocations;
 import dev.fermata.continuations.library.ClassNames;
-import dev.fermata.continuations.library.EnumHashes;
 import dev.fermata.continuations.library.FrozenMap;
 import dev.fermata.continuations.library.FrozenSet;
 import dev.fermata.continuations.library.Hashes;
@@ -193,9 +192,6 @@ final class Substitutions {
           field.owner = Type.getInternalName(Portable.class);
       case FieldInsnNode field when field.owner.equals(FORMATTER) ->
           code.insert(field, call(Portable.class, "inRootLocale", DateTimeFormatter.class));
-      case MethodInsnNode call when (call.owner + call.name).equals("java/lang/Enum<init>") ->
-          code.insert(
-              call, list(new VarInsnNode(ALOAD, 0), call(EnumHashes.class, "byName", Enum.class)));
       case MethodInsnNode call when makesVaryingException(call) -> keepMessage(code, call);
       case MethodInsnNode call when call.name.equals("<init>") ->
           call.owner = LINKED.getOrDefault(call.owner, call.owner);

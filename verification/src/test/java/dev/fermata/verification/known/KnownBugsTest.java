@@ -69,7 +69,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug(number = 20, failsWith = "an equal list is found")
   void aListOfObjectsWithoutAHashFindsAnEqualListThatHashesForItself() {
     var run = TestCluster.of(Comparisons.class).start("findsEqualList", new Comparisons.None());
 
