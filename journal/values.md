@@ -77,3 +77,34 @@ program is loaded, so those cannot be changed. Nor can one of the five if a user
 
 - The spellings first had the fields of a row. `exactly_as_read.py` scans a read for rows, and found each tuple twice. They now have names of their own.
 - The first test of counts passed without the fix. Its malformed tuples were put before a large commit was settled, and so became the oldest.
+
+## The last two silent misses
+
+### Hash tables (the rest of bug 20)
+
+A program sees one hash of an array or an enum, and the JDK another. That matters only where objects of two classes are equal: lists, sets, maps and entries.
+
+| Option | Why not |
+| --- | --- |
+| Give every such object the program's hash, as `EnumHashes` did for enums | Arrays and the JDK's classes have no field for it, and a table of 10,000 objects of one class would be one chain. |
+| Tables of our own | `distinct()`, the collectors and every view would need one too, and checkpoints name the classes. |
+| Halt | Guava's `ImmutableSet` computes its hash when it is built, so nothing shows at the lookup. |
+| **Give the JDK the hash of an equal collection of its own** | Chosen, though it had been undone once. |
+
+It had failed on a collection with a cycle, and on one that cannot be listed. The missing rule was that plain Java finds a collection by the JDK's only if its hash follows the interface's formula.
+So `TableHashes` checks that first, and any other collection keeps its own hash. The loader renames the author's method, so the program's numbers do not change. `EnumHashes` and its `Unsafe` are gone.
+
+The price: such a key is gone through twice at each lookup, even if it caches its hash. A huge virtual one, such as the power set of 30 things, now runs into the limit on steps.
+A library that fills a `ConcurrentHashMap` with enums is refused again, as it was in the last release.
+
+### The client's take (the rest of bug 100)
+
+| Option | Why not |
+| --- | --- |
+| Read first, and take the spellings found | Every take pays for a read, and a tuple that arrives between the two is still missed. |
+| Try again under another id | The caller's id would say `aborted` for a change that happened. |
+| After `no-match`, read the channel as it is now | The tuple may have gone, or a new one come: a silent miss, or a false alarm. |
+| **After `no-match`, read at the transaction's position, and throw if equal tuples were there** | Chosen. A read's later pages could already do that, so `at` is a cursor for a first page. |
+
+Without knowing the constructor, every `no-match` would read a whole channel. So the client reads its bytecode, with ASM: a record that only checks and copies costs nothing, and any other is
+searched by its unchanged fields. The nodes' own analysis is for Java 25, and in a module that a client must not need.

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ public final class AsyncClient {
   private record Start(String type, @Nullable Object input) {}
 
   private record Read(List<Query> queries, int limit, @Nullable String after) {}
+
+  private record ReadAt(List<Query> queries, int limit, String at) {}
 
   private record Page(String position, List<List<EqualRows>> results, @Nullable String next) {}
 
@@ -110,6 +113,34 @@ public final class AsyncClient {
 
   /** Makes one atomic change, and completes with its final status. See {@link Client#transact}. */
   public CompletableFuture<Status> transact(String id, Transaction transaction) {
+    var mayMiss = transaction.takesThatMayMiss();
+    return Futures.flatMap(
+        send(id, transaction),
+        status ->
+            mayMiss.isEmpty() || !"no-match".equals(status.reason())
+                ? CompletableFuture.completedFuture(status)
+                : confirmed(status, new MissCheck(id, mayMiss)));
+  }
+
+  private CompletableFuture<Status> confirmed(Status noMatch, MissCheck check) {
+    var snapshot = read(check.queries(), noMatch.position());
+    CompletableFuture<Status> checked =
+        snapshot.handle(
+            (found, failure) -> {
+              if (failure != null) {
+                var cause = Futures.causeOf(failure);
+                throw cause instanceof RefusedException refused
+                    ? check.impossible(refused)
+                    : new CompletionException(cause);
+              }
+              check.confirm(found);
+              return noMatch;
+            });
+    Futures.whenDone(checked, () -> snapshot.cancel(true));
+    return checked;
+  }
+
+  private CompletableFuture<Status> send(String id, Transaction transaction) {
     var path = "/v1/transactions/" + encode(id);
     Function<Object, CompletableFuture<Status>> send =
         body -> requests.askAsync(id, "PUT", path, body, TO_ANSWER, Status.class);
@@ -140,7 +171,11 @@ public final class AsyncClient {
 
   /** Reads all that the queries match, page after page, from one snapshot. */
   public CompletableFuture<Snapshot> read(Query... queries) {
-    var pages = new Pages(List.of(queries));
+    return read(List.of(queries), null);
+  }
+
+  private CompletableFuture<Snapshot> read(List<Query> queries, @Nullable String at) {
+    var pages = new Pages(queries, at);
     var last = Futures.repeat(pages::next, page -> page.next() == null);
     return Futures.map(last, page -> new Snapshot(page.position(), pages.results));
   }
@@ -188,15 +223,20 @@ public final class AsyncClient {
   private final class Pages {
     final List<List<Row>> results = new ArrayList<>();
     private final List<Query> queries;
+    private final @Nullable String at;
     private @Nullable String after;
 
-    Pages(List<Query> queries) {
+    Pages(List<Query> queries, @Nullable String at) {
+      this.at = at;
       this.queries = queries;
       queries.forEach(query -> results.add(new ArrayList<>()));
     }
 
     CompletableFuture<Page> next() {
-      var read = new Read(queries, PAGE_ROWS, after);
+      Record read =
+          at == null || after != null
+              ? new Read(queries, PAGE_ROWS, after)
+              : new ReadAt(queries, PAGE_ROWS, at);
       var page = requests.askAsync(null, "POST", "/v1/reads", read, TO_ANSWER, Page.class);
       return Futures.map(page, this::add);
     }

@@ -139,8 +139,9 @@ public final class Client implements AutoCloseable {
    * Makes one atomic change that never waits for tuples, and returns its final status. The same id
    * and change again are the same transaction.
    *
-   * @throws IllegalArgumentException if a take of a record found nothing, and its type is too large
-   *     or ambiguous to look for other spellings. Nothing has changed then
+   * @throws IllegalArgumentException if a take of a record found nothing, though an equal tuple may
+   *     have been there: one that the record's constructor changes, or of a type that is too large
+   *     or ambiguous to compare. Nothing has changed then
    */
   public Status transact(String id, Transaction transaction) {
     return block(async.transact(id, transaction));

@@ -35,6 +35,20 @@ final class Futures {
     return result;
   }
 
+  static <A, B> CompletableFuture<B> flatMap(
+      CompletableFuture<A> source, Function<A, CompletableFuture<B>> next) {
+    var result = new CompletableFuture<B>();
+    whenDone(result, () -> source.cancel(true));
+    source
+        .thenAccept(value -> repeat(() -> next.apply(value), any -> true, stepsOf(result), result))
+        .exceptionally(
+            failure -> {
+              result.completeExceptionally(causeOf(failure));
+              return null;
+            });
+    return result;
+  }
+
   /** Gives the first result, or the second if the first fails in this way. */
   static <T> CompletableFuture<T> orElse(
       CompletableFuture<T> first,

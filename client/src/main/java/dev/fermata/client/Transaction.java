@@ -2,6 +2,7 @@ package dev.fermata.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Channel;
+import dev.fermata.client.json.EqualRecords;
 import dev.fermata.client.json.OutlineWriter;
 import dev.fermata.client.json.Spellings;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ public final class Transaction {
   /** The indexes of the takes that each outline describes. */
   private final Map<JsonNode, List<Integer>> takesByOutline = new LinkedHashMap<>();
 
+  private final List<MissCheck.Take> takesThatMayMiss = new ArrayList<>();
+
   /** A transaction that does nothing yet. */
   public Transaction() {}
 
@@ -37,11 +40,16 @@ public final class Transaction {
    * Adds a take of so many copies of one tuple, from a channel that a program declares. It finds
    * any tuple that is read as an equal record, however that is spelled. A record that {@link
    * Client#read(Channel)} has returned from there may take only the spelling that it was read from.
+   * Only such a record finds a tuple that its constructor has changed. With any other, {@link
+   * Client#transact} throws.
    */
   public <T extends Record> Transaction take(Channel<T> channel, T tuple, long count) {
     var stored = Spellings.storedFormOf(channel, tuple);
     boolean isUnit = tuple.getClass().getRecordComponents().length == 0;
     if (stored == null && !isUnit) {
+      if (EqualRecords.mayBeStoredOtherwise(tuple)) {
+        takesThatMayMiss.add(new MissCheck.Take(Query.of(channel), tuple, count));
+      }
       OutlineWriter.typesFor(tuple)
           .map(types -> takesByOutline.computeIfAbsent(types, any -> new ArrayList<>()))
           .ifPresent(described -> described.add(takes.size()));
@@ -71,6 +79,10 @@ public final class Transaction {
 
   Object body() {
     return Map.of("take", takes, "put", puts);
+  }
+
+  List<MissCheck.Take> takesThatMayMiss() {
+    return List.copyOf(takesThatMayMiss);
   }
 
   boolean hasOutlines() {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -52,6 +53,12 @@ class TypedTakesIT {
       Map<Integer, Duration> waits,
       @Omittable int bags,
       Ticket next) {}
+
+  record Guest(int table, String mail) {
+    Guest {
+      mail = mail.toLowerCase(Locale.ROOT);
+    }
+  }
 
   private static final String SEAT = "{'from': '2027-03-01T12:00:00.000Z', 'tags': ['b', 'a']}";
 
@@ -119,6 +126,38 @@ class TypedTakesIT {
         .withMessageContaining("Read the channel");
     var asRead = new Transaction().take(twins, client.read(twins).getFirst().tuple(), 1);
     assertThat(client.transact("typed-unspelled-again", asRead).committed()).isTrue();
+  }
+
+  @Test
+  void oneThatOnlyItsConstructorMakesEqualSaysSo() {
+    var guests = filled("typed-changed", Guest.class, "{'table': 1, 'mail': 'Ann@x.org'}");
+    var ann = new Guest(1, "ann@x.org");
+    var tooMany = new Transaction().take(guests, ann, 2);
+    var other = new Transaction().take(guests, new Guest(1, "bob@x.org"), 1);
+    assertThat(client.transact("typed-changed-two", tooMany).reason()).isEqualTo("no-match");
+    assertThat(client.transact("typed-changed-bob", other).reason()).isEqualTo("no-match");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> takes(guests, ann))
+        .withMessageContainingAll("Ann@x.org", "Read the channel");
+    var swap =
+        new Transaction()
+            .take(guests, client.read(guests).getFirst().tuple(), 1)
+            .put(guests.name(), "k", Map.of("table", 1, "mail", "Bob@x.org"), 1);
+    assertThat(client.transact("typed-changed-swap", swap).committed()).isTrue();
+
+    // A repeat is judged by what was there when it ran.
+    assertThatIllegalArgumentException().isThrownBy(() -> takes(guests, ann));
+    assertThat(client.transact("typed-changed-bob", other).reason()).isEqualTo("no-match");
+  }
+
+  @Test
+  void aReadIsRefusedAtAPositionThatTheClusterDoesNotHave() {
+    var read = "{'queries': [{'channel': 'typed-at'}], 'at': '%s'}";
+    var term = client.read(Query.of("typed-at")).position().substring(0, 17);
+
+    http.post("/v1/reads", read.formatted("yesterday")).isProblem(400);
+    http.post("/v1/reads", read.formatted(term + "7fffffffffffffff")).isProblem(400);
   }
 
   @Test

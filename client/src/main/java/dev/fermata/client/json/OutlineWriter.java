@@ -76,11 +76,20 @@ public final class OutlineWriter {
     types.addObject().put("kind", "AS_WRITTEN");
     describeRecord(record, own);
     for (var part : own.path("parts")) {
-      hasSeveralSpellings |=
-          part.path("type").intValue() != AS_WRITTEN
-              || part.path("names").size() > 1
-              || part.has("whenMissing");
+      hasSeveralSpellings |= !isAsWritten(part);
     }
+  }
+
+  /** Whether a component that is not null is stored under one name, and in one spelling. */
+  static boolean isStoredAsWritten(Class<?> record, int component) {
+    var types = KNOWN.get(record).types;
+    return types.size() < MAX_TYPES && isAsWritten(types.path(0).path("parts").path(component));
+  }
+
+  private static boolean isAsWritten(JsonNode part) {
+    return part.path("type").intValue() == AS_WRITTEN
+        && part.path("names").size() == 1
+        && !part.has("whenMissing");
   }
 
   /** The types of a record's outline, unless its own JSON finds all tuples that are read as it. */

@@ -45,7 +45,8 @@ public final class Spellings {
         : null;
   }
 
-  private static boolean isFoundAsWritten(Object record, JsonNode stored) {
+  /** Whether a match of the record's own JSON finds the tuple. */
+  public static boolean isFoundAsWritten(Object record, JsonNode stored) {
     try {
       var written = JsonValues.toJson(record).properties();
       return written.isEmpty()

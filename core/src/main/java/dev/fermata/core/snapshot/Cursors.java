@@ -1,6 +1,7 @@
 package dev.fermata.core.snapshot;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.ReadCursor;
 import java.nio.ByteBuffer;
@@ -21,6 +22,10 @@ final class Cursors {
           + " unchanged and with the same queries, or leave it out to start a new snapshot.";
 
   private Cursors() {}
+
+  static ReadCursor firstPageAt(Position position) {
+    return ReadCursor.newBuilder().setPosition(position).build();
+  }
 
   static String text(ReadCursor cursor, List<Query> queries) {
     var body = cursor.toByteArray();

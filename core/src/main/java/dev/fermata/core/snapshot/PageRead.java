@@ -115,6 +115,8 @@ final class PageRead {
                 "That snapshot is another cluster's, perhaps from before a restore. Leave out"
                     + " \"after\" to start a new one.";
             finish(new Outcome.Refused<>(Outcome.Why.GONE, why));
+          } else if (cursor.equals(Cursors.firstPageAt(cursor.getPosition()))) {
+            startAt(cursor.getPosition(), now);
           } else if (isPossible(cursor, now)) {
             isContinued = true;
             firstMapShards = cursor.getShards();
@@ -127,6 +129,16 @@ final class PageRead {
             finish(new Outcome.Refused<>(Outcome.Why.INVALID, Cursors.NOT_OURS));
           }
         });
+  }
+
+  private void startAt(Position earlier, Position now) {
+    if (SerialOrder.isBefore(earlier, now)) {
+      isContinued = true;
+      firstMapShards = shards.count();
+      begin(earlier, firstShardQueryOf(0));
+    } else {
+      finish(new Outcome.Refused<>(Outcome.Why.INVALID, "That position is in the future."));
+    }
   }
 
   private boolean isPossible(ReadCursor cursor, Position now) {
@@ -219,7 +231,8 @@ final class PageRead {
         endEarly();
       }
     } else if (isContinued) {
-      var why = "That snapshot is no longer kept. Leave out \"after\" to start a new one.";
+      var why =
+          "That snapshot is no longer kept. Leave out \"after\" and \"at\" to start a new one.";
       finish(new Outcome.Refused<>(Outcome.Why.GONE, why));
     } else {
       shards.cancelAll();

@@ -164,6 +164,11 @@ public final class Snapshots {
     }
   }
 
+  /** A cursor for the first page of the snapshot at an earlier position. */
+  public static String firstPageAt(Position position, List<Query> queries) {
+    return Cursors.text(Cursors.firstPageAt(position), queries);
+  }
+
   /** Turns a page's {@code next} into a cursor that goes on from the same row in a new snapshot. */
   public static String atNewSnapshot(String next, List<Query> queries) {
     var cursor = Objects.requireNonNull(Cursors.parse(next, queries));

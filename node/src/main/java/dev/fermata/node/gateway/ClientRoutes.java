@@ -23,6 +23,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.triggers.Triggers;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
@@ -49,11 +50,13 @@ final class ClientRoutes {
 
   private record ReadForm(List<Query> queries, int limit, @Nullable String after) {
     static ReadForm of(ByteString body) {
-      var form = JsonBody.ofBody(body, List.of("queries", "limit", "after"));
-      return new ReadForm(
-          form.items("queries").stream().map(ClientRoutes::query).toList(),
-          form.count("limit", DEFAULT_ROWS, Snapshots.MAX_ROWS),
-          form.optionalText("after"));
+      var form = JsonBody.ofBody(body, List.of("queries", "limit", "after", "at"));
+      var queries = form.items("queries").stream().map(ClientRoutes::query).toList();
+      var after =
+          form.has("at") && !form.has("after")
+              ? Snapshots.firstPageAt(SerialOrder.parse(form.text("at")), queries)
+              : form.optionalText("after");
+      return new ReadForm(queries, form.count("limit", DEFAULT_ROWS, Snapshots.MAX_ROWS), after);
     }
   }
 

@@ -132,6 +132,9 @@ paths:
                 after:
                   type: [string, 'null']
                   description: The `next` of the page before. It lasts at least 30 s; then it is 410.
+                at:
+                  type: [string, 'null']
+                  description: A position to read at, such as a transaction's. It lasts as long. A new one if left out.
       responses:
         '200':
           description: A list of rows for each query.

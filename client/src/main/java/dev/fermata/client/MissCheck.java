@@ -1,0 +1,93 @@
+package dev.fermata.client;
+
+import dev.fermata.client.json.EqualRecords;
+import dev.fermata.client.json.Spellings;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks a transaction's {@code no-match}. A node runs none of the client's constructors, so it
+ * misses a tuple that only they make equal to a record. The client looks for such a tuple among
+ * those that were there at the transaction's position.
+ */
+final class MissCheck {
+  /** A take of a record that {@link EqualRecords#mayBeStoredOtherwise}. */
+  record Take(Query channel, Record record, long count) {}
+
+  private record Search(Query query, Class<? extends Record> type) {}
+
+  private static final String ADVICE =
+      "Read the channel, and take the record that you get, under a new id.";
+
+  /** The takes by the texts of their records, with the counts of equal ones added up. */
+  private final Map<Search, Map<String, Take>> searches = new LinkedHashMap<>();
+
+  private final String transaction;
+
+  MissCheck(String transaction, List<Take> takes) {
+    this.transaction = transaction;
+    for (var take : takes) {
+      var query = take.channel.matching(EqualRecords.fieldsOfAllEqualTo(take.record));
+      searches
+          .computeIfAbsent(new Search(query, take.record.getClass()), any -> new HashMap<>())
+          .merge(
+              EqualRecords.textOf(take.record),
+              take,
+              (one, other) -> new Take(one.channel, one.record, one.count + other.count));
+    }
+  }
+
+  List<Query> queries() {
+    return searches.keySet().stream().map(Search::query).toList();
+  }
+
+  /** Throws if a take had enough equal tuples, of which some are not stored as it is written. */
+  void confirm(Snapshot snapshot) {
+    var results = snapshot.results().iterator();
+    searches.forEach((search, takes) -> confirm(results.next(), search.type, takes));
+  }
+
+  private void confirm(
+      List<Snapshot.Row> rows, Class<? extends Record> type, Map<String, Take> takes) {
+    var equal = new HashMap<String, Long>();
+    var examples = new HashMap<String, Snapshot.Row>();
+    for (var row : rows) {
+      var text = EqualRecords.textOf(row.tuple(), type).orElse("");
+      var take = takes.get(text);
+      if (take != null) {
+        equal.merge(text, row.count(), Long::sum);
+        if (!Spellings.isFoundAsWritten(take.record, row.tuple())) {
+          examples.putIfAbsent(text, row);
+        }
+      }
+    }
+    takes.forEach(
+        (text, take) -> {
+          var example = examples.get(text);
+          if (example != null && equal.getOrDefault(text, 0L) >= take.count) {
+            throw new IllegalArgumentException(
+                """
+                The transaction %s found no match, and changed nothing. But %s held %.200s, which \
+                is read as an equal %s. A node cannot run that record's constructor. %s"""
+                    .formatted(
+                        transaction,
+                        take.channel.channel(),
+                        example.tuple(),
+                        type.getSimpleName(),
+                        ADVICE));
+          }
+        });
+  }
+
+  /** For a snapshot that is no longer kept, or that this client may not read. */
+  IllegalArgumentException impossible(RefusedException why) {
+    return new IllegalArgumentException(
+        """
+        The transaction %s found no match, and changed nothing. A tuple may have been there that \
+        its record's constructor makes equal, and the read to check that got %s. %s"""
+            .formatted(transaction, why.status(), ADVICE),
+        why);
+  }
+}
