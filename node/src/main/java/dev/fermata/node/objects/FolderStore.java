@@ -1,0 +1,174 @@
+package dev.fermata.node.objects;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.fermata.core.port.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Objects as private files under a folder, which several machines may have mounted. A file gets its
+ * name only once it is whole and synced.
+ *
+ * <p>The folder itself is never created. If it is missing, as when its volume is not mounted, the
+ * store is unavailable and not empty.
+ */
+final class FolderStore implements ObjectStore {
+  /** Begins the names of the files that are no objects. */
+  private static final String HIDDEN = "_";
+
+  /** A file lock belongs to the process, so its threads take turns first. */
+  private static final Object TURN = new Object();
+
+  private interface Access<T extends @Nullable Object> {
+    T run() throws IOException;
+  }
+
+  private interface Publisher {
+    void publish(Path draft) throws IOException;
+  }
+
+  private final Path root;
+
+  FolderStore(Path root) {
+    this.root = root.normalize();
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) {
+    return this.<byte @Nullable []>unlessMissing(() -> Files.readAllBytes(fileOf(name)), null);
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) {
+    var file = fileOf(name);
+    try {
+      write(file, content, draft -> Files.createLink(file, draft));
+      return true;
+    } catch (FileAlreadyExistsException _) {
+      return false;
+    } catch (IOException e) {
+      throw unavailable(e);
+    }
+  }
+
+  @Override
+  public boolean compareAndSet(String name, byte[] expected, byte[] content) {
+    var file = fileOf(name);
+    synchronized (TURN) {
+      try (var channel = FileChannel.open(root.resolve(HIDDEN + "lock"), CREATE, WRITE);
+          var _ = channel.lock()) {
+        if (!Arrays.equals(get(name), expected)) {
+          return false;
+        }
+        write(file, content, draft -> Files.move(draft, file, ATOMIC_MOVE));
+        return true;
+      } catch (IOException e) {
+        throw unavailable(e);
+      }
+    }
+  }
+
+  @Override
+  public List<String> list(String folder, String after, int limit) {
+    var path = fileOf(folder);
+    return unlessMissing(
+        () -> {
+          try (var files = Files.list(path)) {
+            return files
+                .map(file -> String.valueOf(file.getFileName()))
+                .filter(name -> !name.startsWith(HIDDEN) && name.compareTo(after) > 0)
+                .sorted()
+                .filter(name -> !Files.isDirectory(path.resolve(name)))
+                .limit(limit)
+                .toList();
+          }
+        },
+        List.of());
+  }
+
+  @Override
+  public void delete(String name) {
+    var file = fileOf(name);
+    unlessMissing(
+        () -> {
+          Files.delete(file);
+          sync(folderOf(file));
+          return true;
+        },
+        false);
+  }
+
+  private void write(Path file, byte[] content, Publisher publisher) throws IOException {
+    var folder = folderOf(file);
+    createFolder(folder);
+    var draft = Files.createTempFile(folder, HIDDEN, ".part");
+    try {
+      sync(Files.write(draft, content));
+      publisher.publish(draft);
+    } finally {
+      Files.deleteIfExists(draft);
+      sync(folder); // Also for the loser of a race, who may rely on the winner's file.
+    }
+  }
+
+  private void createFolder(Path folder) throws IOException {
+    if (folder.equals(root) || Files.isDirectory(folder)) {
+      return;
+    }
+    createFolder(folderOf(folder));
+    try {
+      Files.createDirectory(folder);
+    } catch (FileAlreadyExistsException _) {
+      // Another writer was first.
+    }
+    sync(folderOf(folder));
+  }
+
+  private <T extends @Nullable Object> T unlessMissing(Access<T> access, T ifMissing) {
+    try {
+      return access.run();
+    } catch (NoSuchFileException e) {
+      if (Files.isDirectory(root)) {
+        return ifMissing;
+      }
+      throw unavailable(e);
+    } catch (IOException | UncheckedIOException e) {
+      throw unavailable(e);
+    }
+  }
+
+  private Unavailable unavailable(Exception cause) {
+    var why = Files.isDirectory(root) ? cause.toString() : "there is no such folder";
+    return new Unavailable("Cannot use " + root + ": " + why, cause);
+  }
+
+  private Path fileOf(String name) {
+    var file = root.resolve(name).normalize();
+    if (!file.startsWith(root)) {
+      throw new IllegalArgumentException("'" + name + "' is not the name of an object.");
+    }
+    return file;
+  }
+
+  private static Path folderOf(Path file) {
+    return file.resolveSibling("");
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (var channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.fermata.node.objects;
+
+import dev.fermata.core.port.ObjectStore;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Objects under one prefix of an S3 bucket, whose service must honour conditional writes. */
+final class S3Store implements ObjectStore {
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int MAX_KEYS_IN_A_PAGE = 1_000;
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(10);
+  private static final Duration MAX_REQUEST_TIME = Duration.ofMinutes(1);
+
+  private final S3Client client;
+  private final String bucket;
+  private final String prefix;
+
+  /**
+   * @param prefix empty, or ends with '/'
+   * @param endpoint null for Amazon's own
+   */
+  S3Store(String bucket, String prefix, String region, @Nullable URI endpoint) {
+    this.bucket = bucket;
+    this.prefix = prefix;
+    var builder =
+        S3Client.builder()
+            .region(Region.of(region))
+            .credentialsProvider(DefaultCredentialsProvider.builder().build())
+            .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(MAX_SILENCE))
+            // Not every compatible service knows the SDK's newer checksums, or its chunks.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
+            .overrideConfiguration(
+                // A hidden retry of a conditional write would lose to its own first try.
+                it ->
+                    it.retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .apiCallTimeout(MAX_REQUEST_TIME));
+    if (endpoint != null) {
+      builder.endpointOverride(endpoint).forcePathStyle(true);
+    }
+    client = builder.build();
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) {
+    var found = this.<@Nullable ResponseBytes<GetObjectResponse>>call(() -> fetch(name));
+    return found == null ? null : found.asByteArrayUnsafe();
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) {
+    return call(() -> put(name, content, PutObjectRequest.builder().ifNoneMatch("*")));
+  }
+
+  @Override
+  public boolean compareAndSet(String name, byte[] expected, byte[] content) {
+    return call(
+        () -> {
+          var found = fetch(name);
+          return found != null
+              && Arrays.equals(found.asByteArrayUnsafe(), expected)
+              && put(name, content, PutObjectRequest.builder().ifMatch(found.response().eTag()));
+        });
+  }
+
+  @Override
+  public List<String> list(String folder, String after, int limit) {
+    var path = prefix + folder + "/";
+    var pages =
+        client.listObjectsV2Paginator(
+            it ->
+                it.bucket(bucket)
+                    .prefix(path)
+                    .delimiter("/")
+                    .startAfter(after.isEmpty() ? null : path + after)
+                    .maxKeys(Math.min(limit, MAX_KEYS_IN_A_PAGE)));
+    return call(
+        () -> {
+          var names = new ArrayList<String>();
+          for (var all = pages.contents().iterator(); names.size() < limit && all.hasNext(); ) {
+            names.add(all.next().key().substring(path.length()));
+          }
+          return names;
+        });
+  }
+
+  @Override
+  public void delete(String name) {
+    call(() -> client.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
+  }
+
+  private @Nullable ResponseBytes<GetObjectResponse> fetch(String name) {
+    try {
+      return client.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name));
+    } catch (NoSuchKeyException _) {
+      return null;
+    }
+  }
+
+  private boolean put(String name, byte[] content, PutObjectRequest.Builder condition) {
+    try {
+      var request = condition.bucket(bucket).key(prefix + name).build();
+      client.putObject(request, RequestBody.fromBytes(content));
+      return true;
+    } catch (S3Exception e) {
+      if (e.statusCode() == PRECONDITION_FAILED) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private <T extends @Nullable Object> T call(Supplier<T> request) {
+    try {
+      return request.get();
+    } catch (SdkException e) {
+      throw new Unavailable("Cannot use s3://" + bucket + "/" + prefix + ": " + e.getMessage(), e);
+    }
+  }
+}
