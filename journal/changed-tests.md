@@ -496,3 +496,12 @@ These changed then:
 ## A consumer's attempts share their keys' lifetime
 
 `KnownKeyBugsTest` is now `SharedKeyLifetimeTest`. Its two cases are unchanged but for the mark of known issue 220, and three are new.
+
+## A knock before a once call
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `KnownCallBugsTest` (104) | `ImpatientServiceTest` | The same test, without its mark. |
+| `SilentServicesTest`, whose services took one read for a request | They read to the end of the headers | The assertions are the same. |
+| `aOnceCallWaitsForRoomAndAKeyedOneIsGivenUp`, whose once call waited for over 10 s | It waits for 1 s. `aOnceCallWhoseConnectionNeverGetsRoomIsUnsent` has the longer wait | Both demand that the call is not lost. After 10 s it is now unsent, and so is offered again. |
+| `callWhileTheServiceHangsUp` sent a once call on a new connection | A keyed call there, and still a once call on a used one | It demands that no request which has left counts as unsent. A once call no longer leaves on such a new connection. |

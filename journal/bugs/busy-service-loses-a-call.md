@@ -63,7 +63,7 @@ None arrived twice. The changes were not measured one by one. The first two cann
 
 ### What is left
 
-The bug is open again. The same test, 40 copies at a time on three cores, each for 17 s:
+The bug was open again. The same test, 40 copies at a time on three cores, each for 17 s:
 
 | Build | Runs | Runs that lost a call |
 | --- | --- | --- |
@@ -94,3 +94,26 @@ The only way out is to hear from the service before the request leaves. TLS and 
 | An empty line first | Python's `http.server`, the likeliest server with a queue of 5, takes it for the end. |
 | `OPTIONS *` first | Such servers close after each request. |
 | A keepalive probe | Linux acknowledges those for half-open connections too, by our reading. |
+
+## The fix of 104: a knock
+
+The first idea of that table was right, and the objection to it was wrong. A service cannot act on a call of which it has only `POST `, since that names none.
+
+So a once call that would be the first on a plain connection sends its method and the space, and then asks `TCP_INFO` until those bytes are acknowledged. A half-open connection acknowledges no data. Until then the call stays in the pool's queue, as it does during a TLS handshake.
+If the connection fails, the call is unsent, and that is no guess: none of its own bytes has left. If `TCP_INFO` were wrong, a call would only be `lost` as before.
+
+The two-minute timeout, the cap on TCP's backoff and the pool's watch for a full queue are gone.
+
+| Other ways to hear from the service | Why not |
+| --- | --- |
+| Hold back the last byte | A service may act on the headers alone. |
+| One byte of urgent data, which the service's reads skip | Firewalls clear the flag, and the byte is then part of the request. Not tried. |
+| Anything without data | With `TCP_DEFER_ACCEPT`, only data gets a connection accepted. |
+
+`SilentServicesTest.aOnceCallWhoseConnectionNeverGetsRoomIsUnsent` makes a half-open connection on purpose, and failed both ways before the fix.
+
+### Cost
+
+- One more round trip for a once call on a new plain connection.
+- A server that takes its first read for the whole request now fails with once calls. TCP never promised it that, and clients that write headers and body apart already break it.
+- Without epoll, as on macOS, there is no `TCP_INFO`, and so no knock.

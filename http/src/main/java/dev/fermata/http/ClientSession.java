@@ -51,6 +51,9 @@ public final class ClientSession extends Http2ConnectionHandler {
 
   private static final int REQUESTS_FOR_A_RESET = 8;
 
+  /** A body of up to this size never waits for the connection's window behind another. */
+  private static final int SMALL_BODY_BYTES = 16 << 10;
+
   /** Is told what concerns the whole connection. */
   public interface Listener {
     void receivedSettings();
@@ -74,6 +77,7 @@ public final class ClientSession extends Http2ConnectionHandler {
   private boolean flushIsDue;
   private boolean ignoresAStream;
   private int requests;
+  private long unflushedBodyBytes;
   private int abandoned;
 
   private ClientSession(
@@ -176,6 +180,7 @@ public final class ClientSession extends Http2ConnectionHandler {
 
   private void flushNow() {
     flushIsDue = false;
+    unflushedBodyBytes = 0;
     if (context().channel().isActive()) {
       flush(context());
     }
@@ -191,6 +196,13 @@ public final class ClientSession extends Http2ConnectionHandler {
 
   public boolean hasRoom() {
     return !isSpent() && connection().local().canOpenStream();
+  }
+
+  /** Whether a request would wait in this session, behind the bodies of others. */
+  public boolean isCongested() {
+    int window = encoder().flowController().windowSize(connection().connectionStream());
+    return !streams.isEmpty()
+        && (window - unflushedBodyBytes < SMALL_BODY_BYTES || !context().channel().isWritable());
   }
 
   public int requestCount() {
@@ -227,6 +239,7 @@ public final class ClientSession extends Http2ConnectionHandler {
     if (written.cause() != null) {
       breakOff(stream.id, String.valueOf(written.cause().getMessage()));
     } else if (!body.isEmpty()) {
+      unflushedBodyBytes += body.size();
       var bytes = Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer());
       var _ = encoder().writeData(out, stream.id, bytes, 0, true, out.newPromise());
     }

@@ -113,7 +113,7 @@ public final class WriteBuffer {
   }
 
   /** Writes the buffer now, without waiting for the end of the turn. */
-  void flush() {
+  public void flush() {
     var bytes = gathered;
     gathered = null;
     if (bytes != null) {

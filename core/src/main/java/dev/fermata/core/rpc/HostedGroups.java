@@ -50,7 +50,7 @@ final class HostedGroups {
   }
 
   void host(int group, Server server) {
-    hosted.put(group, new HostedServer(server, this::respond));
+    hosted.put(group, new HostedServer(server, loop, this::respond));
   }
 
   int unanswered(int group) {

@@ -1,5 +1,6 @@
 package dev.fermata.core.rpc;
 
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Redirect;
@@ -19,6 +20,7 @@ final class HostedServer {
   private static final int BUSY_REQUESTS_PER_SECOND = 3_000;
 
   private final Server server;
+  private final Loop loop;
   private final BiConsumer<String, Packet.Builder> send;
   private final Map<Asker, Open> open = new LinkedHashMap<>();
 
@@ -31,6 +33,7 @@ final class HostedServer {
     private final Asker asker;
     private final boolean batched;
     private final int delayMillis;
+    private final long cameAt = loop.millis();
 
     Open(Asker asker, Packet request) {
       this.asker = asker;
@@ -42,9 +45,18 @@ final class HostedServer {
     @Override
     public void accept(Response response) {
       if (open.remove(asker, this)) {
-        var body = Packet.newBuilder().setResponse(response).setBatched(batched);
+        var body = Packet.newBuilder().setResponse(dated(response)).setBatched(batched);
         answer(body.setDelayMillis(delayMillis).setAdvisedDelayMillis(advisedDelayMillis));
       }
+    }
+
+    /** Says how much of a slow grant's round trip had passed before it was decided. */
+    private Response dated(Response response) {
+      var home = response.getHome();
+      long held = home.hasAppended() || home.hasSends() ? loop.millis() - cameAt : 0;
+      return held > loop.timings().workflow().freshGrantMillis / 4
+          ? response.toBuilder().setHome(home.toBuilder().setHeldMillis(held)).build()
+          : response;
     }
 
     void answer(Packet.Builder body) {
@@ -52,8 +64,9 @@ final class HostedServer {
     }
   }
 
-  HostedServer(Server server, BiConsumer<String, Packet.Builder> send) {
+  HostedServer(Server server, Loop loop, BiConsumer<String, Packet.Builder> send) {
     this.server = server;
+    this.loop = loop;
     this.send = send;
   }
 

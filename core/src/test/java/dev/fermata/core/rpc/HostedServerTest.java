@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Response;
+import dev.fermata.core.space.leader.VirtualLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,7 +18,8 @@ class HostedServerTest {
   private final List<Consumer<Response>> served = new ArrayList<>();
   private final List<String> answered = new ArrayList<>();
   private final HostedServer hosted =
-      new HostedServer((_, reply) -> served.add(reply), (node, _) -> answered.add(node));
+      new HostedServer(
+          (_, reply) -> served.add(reply), new VirtualLoop(1), (node, _) -> answered.add(node));
 
   @Test
   void aRepeatOfAnOpenRequestCostsNoWork() {
@@ -43,6 +45,7 @@ class HostedServerTest {
     var server =
         new HostedServer(
             (_, reply) -> reply.accept(Response.getDefaultInstance()),
+            new VirtualLoop(1),
             (_, it) -> sent.add(it.build()));
     for (int perSecond : List.of(1_000, 20_000, 1_000)) {
       IntStream.range(0, perSecond).forEach(_ -> server.serve("n1", REQUEST));

@@ -36,12 +36,12 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
 
   /**
    * Connections that have not yet had room for a call, as the server's HTTP/2 settings have not
-   * come or allow none. They count as connecting, and as refused if they close.
+   * come or allow none, or a knock is unanswered. They count as connecting, and as refused if they
+   * close.
    */
   private final Set<ServiceConnection> unready = new HashSet<>();
 
   private int dialling;
-  private boolean queueIsFull;
   private boolean dispatchIsDue;
 
   ConnectionPool(
@@ -97,10 +97,10 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   /**
    * Handshakes that overlap may all find room in a listen queue that has room for one. The others
    * then look connected, and are forgotten unless they get a place within a minute or two. So a
-   * pool at most doubles, and leaves the places to those that wait for one.
+   * pool at most doubles.
    */
   private int mayConnectAtOnce() {
-    return target.multiplexed() || queueIsFull
+    return target.multiplexed()
         ? 1
         : Math.clamp(connections.size(), FIRST_CONNECTING, MAX_CONNECTING);
   }
@@ -111,17 +111,21 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
    * the home repeats the call again, a connection is already open.
    */
   private void sendNext(ServiceConnection connection) {
-    var pendingCall = (repeats.isEmpty() ? waiting : repeats).remove();
-    if (pendingCall.isStale()) {
-      pendingCall.failAsStale();
-    } else {
-      unready.remove(connection);
-      pendingCall.markSent();
-      try {
+    var queue = repeats.isEmpty() ? waiting : repeats;
+    var pendingCall = queue.remove();
+    try {
+      if (pendingCall.isStale()) {
+        pendingCall.failAsStale();
+      } else if (connection.getReadyFor(pendingCall)) {
+        unready.remove(connection);
+        pendingCall.markSent();
         connection.send(pendingCall);
-      } catch (IllegalArgumentException e) {
-        pendingCall.failAsMalformed(String.valueOf(e.getMessage()));
+      } else {
+        queue.addFirst(pendingCall);
+        var _ = connection.isSpent() ? unready.remove(connection) : unready.add(connection);
       }
+    } catch (IllegalArgumentException e) {
+      pendingCall.failAsMalformed(String.valueOf(e.getMessage()));
     }
   }
 
@@ -198,7 +202,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
 
   private void hangUp(ServiceConnection connection) {
     connection.hangUp();
-    closed(connection, "the server allowed no HTTP/2 request");
+    closed(connection, "the server took no request");
   }
 
   /** Fails overdue calls and closes idle connections. Returns true if the pool is now empty. */
@@ -212,7 +216,6 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
         hangUp(connection);
       }
     }
-    queueIsFull = connections.stream().anyMatch(ServiceConnection::awaitsAcceptance);
     dispatch();
     return sockets() == 0 && backlog() == 0;
   }

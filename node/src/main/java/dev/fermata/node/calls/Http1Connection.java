@@ -1,5 +1,7 @@
 package dev.fermata.node.calls;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.workflow.binding.HttpAnswers;
@@ -9,6 +11,7 @@ import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -28,9 +31,18 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP/1.1 connection, which carries one call at a time. */
+/**
+ * An HTTP/1.1 connection, which carries one call at a time.
+ *
+ * <p>A connection for which a listen queue had no room looks open from this end, and is later
+ * reset. So a once call leaves only on one that the service's machine is known to have. If nothing
+ * else has shown that, the connection <i>knocks</i>: it sends only the request's method, which
+ * names no call, and waits until TCP has an acknowledgement of that.
+ */
 final class Http1Connection extends ServiceConnection {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int TCP_ESTABLISHED = 1;
+  private static final long MAX_POLL_MILLIS = 8;
   private static final Pattern TIMEOUT = Pattern.compile("timeout=([0-9]{1,6})");
   private static final Pattern JSON_OR_NONE = Pattern.compile("(?i)([^;]*[/+]json\\s*(;.*)?)?");
 
@@ -44,16 +56,19 @@ final class Http1Connection extends ServiceConnection {
 
   private long idleMillis = -1;
   private boolean spent;
-  private final @Nullable SendTimeout sendTimeout;
 
-  /** Whether the server has shown, by a TLS handshake or a response, that it has accepted. */
+  /**
+   * Whether the server has shown, by TLS, a response or an acknowledgement, that it has accepted.
+   */
   private boolean accepted;
+
+  /** The next request's method, if that has been sent as a knock. */
+  private @Nullable String knock;
 
   Http1Connection(Channel channel, LaneLoop loop, Owner owner) {
     super(loop, owner);
     this.writeBuffer = new WriteBuffer(channel, loop);
     this.channel = channel;
-    this.sendTimeout = channel.pipeline().get(SendTimeout.class);
     this.accepted = channel.pipeline().get(SslHandler.class) != null;
   }
 
@@ -80,7 +95,7 @@ final class Http1Connection extends ServiceConnection {
 
   @Override
   boolean hasRoom() {
-    return isIdle() && !isSpent();
+    return isIdle() && !isSpent() && (accepted || knock == null);
   }
 
   @Override
@@ -94,20 +109,50 @@ final class Http1Connection extends ServiceConnection {
   }
 
   @Override
-  boolean awaitsAcceptance() {
-    return sendTimeout != null && sendTimeout.awaitsAcceptance();
+  boolean getReadyFor(PendingCall next) {
+    if (!accepted && next.post.once() && channel instanceof EpollSocketChannel socket) {
+      knock = RequestHeaders.methodOf(next.post);
+      writeBuffer.buffer().writeCharSequence(knock + " ", US_ASCII);
+      writeBuffer.flush();
+      accepted = socket.isActive() && isAcknowledged(socket);
+      if (!accepted) {
+        restartIdleTimeout(Connector.CONNECT_MILLIS);
+        awaitAcknowledgement(socket, 1);
+      }
+    }
+    spent |= knock != null && !knock.equals(next.post.method());
+    return hasRoom();
+  }
+
+  private void awaitAcknowledgement(EpollSocketChannel socket, long pollMillis) {
+    loop.after(
+        pollMillis,
+        () -> {
+          if (socket.isActive() && isAcknowledged(socket)) {
+            accepted = true;
+            restartIdleTimeout(DEFAULT_IDLE_MILLIS);
+          } else if (socket.isActive()) {
+            awaitAcknowledgement(socket, Math.min(2 * pollMillis, MAX_POLL_MILLIS));
+          }
+        });
+  }
+
+  private static boolean isAcknowledged(EpollSocketChannel socket) {
+    var tcp = socket.tcpInfo();
+    return tcp.state() == TCP_ESTABLISHED && tcp.unacked() == 0;
   }
 
   @Override
   void send(PendingCall next) {
     var head = next.requestHeaders.text(next);
     pendingCall = next;
-    if (sendTimeout != null) {
-      // Any other call is better sent afresh, since it must not arrive after its repeat.
-      sendTimeout.awaitAcceptance(!accepted && next.post.once());
-    }
-    writeBuffer.buffer().writeBytes(head);
+    int knocked = knock == null ? 0 : knock.length() + 1;
+    writeBuffer.buffer().writeBytes(head, knocked, head.length - knocked);
     writeBuffer.add(next.post.body());
+    if (knock != null) {
+      knock = null;
+      writeBuffer.flush();
+    }
   }
 
   @Override

@@ -78,11 +78,13 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    boolean wasSuspected = isSuspected();
     silentSweeps = 0;
-    if (wasSuspected) {
-      changed();
-    }
+    changed();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    changed();
   }
 
   private boolean isSuspected() {
@@ -116,6 +118,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
         && !isSpent()
         && !isSuspected()
         && session.hasRoom()
+        && !session.isCongested()
         && session.size() < MAX_STREAMS;
   }
 

@@ -154,7 +154,7 @@ final class RequestHeaders {
   }
 
   /** An older version may have stored a call without checking its method. */
-  private static String methodOf(Post post) {
+  static String methodOf(Post post) {
     HttpRequests.checkMethod(post.method());
     return post.method();
   }

@@ -29,7 +29,7 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   }
 
   final Owner owner;
-  private final LaneLoop loop;
+  final LaneLoop loop;
   private long idleDeadlineMillis;
   private boolean closeNotified;
 
@@ -46,9 +46,9 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
 
   abstract boolean isIdle();
 
-  /** Whether a once call has waited for seconds, as it does if a listen queue is full. */
-  boolean awaitsAcceptance() {
-    return false;
+  /** Prepares to carry this call. If that cannot be done at once, the connection has no room. */
+  boolean getReadyFor(PendingCall pendingCall) {
+    return true;
   }
 
   /** Throws an {@link IllegalArgumentException}, and sends nothing, if it cannot be encoded. */

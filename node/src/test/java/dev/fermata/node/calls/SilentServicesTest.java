@@ -17,6 +17,7 @@ import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -49,10 +50,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SilentServicesTest {
   @ChannelHandler.Sharable
-  private static final class Answering extends SimpleChannelInboundHandler<Object> {
+  private static final class Answering extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
-    protected void channelRead0(ChannelHandlerContext context, Object request) {
-      var _ = context.writeAndFlush(Unpooled.copiedBuffer("HTTP/1.1 204 OK\r\n\r\n", ISO_8859_1));
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
+      if (request.toString(ISO_8859_1).endsWith("\r\n\r\n")) {
+        var _ = context.writeAndFlush(Unpooled.copiedBuffer("HTTP/1.1 204 OK\r\n\r\n", ISO_8859_1));
+      }
     }
 
     @Override
@@ -81,7 +84,7 @@ class SilentServicesTest {
         var forgotten = call(target, toForget, false);
         var cut = call(target, toCut, true);
         for (var socket : List.of(forgetting, slow)) {
-          assertThat(socket.getInputStream().read(new byte[4_096])).isPositive();
+          Requests.readHead(socket);
           socket.getOutputStream().write("HTTP/1.1 204 OK\r\n".getBytes(ISO_8859_1));
         }
         Thread.sleep(1_000);
@@ -116,15 +119,38 @@ class SilentServicesTest {
       enqueue(second);
       Thread.sleep(1_000); // The kernel may put off delivering those bytes.
 
+      assertThat(call(target, forKeyed, false).join()).isInstanceOf(Broken.class);
       var once = call(target, forOnce, true);
-      var keyed = call(target, forKeyed, false);
-      assertThat(keyed.join()).isInstanceOf(Broken.class);
       assertThatThrownBy(() -> once.get(1, SECONDS))
           .as("the once call still waits")
           .isInstanceOf(TimeoutException.class);
 
       listener.config().setAutoRead(true);
       assertThat(once.join()).isEqualTo(new Responded(204, ByteString.EMPTY));
+    }
+  }
+
+  /** The service's machine keeps silent, or forgets the connection and answers with a reset. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aOnceCallWhoseConnectionNeverGetsRoomIsUnsent(boolean forgotten) throws Exception {
+    assumeTrue(Netty.usesEpoll(loop.thread()));
+    var listener = listen();
+    int port = ((InetSocketAddress) listener.localAddress()).getPort();
+    var target = Target.parse("http://127.0.0.1:" + port);
+    var halfOpen = dial(target);
+    try (var first = new Socket("127.0.0.1", port);
+        var second = new Socket("127.0.0.1", port)) {
+      enqueue(first);
+      enqueue(second);
+      Thread.sleep(1_000);
+
+      var once = call(target, halfOpen, true);
+      if (forgotten) {
+        listener.close().sync();
+      }
+      assertThat(once.get(20, SECONDS))
+          .matches(it -> it instanceof Broken broken && broken.unsent());
     }
   }
 
@@ -140,7 +166,7 @@ class SilentServicesTest {
       CompletableFuture<Result> crossing;
       try (var socket = listener.accept()) {
         var first = call(pool, target, true);
-        assertThat(socket.getInputStream().read(new byte[4_096])).isPositive();
+        Requests.readHead(socket);
         socket.getOutputStream().write("HTTP/1.1 204 OK\r\n\r\n".getBytes(ISO_8859_1));
         assertThat(first.join()).isInstanceOf(Responded.class);
 
@@ -218,7 +244,8 @@ class SilentServicesTest {
       assertThat(call(pool, target, true).join()).isInstanceOf(Responded.class);
     }
     socket.config().setOption(leastTimeToLive, 255);
-    var result = call(pool, target, true);
+    // A once call would not leave on a connection that has yet to carry anything.
+    var result = call(pool, target, afterAnother);
     Thread.sleep(100);
     // All in one task, so that the next copy of the request finds the service gone.
     loop.execute(

@@ -203,7 +203,7 @@ public final class Caller {
    */
   private void askForCalls(
       String workflow, HomeRequest.Builder request, BiConsumer<HomeResponse, Boolean> then) {
-    var isStale = grantTimer.start();
+    var isStale = grantTimer.start(request);
     router.askHome(
         workflow,
         request,
@@ -212,7 +212,7 @@ public final class Caller {
               if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
                 askForCalls(workflow, request, then); // The read-only period has just ended.
               } else {
-                then.accept(response, isStale.getAsBoolean());
+                then.accept(response, isStale.test(response));
               }
             }));
   }
@@ -234,11 +234,12 @@ public final class Caller {
     openRequests++;
     // Use a separate refresher, since a shared one drops its waiters when there are too many.
     var refresher = new ViewRefresher(router);
-    var isStale = grantTimer.start();
+    long staleAt = loop.millis() + loop.timings().workflow().freshGrantMillis;
     refresher.refresh(
         () -> {
           openRequests--;
-          if (isStale.getAsBoolean() && router.view().containsServices(grant.intent.getService())) {
+          if (loop.millis() > staleAt
+              && router.view().containsServices(grant.intent.getService())) {
             grant.group.report(grant.intent, answerOf(grant, CallTransport.Broken.STALE));
           } else {
             sendOrFail(grant);

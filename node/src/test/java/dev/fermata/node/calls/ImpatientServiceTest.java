@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.node.calls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.schema.HttpOptions;
-import dev.fermata.node.calls.HttpCallTransport;
-import dev.fermata.node.calls.ServiceHeaders;
 import dev.fermata.node.loop.Threads;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,13 +13,11 @@ import java.net.ServerSocket;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues of calls to services. */
-class KnownCallBugsTest {
+/** A burst of once calls to a service with one worker, which hangs up after 50 ms of silence. */
+class ImpatientServiceTest {
   private static final ByteString EMPTY = ByteString.copyFrom("{}", UTF_8);
 
-  /** It shows only if handshakes overlap while the queue fills. */
   @Test
-  @KnownBug(number = 104, failsWith = "calls that were lost", always = false)
   void noCallIsLostToAnImpatientServiceWhoseListenQueueIsFull()
       throws IOException, InterruptedException {
     var results = new CopyOnWriteArrayList<CallTransport.Result>();
