@@ -115,5 +115,6 @@ that was busy with other work; the pages say which.
 | [Tracing and audit](tracing-and-audit.md) | Span ids without storing them; the audit log; reloading certificates |
 | [A Java team's stack](java-stack.md) | The client's JSON and routing, Maven artifacts, the Spring starter, TypeScript and containers |
 | [Deeds made twice](deeds-made-twice.md) | 409 after an unknown outcome, keys that change or expire, the pause after a restore, and unreadable replies |
+| [Collecting JARs](collecting-jars.md) | Close, survey twice, remove; the fence is at the home, so no sender changed |
 | [Backup](backup.md) | A cut at one position |
 | [Rehearsals](rehearsals.md) | The README, the runbook and the alerts, followed to the letter |

@@ -505,3 +505,8 @@ These changed then:
 | `SilentServicesTest`, whose services took one read for a request | They read to the end of the headers | The assertions are the same. |
 | `aOnceCallWaitsForRoomAndAKeyedOneIsGivenUp`, whose once call waited for over 10 s | It waits for 1 s. `aOnceCallWhoseConnectionNeverGetsRoomIsUnsent` has the longer wait | Both demand that the call is not lost. After 10 s it is now unsent, and so is offered again. |
 | `callWhileTheServiceHangsUp` sent a once call on a new connection | A keyed call there, and still a once call on a used one | It demands that no request which has left counts as unsent. A once call no longer leaves on such a new connection. |
+## Unused JARs are removed
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| The `Load` of the tests of moves wrote chunks of a program that was never deployed | It deploys a program first, and writes further chunks of that | Chunks of no program are now garbage. The writes, their pace and the check that each is still there are the same |

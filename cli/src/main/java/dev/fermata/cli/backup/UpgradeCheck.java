@@ -77,7 +77,7 @@ public final class UpgradeCheck {
     for (var bytes : piece.getCommandsList()) {
       var command = Stored.parse(Command.parser(), bytes.toByteArray());
       if (command.hasProgram()) {
-        new JarStore(jars).apply(command.getProgram());
+        new JarStore(jars).restore(command.getProgram());
       }
     }
   }

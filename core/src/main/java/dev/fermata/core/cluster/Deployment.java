@@ -130,7 +130,16 @@ final class Deployment {
   /** A JAR that is refused is not stored. */
   private void store(Program program, ProgramLinter linter) {
     if (!job.hasEnded() && passes(jobs.router.view(), program)) {
-      Runnable stored = () -> announce(program, linter);
+      long uploadedIn = jobs.router.view().getVersion();
+      Runnable stored =
+          () -> {
+            if (jobs.router.view().getProgramsClosedIn() > uploadedIn) {
+              store(
+                  program, linter); // The collector may remove what was uploaded before it closed.
+            } else {
+              announce(program, linter);
+            }
+          };
       job.atEnd(new Upload(jobs.router, jobs.loop, program.hash(), jar, stored)::cancel);
     }
   }

@@ -60,7 +60,7 @@ final class ControlLeader implements Server {
       case ENROL -> enrol(reply);
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
-      case MOVED, CREATED -> edits.add(new OpenRequest(request, reply));
+      case MOVED, CREATED, CLOSE_PROGRAMS -> edits.add(new OpenRequest(request, reply));
       case DEPLOY, DRAIN, RESTORED, WRITE_MODE, RESHARD, SERVING_SHARDS, SPLIT_SHARD -> {
         edits.add(new OpenRequest(request, reply));
         revise();
@@ -199,6 +199,10 @@ final class ControlLeader implements Server {
     if (request.hasSplitShard()) {
       draft.noteSplitIndex(request.getSplitShard(), request.getSplitIndex());
       return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
+    }
+    if (request.hasClosePrograms()) {
+      draft.closePrograms(request.getClosePrograms().getHashesList());
+      return () -> asked.reply().accept(viewUnless(0));
     }
     if (request.hasServingShards()) {
       draft.noteServingShards(request.getServingShards(), request.getSplitIndex());

@@ -3,6 +3,7 @@ package dev.fermata.core.control;
 import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
@@ -215,11 +216,27 @@ final class ViewBuilder {
     if (next.getDeployedIn() > deploy.getAfter()) {
       return "another deploy overtook this one. Deploy again if this one should stand.";
     }
-    deploy.getTypesList().forEach(type -> next.putTypes(type, deploy.getProgram()));
+    if (next.getProgramsClosedIn() > deploy.getAfter()) {
+      return "unused programs were being removed meanwhile. Deploy again.";
+    }
+    var replaced = new LinkedHashSet<>(next.getReplacedProgramsList());
+    for (var type : deploy.getTypesList()) {
+      replaced.add(next.getTypesOrDefault(type, deploy.getProgram()));
+      next.putTypes(type, deploy.getProgram());
+    }
+    replaced.removeAll(next.getTypesMap().values());
+    next.clearReplacedPrograms().addAllReplacedPrograms(replaced);
     next.putAllServiceLimits(deploy.getServiceLimitsMap());
     next.putAllServiceUsers(deploy.getServiceUsersMap());
     next.putAllServices(deploy.getServicesMap()).setDeployedIn(version);
     return null;
+  }
+
+  /** Lets no new workflow begin on those of these programs that no type names. */
+  void closePrograms(List<ByteString> programs) {
+    var open =
+        next.getReplacedProgramsList().stream().filter(it -> !programs.contains(it)).toList();
+    next.clearReplacedPrograms().addAllReplacedPrograms(open).setProgramsClosedIn(version);
   }
 
   /** Ends a restore. Returns the reason for a refusal, or null. */

@@ -26,6 +26,11 @@ public final class Jars {
     return HexFormat.of().formatHex(hash.toByteArray());
   }
 
+  /** Whether new workflows may begin on this program, and running ones move to it. */
+  public static boolean isOpen(ByteString hash, View view) {
+    return view.getTypesMap().containsValue(hash) || view.getReplacedProgramsList().contains(hash);
+  }
+
   /**
    * The groups that store a program. There are several, so that one dead shard blocks no other
    * shard.
@@ -48,8 +53,9 @@ public final class Jars {
         .build();
   }
 
-  static Request store(Chunk chunk) {
-    return Request.newBuilder().setProgram(ProgramRequest.newBuilder().setStore(chunk)).build();
+  static Request store(Chunk chunk, long version) {
+    var request = ProgramRequest.newBuilder().setStore(chunk).setVersion(version);
+    return Request.newBuilder().setProgram(request).build();
   }
 
   static Request fetch(ByteString hash, int index) {

@@ -15,6 +15,7 @@ public final class Upload {
   private final ByteString jar;
   private final Runnable stored;
   private final int groups;
+  private final long version;
   private final Map<Integer, PendingRequest> unfinished = new LinkedHashMap<>();
   private final Loop.Timer timeout;
   private boolean timedOut;
@@ -24,6 +25,7 @@ public final class Upload {
     this.hash = hash;
     this.jar = jar;
     this.stored = stored;
+    this.version = router.view().getVersion();
     this.timeout = loop.after(router.timings().request().uploadMillis, this::onTimeout);
     Jars.groups(hash, router.view()).forEach(group -> send(group, 0));
     this.groups = unfinished.size();
@@ -37,7 +39,7 @@ public final class Upload {
   private void send(int group, int index) {
     var chunk = Jars.chunk(hash, jar, index);
     Runnable next = chunk.getLast() ? () -> finish(group) : () -> send(group, index + 1);
-    unfinished.put(group, router.ask(group, Jars.store(chunk), _ -> next.run()));
+    unfinished.put(group, router.ask(group, Jars.store(chunk, version), _ -> next.run()));
   }
 
   private void finish(int group) {

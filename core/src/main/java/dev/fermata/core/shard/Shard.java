@@ -263,15 +263,21 @@ public final class Shard implements StateMachine<Command, Object> {
     }
     save();
     load(store);
-    piece
-        .getCommandsList()
-        .forEach(it -> execute(Stored.parse(Command.parser(), it.toByteArray())));
+    piece.getCommandsList().forEach(it -> replay(Stored.parse(Command.parser(), it.toByteArray())));
     if (piece.getLast()) {
       space.dropAttempts();
       home.dropAttempts();
       if (piece.getRestoredWallMillis() != 0) {
         home.markRestored(piece.getRestoredWallMillis());
       }
+    }
+  }
+
+  private void replay(Command command) {
+    if (command.hasProgram()) {
+      jarStore.restore(command.getProgram());
+    } else {
+      execute(command);
     }
   }
 

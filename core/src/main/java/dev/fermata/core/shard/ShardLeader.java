@@ -4,14 +4,18 @@ import dev.fermata.core.backup.BackupLeader;
 import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ShardTimings;
+import dev.fermata.core.program.JarCollector;
 import dev.fermata.core.program.JarStoreLeader;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.ProgramRequest;
+import dev.fermata.core.schema.ProgramResponse;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Leads one shard: dispatches each request to the space, the home, the JAR store or the backup. */
 final class ShardLeader implements Server {
@@ -22,6 +26,8 @@ final class ShardLeader implements Server {
   private final SpaceLeader space;
   private final HomeLeader home;
   private final JarStoreLeader jarStore;
+  private final ProgramFence programs;
+  private final @Nullable JarCollector collector;
   private final BackupLeader backup;
   private final SplitCleaner cleaner;
   private final ShardAdmission admission;
@@ -52,6 +58,8 @@ final class ShardLeader implements Server {
             shard.positions,
             shard.triggerRuns,
             shard.replyCheck);
+    programs = new ProgramFence(shard, term, home);
+    collector = shard.number == 0 ? new JarCollector(shard.router, shard.loop) : null;
     backup =
         new BackupLeader(
             shard.number, shard.images, new BackupHost(shard, term, space), shard.loop);
@@ -71,6 +79,7 @@ final class ShardLeader implements Server {
   void open() {
     logChangeRetention();
     gate.open();
+    programs.open();
     home.open();
     cleaner.resume();
   }
@@ -88,9 +97,10 @@ final class ShardLeader implements Server {
               request.getSpace(),
               request.getTimeoutMillis(),
               r -> reply.accept(response.setSpace(r).build()));
-      case HOME -> home.serve(request.getHome(), r -> reply.accept(response.setHome(r).build()));
+      case HOME ->
+          programs.serve(request.getHome(), r -> reply.accept(response.setHome(r).build()));
       case PROGRAM ->
-          jarStore.serve(request.getProgram(), r -> reply.accept(response.setProgram(r).build()));
+          servePrograms(request.getProgram(), r -> reply.accept(response.setProgram(r).build()));
       case INQUIRY ->
           reply.accept(response.setDecisions(home.answer(request.getInquiry())).build());
       case INSPECT ->
@@ -99,6 +109,14 @@ final class ShardLeader implements Server {
           backup.serve(request.getBackup(), r -> reply.accept(response.setBackup(r).build()));
       case CENSUS -> reply.accept(response.setCensus(census()).build());
       case CONTROL, COPY, KIND_NOT_SET -> reply.accept(response.build());
+    }
+  }
+
+  private void servePrograms(ProgramRequest request, Consumer<ProgramResponse> reply) {
+    if (request.hasSurvey()) {
+      programs.survey(request, reply);
+    } else {
+      jarStore.serve(request, reply);
     }
   }
 
@@ -115,6 +133,10 @@ final class ShardLeader implements Server {
     space.close();
     backup.close();
     cleaner.close();
+    programs.close();
+    if (collector != null) {
+      collector.close();
+    }
   }
 
   private Census census() {
@@ -158,6 +180,7 @@ final class ShardLeader implements Server {
       home.tick();
     }
     backup.tick();
+    programs.tick();
     if (ticks++ % TICKS_BETWEEN_REPORTS == 0) {
       shard.settings.monitor().leading(shard.number, census());
     }

@@ -14,7 +14,6 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.verification.known.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +103,6 @@ class DeployTest {
   }
 
   @Test
-  @KnownBug(number = 240, failsWith = "copies of a JAR that nothing needs")
   void aJarThatWasReplacedAndNeverRanIsRemoved() {
     var fleet = Fleet.founded(1, 3, 1, 3);
     deploy(fleet, Program.pack(List.of(Greeter.class)));

@@ -3,20 +3,25 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Chunk;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
+import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.MemoryNode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -28,6 +33,9 @@ final class Load {
 
   private record Write(int group, Chunk chunk) {}
 
+  /** The writes are further chunks of a deployed program, since those of any other are removed. */
+  private final ByteString program;
+
   private final Fleet fleet;
   private final List<Write> acknowledged = new ArrayList<>();
   private final Set<Position> taken = new HashSet<>();
@@ -38,6 +46,11 @@ final class Load {
 
   Load(Fleet fleet) {
     this.fleet = fleet;
+    var jar = Program.pack(List.of(Buyer.class));
+    Outcome<Admin.Deployed> deployed =
+        fleet.await(then -> fleet.admin(fleet.witness()).deploy(jar, Map.of(), then));
+    assertThat(deployed).isInstanceOf(Outcome.Done.class);
+    program = Digests.sha256(jar);
     for (var id : List.of("client1", "client2")) {
       var info = MemoryNode.info(id).toBuilder().setStorage(false).build();
       fleet.add(info, Fleet.peers("n1", "n2", "n3"));
@@ -67,7 +80,7 @@ final class Load {
   }
 
   private void write(Router router, Loop loop, int group) {
-    var chunk = Chunk.newBuilder().setProgram(ByteString.copyFromUtf8("load")).setIndex(written++);
+    var chunk = Chunk.newBuilder().setProgram(program).setIndex(++written);
     var write = new Write(group, chunk.build());
     open++;
     router.ask(

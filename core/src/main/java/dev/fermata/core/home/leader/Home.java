@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.commit.Attempts;
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.control.Stamps;
@@ -146,6 +147,17 @@ public final class Home {
     workflows.save();
     attempts.save();
     retention.save();
+  }
+
+  /** The program of a workflow. It is empty for a transaction, and if there is no such workflow. */
+  public ByteString programOf(String id) {
+    var workflow = workflows.find(id);
+    return workflow == null ? ByteString.EMPTY : workflow.start().getProgram();
+  }
+
+  /** See {@link WorkflowTable#visitPrograms}. */
+  public byte @Nullable [] visitPrograms(byte[] from, int records, Consumer<ByteString> visitor) {
+    return workflows.visitPrograms(from, records, visitor);
   }
 
   public void discard(String workflow) {

@@ -37,6 +37,8 @@ import dev.fermata.core.workflow.binding.Encoder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -266,6 +268,15 @@ public final class WorkflowState {
 
   public List<Start> children() {
     return record.getChildrenList();
+  }
+
+  /** Visits its own program, and those of the children that it has promised or is about to. */
+  void visitPrograms(Consumer<ByteString> visitor) {
+    visitor.accept(start().getProgram());
+    Stream.concat(
+            children().stream(),
+            record.getProposed().getCommitActions().getWorkflowsList().stream())
+        .forEach(child -> visitor.accept(child.getProgram()));
   }
 
   /** Whether a start with this workflow's id asks for the same thing. */

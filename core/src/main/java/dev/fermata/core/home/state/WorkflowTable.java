@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.WorkflowRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -368,6 +370,36 @@ public final class WorkflowTable {
   /** The changed workflows, whose entries in the stored indexes may be out of date. */
   public List<WorkflowState> unwritten() {
     return List.copyOf(changed);
+  }
+
+  /**
+   * Visits the programs that some of the workflows need, and returns the key at which to go on, or
+   * null at the end. A pass from {@link #firstRecord} misses none that is needed all along.
+   */
+  public byte @Nullable [] visitPrograms(byte[] from, int records, Consumer<ByteString> visitor) {
+    if (Arrays.equals(from, firstRecord())) {
+      unwritten().forEach(workflow -> workflow.visitPrograms(visitor));
+    }
+    var page = new ArrayList<byte[]>();
+    long[] bytes = {0};
+    store.scan(
+        from,
+        endOfRecords(),
+        (key, value) -> {
+          bytes[0] += value.length;
+          return page.add(key) && page.size() < records && bytes[0] < MAX_RECORD_BYTES;
+        });
+    byte[] next = null;
+    for (var key : page) {
+      var workflow = load(Stored.parse(WorkflowRecord.parser(), store.get(key)));
+      workflow.visitPrograms(visitor);
+      next = Arrays.copyOf(key, key.length + 1);
+      bytes[0] += workflow.loadedBytes();
+      if (bytes[0] >= 2 * MAX_RECORD_BYTES) {
+        break;
+      }
+    }
+    return next;
   }
 
   public Browsed browse(Browse browse) {

@@ -77,6 +77,15 @@ public final class ShardTimings extends TimingGroup {
   /** How often a restored shard checks whether the restore is over, and it may serve. */
   public final long restorePollMillis = vary(20);
 
+  /** For at least this long after a deploy, a start that chose the replaced program is let in. */
+  public final long replacedProgramMillis = vary(60_000);
+
+  /** How often the JARs that no type names, but that were in use, are looked at again. */
+  public final long collectJarsMillis = vary(6 * 3_600_000);
+
+  /** How often the homes are asked whether their search for uses of those JARs has ended. */
+  public final long surveyPollMillis = vary(2_000);
+
   public ShardTimings(Variation variation) {
     super(variation);
   }
