@@ -18,6 +18,7 @@ that was busy with other work; the pages say which.
 | [A workflow's stored form](stored-form.md) | Pages and separate keys, so that no value grows with the answers |
 | [Replay cost](replay-cost.md) | The interpreter, and long histories |
 | [Values](values.md) | One edition, matching what a constructor makes, exact counts, and what is left |
+| [Counts](counts.md) | A claim on the hash of the tuples, each of which is opened once |
 | [Expiry](expiry.md) | Seconds, local times, fast clocks and large channels |
 | [The test loop](test-loop.md) | From 48 minutes to 14, with no core pinned |
 

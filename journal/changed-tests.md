@@ -510,3 +510,10 @@ These changed then:
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | The `Load` of the tests of moves wrote chunks of a program that was never deployed | It deploys a program first, and writes further chunks of that | Chunks of no program are now garbage. The writes, their pace and the check that each is still there are the same |
+## A count claims a hash
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `KnownCountBugsTest`, 164 | `MalformedTuplesTest.aCountIsFalseOnceATupleIsReplacedByAMalformedOne` | The same story, on channels of three sizes. |
+| `KnownCountBugsTest`, 210: a count's first request is not for a full page | `CensusTest.aLaterCountOpensOnlyAFewPages` | It counts the tuples that are opened, against a real shard. The old test looked at one request, and no right count can avoid opening each tuple once. |
+| `PagedCountTest` gave a total if `with_total` was set | It gives one if `reader` is set | The field has replaced the other. |

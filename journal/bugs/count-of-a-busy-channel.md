@@ -36,7 +36,9 @@ The shard counts once for each further page. A count of one page is as it was.
 At first the total was a request of its own, and the table's last column is of that version. With twice the round trips, a count of 100 pages hardly ever outlasted the simulation's sandbox,
 which is lost at one request in fifty: seeds 37020031 and 37020039 did not finish. A count still begins again when its sandbox is lost.
 
-## What is left
+## What was left
+
+[One rule](../counts.md) has since ended both.
 
 - **210:** the table's last column. A worker could remember up to which age it has opened a pattern's tuples, and fetch only the newer ones. That must hold across splits, emptied channels and restores, and was not tried.
 - **164,** for a malformed tuple that the count has not seen. A claim that no matching tuple is newer than the count would close it without a digest.

@@ -86,7 +86,7 @@ public interface Flow {
   @Waits
   <T extends Record> List<Copies<T>> readAll(Pattern<T> pattern);
 
-  /** How many copies match. Any change to that number is a conflict, so prefer a counted read. */
+  /** How many copies match. Any change to them is a conflict, so prefer a counted read. */
   @Waits
   long count(Pattern<?> pattern);
 

@@ -42,7 +42,9 @@ final class ConflictCheck {
     var tried = new HashMap<String, Integer>();
     for (var claim : Rehearsal.replayed(program, export.getHistory(), space).claims()) {
       var name = claim.getPattern().getChannel().getName();
+      // A count claims its number too, and that claim brings its rivals.
       if (steadyChannels.contains(name)
+          || claim.getPattern().hasUnlessHash()
           || tried.merge(name, 1, Integer::sum) > MAX_CLAIMS_OF_A_NAME) {
         continue;
       }

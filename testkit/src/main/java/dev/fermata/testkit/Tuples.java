@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -47,7 +48,7 @@ final class Tuples {
   }
 
   long count(Pattern pattern) {
-    return rows(pattern).stream().mapToLong(Row::getCount).sum();
+    return MultisetHash.of(rows(pattern)).countFor(pattern);
   }
 
   Found find(Find find) {

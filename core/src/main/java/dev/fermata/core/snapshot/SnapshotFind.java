@@ -31,6 +31,15 @@ final class SnapshotFind {
     if (cancelled) {
       return;
     }
+    if (!find.getReader().isEmpty()) {
+      shards.ask(
+          shards.of(find.getPattern()),
+          SpaceRequest.newBuilder().setFind(find),
+          loop.timings().request().oldSnapshotMillis,
+          response -> then.accept(Optional.of(response.getFound())),
+          () -> ask(position));
+      return;
+    }
     long copies = find.getCopies() == 0 ? Snapshots.MAX_ROWS : find.getCopies();
     var read =
         Read.newBuilder()
@@ -38,6 +47,7 @@ final class SnapshotFind {
             .setUsesArchive(true)
             .setQuery(Query.newBuilder().setPattern(find.getPattern()))
             .setCountOnly(find.getCountOnly())
+            .setChangedOnly(find.getChangedOnly())
             .setLimit(Math.clamp(copies, 1, Snapshots.MAX_ROWS))
             .setAfter(find.getAfter());
     shards.ask(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -112,13 +113,21 @@ public final class ChannelPart {
     return gains > 0;
   }
 
-  /** The sum of the changes that the selector accepts. */
-  long net(Predicate<Change> selector) {
+  /** The sum of what the changes weigh. */
+  long net(ToLongFunction<Change> weight) {
     long net = 0;
     for (var change : changes.values()) {
-      net += selector.test(change) ? change.amount() : 0;
+      net += weight.applyAsLong(change);
     }
     return net;
+  }
+
+  /** Returns how far a change can move the pattern's count. Any change spoils a hash. */
+  static ToLongFunction<Change> weight(Pattern pattern) {
+    var selector = selector(pattern);
+    return pattern.hasUnlessHash()
+        ? change -> selector.test(change) ? 1 : 0
+        : change -> selector.test(change) ? change.amount() : 0;
   }
 
   /**
@@ -134,7 +143,7 @@ public final class ChannelPart {
     if (Patterns.isExact(pattern)) {
       return change -> change.tuple().equals(pattern.getExact());
     }
-    if (Patterns.isWildcard(pattern)) {
+    if (pattern.getConditionsCount() == 0) {
       return _ -> true;
     }
     var conditions = Patterns.conditions(pattern);

@@ -195,7 +195,7 @@ public final class Escrow {
       var sums = sums(claim.getKey());
       sums.claim(claim.getValue(), nets.getOrDefault(sums, 0L), sign);
     }
-    long net = channelPart.net(_ -> true);
+    long net = channelPart.net(Change::amount);
     netLoss += sign * Math.min(net, 0);
     netGain += sign * Math.max(net, 0);
     gains += sign * channelPart.gains();
@@ -211,8 +211,8 @@ public final class Escrow {
       // A tuple that any other part changes has its sums already.
       bulkParts.forEach(channelPart -> sums.move(channelPart.amountOf(pattern.getExact()), 1));
     } else if (isChanging()) {
-      var selector = ChannelPart.selector(pattern);
-      channelParts.values().forEach(channelPart -> sums.move(channelPart.net(selector), 1));
+      var weight = ChannelPart.weight(pattern);
+      channelParts.values().forEach(channelPart -> sums.move(channelPart.net(weight), 1));
     }
     return sums;
   }

@@ -13,7 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * name a different order id cost a tuple only one look-up.
  */
 public final class PatternMap<V> {
-  private record Filed<V>(Predicate<Change> selector, V value) {}
+  private record Filed<V>(ToLongFunction<Change> weight, V value) {}
 
   private final Map<ByteString, V> exact = new LinkedHashMap<>(4);
 
@@ -55,7 +55,7 @@ public final class PatternMap<V> {
     others
         .computeIfAbsent(fields(pattern), _ -> new LinkedHashMap<>())
         .computeIfAbsent(values(pattern), _ -> new LinkedHashMap<>(2))
-        .put(pattern, new Filed<>(ChannelPart.selector(pattern), value));
+        .put(pattern, new Filed<>(ChannelPart.weight(pattern), value));
   }
 
   public void remove(Pattern pattern) {
@@ -111,8 +111,9 @@ public final class PatternMap<V> {
           return null;
         }
         for (var filed : alike.values()) {
-          if (filed.selector().test(change)) {
-            nets.merge(filed.value(), change.amount(), Long::sum);
+          long weight = filed.weight().applyAsLong(change);
+          if (weight != 0) {
+            nets.merge(filed.value(), weight, Long::sum);
           }
         }
       }

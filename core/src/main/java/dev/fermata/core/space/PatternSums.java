@@ -73,7 +73,9 @@ public final class PatternSums {
   }
 
   void committed(long net) {
-    if (count != UNCOUNTED) {
+    if (pattern.hasUnlessHash()) {
+      count = UNCOUNTED;
+    } else if (count != UNCOUNTED) {
       count += net;
     }
   }

@@ -59,8 +59,14 @@ public final class Patterns {
     return !pattern.getExact().isEmpty();
   }
 
+  /** Whether the pattern's count is its channel's total. */
   public static boolean isWildcard(Pattern pattern) {
-    return !isExact(pattern) && pattern.getConditionsCount() == 0;
+    return !isExact(pattern) && !needsScan(pattern);
+  }
+
+  /** Whether counting the pattern takes a scan of its channel, or else a counter. */
+  public static boolean needsScan(Pattern pattern) {
+    return !isExact(pattern) && (pattern.getConditionsCount() > 0 || pattern.hasUnlessHash());
   }
 
   /** Whether a canonical tuple matches. To try many, make a {@link #matcher} once. */
@@ -72,7 +78,7 @@ public final class Patterns {
     if (isExact(pattern)) {
       return pattern.getExact()::equals;
     }
-    if (isWildcard(pattern)) {
+    if (pattern.getConditionsCount() == 0) {
       return _ -> true;
     }
     var conditions = conditions(pattern);

@@ -67,6 +67,9 @@ final class Descriptions {
   }
 
   static String claim(Claim claim) {
+    if (claim.getPattern().hasUnlessHash()) {
+      return "no change to " + pattern(claim.getPattern());
+    }
     long min = claim.getMin();
     String amount;
     if (!claim.hasMax()) {

@@ -53,7 +53,7 @@ final class FirstCount {
         && !Patterns.isExact(first.pattern())) {
       return true;
     }
-    var fit = new RecordFit(matching, new MalformedTuples());
+    var fit = new RecordFit(matching, new MalformedTuples(), ByteString.EMPTY);
     return !matching.asked().isEmpty() && PassedOver.mustLookAgain(finding, matching.wants(), fit);
   }
 

@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Pattern;
+import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
 import dev.fermata.core.workflow.binding.Constructors;
@@ -13,15 +14,17 @@ import dev.fermata.core.workflow.matching.Fit;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the tuples that one match looks at by the program's records, constructors included. */
-record RecordFit(Wait.Matching matching, MalformedTuples malformed) implements Fit {
+record RecordFit(Wait.Matching matching, MalformedTuples malformed, ByteString program)
+    implements Fit {
   @Override
   public boolean test(int want, ByteString tuple) {
     return malformed.fits(matching.asked().get(want).pattern().channel(), tuple);
   }
 
   @Override
-  public Class<?> recordOf(int want) {
-    return matching.asked().get(want).pattern().channel().type();
+  public ByteString readerOf(int want) {
+    var record = matching.asked().get(want).pattern().channel().type();
+    return Digests.sha256(program.concat(ByteString.copyFromUtf8(record.getName())));
   }
 
   @Override

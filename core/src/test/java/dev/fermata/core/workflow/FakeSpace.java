@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -37,7 +38,10 @@ final class FakeSpace {
     }
     var rows = rows(find.getPattern());
     var found = Found.newBuilder().setSteered(steers && !find.getTaker().isEmpty());
-    found.setTotal(find.getWithTotal() ? count(find.getPattern()) : 0);
+    if (!find.getReader().isEmpty()) {
+      var all = MultisetHash.of(rows);
+      found.setTotal(all.copies()).setHash(all.hash());
+    }
     int first = found.getSteered() ? 1 : 0;
     int next = find.getAfter().isEmpty() ? first : Integer.parseInt(find.getAfter().toStringUtf8());
     long missing = find.getCopies() == 0 ? Long.MAX_VALUE : find.getCopies();
@@ -56,7 +60,7 @@ final class FakeSpace {
   private long count(Pattern pattern) {
     return Patterns.isExact(pattern)
         ? tuples(pattern).getOrDefault(pattern.getExact(), 0L)
-        : rows(pattern).stream().mapToLong(Row::getCount).sum();
+        : MultisetHash.of(rows(pattern)).countFor(pattern);
   }
 
   private List<Row> rows(Pattern pattern) {

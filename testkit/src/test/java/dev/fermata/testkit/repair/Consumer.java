@@ -46,6 +46,13 @@ final class Consumer {
     }
   }
 
+  @Workflow(readOnly = true)
+  static long countAnHourAgo(Flow flow, None none) {
+    var _ = flow.tryRead(JOBS);
+    flow.sleep(Duration.ofHours(1));
+    return flow.count(JOBS);
+  }
+
   @Workflow
   static long countAndWait(Flow flow, None none) {
     long count = flow.count(JOBS);

@@ -10,6 +10,8 @@ import dev.fermata.testkit.repair.Consumer.Job;
 import dev.fermata.testkit.repair.Consumer.None;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MalformedTuplesTest {
   record Junk(Object size) {}
@@ -66,6 +68,34 @@ class MalformedTuplesTest {
     cluster.put(SAME_QUEUE, new Junk("large"));
 
     assertThat(run.result(Long.class)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20, 2_000})
+  void aCountIsFalseOnceATupleIsReplacedByAMalformedOne(int jobs) {
+    cluster.start("fill", new Job(jobs)).committed();
+    var run = cluster.start("countAndWait", new None());
+    cluster.skip(Duration.ofSeconds(5));
+    cluster.take(JOBS, new Job(1), 1);
+    cluster.put(SAME_QUEUE, new Junk("large"));
+
+    assertThat(run.result(Long.class)).as("jobs at the commit").isEqualTo(jobs - 1);
+  }
+
+  @Test
+  void aCountAtASnapshotLeavesOutThoseThatWereThereThen() {
+    cluster.start("fill", new Job(12_000)).committed();
+    cluster.put(SAME_QUEUE, new Junk("gone"), 3);
+    cluster.put(SAME_QUEUE, new Junk("fewer"), 50);
+    cluster.put(SAME_QUEUE, new Junk("stays"), 700);
+    var run = cluster.start("countAnHourAgo", new None());
+    cluster.skip(Duration.ofSeconds(5));
+    cluster.take(SAME_QUEUE, new Junk("gone"), 3);
+    cluster.take(SAME_QUEUE, new Junk("fewer"), 10);
+    cluster.put(SAME_QUEUE, new Junk("new"), 100);
+    cluster.start("fill", new Job(13_000)).committed();
+
+    assertThat(run.result(Long.class)).isEqualTo(12_000);
   }
 
   @Test

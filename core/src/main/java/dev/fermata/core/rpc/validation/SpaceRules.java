@@ -86,6 +86,7 @@ final class SpaceRules {
   private static void check(Pattern pattern) {
     if (Patterns.isExact(pattern)) {
       checkTuple(pattern.getExact());
+      require(!pattern.hasUnlessHash(), "an exact pattern has a hash");
     }
     Patterns.checkConditions(pattern);
   }

@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -89,7 +90,14 @@ public final class Channels {
     if (Patterns.isWildcard(pattern)) {
       return channel.total;
     }
-    return channel.contents.count(pattern);
+    return pattern.hasUnlessHash()
+        ? hash(pattern).countFor(pattern)
+        : channel.contents.count(pattern);
+  }
+
+  /** The hash of the copies that match. It costs as much as their {@link #count}. */
+  public MultisetHash hash(Pattern pattern) {
+    return channel(pattern.getChannel()).contents.hash(pattern);
   }
 
   /**
@@ -139,7 +147,7 @@ public final class Channels {
         && inlineContents.isOverLimit()) {
       var empty = StoredMany.newBuilder().setHead(inlineContents.all().getFirst().getAge()).build();
       var indexedContents = new IndexedContents(store, id, empty);
-      inlineContents.all().forEach(indexedContents::adopt);
+      indexedContents.adopt(inlineContents.all());
       channel.contents = indexedContents;
     }
   }
@@ -189,6 +197,7 @@ public final class Channels {
         : ExtendIndex.newBuilder()
             .setChannel(pattern.getChannel())
             .addAllCounted(pattern.getConditionsList())
+            .setCountsAll(pattern.getConditionsCount() == 0)
             .build();
   }
 
@@ -216,7 +225,7 @@ public final class Channels {
           step.getMaxTuples() == 0
               ? new Slice(USUAL_STEP_TUPLES, Long.MAX_VALUE)
               : new Slice(step.getMaxTuples(), step.getMaxBytes());
-      if (step.getCountedCount() > 0) {
+      if (step.getCountedCount() > 0 || step.getCountsAll()) {
         indexedContents.extendCounter(
             Pattern.newBuilder().addAllConditions(step.getCountedList()).build(), slice);
       } else {
@@ -227,8 +236,7 @@ public final class Channels {
   }
 
   private @Nullable IndexedContents indexedContentsFor(Pattern pattern) {
-    boolean hasConditions = !Patterns.isExact(pattern) && !Patterns.isWildcard(pattern);
-    return hasConditions
+    return Patterns.needsScan(pattern)
             && channel(pattern.getChannel()).contents instanceof IndexedContents indexedContents
         ? indexedContents
         : null;

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
@@ -26,6 +27,25 @@ sealed interface Contents permits InlineContents, IndexedContents {
 
   /** The copies that meet a pattern's conditions. */
   long count(Pattern pattern);
+
+  /** The same with their hash. */
+  default MultisetHash hash(Pattern pattern) {
+    var all = new MultisetHash();
+    var _ = addTo(all, pattern, 0, Slice.unlimited());
+    return all;
+  }
+
+  /** Adds the matching tuples, as {@link #oldestFirst} visits them. */
+  default OptionalLong addTo(MultisetHash sum, Pattern pattern, long fromAge, Slice slice) {
+    return oldestFirst(
+        pattern,
+        fromAge,
+        slice,
+        stored -> {
+          sum.add(stored.getTuple(), stored.getCount());
+          return true;
+        });
+  }
 
   /**
    * Visits a superset of the matching tuples, oldest first. To choose an index, it reads at most

@@ -5,12 +5,13 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredCounter;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the counts of those patterns of a large channel that match too many tuples to be counted in
@@ -31,28 +32,30 @@ public final class Counters {
   private static final int HEAP_BYTES_PER_BYTE = 24;
 
   /**
-   * Invariant: {@code count} is the number of matching copies among the tuples whose age is below
-   * {@code coveredBelow}.
+   * Invariant: {@code sum} has the matching copies among the tuples whose age is below {@code
+   * coveredBelow}.
    */
   static final class Counter {
     private final Predicate<Json> matches;
     private final int bytes;
     long coveredBelow;
-    long count;
+    final MultisetHash sum;
 
     private Counter(StoredCounter record) {
       var pattern = Pattern.newBuilder().addAllConditions(record.getConditionsList()).build();
       this.matches = Patterns.conditions(pattern);
       this.bytes = pattern.getSerializedSize();
       this.coveredBelow = record.getCoveredBelow();
-      this.count = record.getCount();
+      this.sum = new MultisetHash(record.getCount(), record.getHash());
     }
   }
 
   private final SequencedMap<List<Condition>, Counter> byConditions = new LinkedHashMap<>(2);
 
   Counters(List<StoredCounter> records) {
-    records.forEach(record -> byConditions.put(record.getConditionsList(), new Counter(record)));
+    records.stream()
+        .filter(StoredCounter::hasHash)
+        .forEach(record -> byConditions.put(record.getConditionsList(), new Counter(record)));
   }
 
   List<StoredCounter> records() {
@@ -62,28 +65,31 @@ public final class Counters {
                 StoredCounter.newBuilder()
                     .addAllConditions(entry.getKey())
                     .setCoveredBelow(entry.getValue().coveredBelow)
-                    .setCount(entry.getValue().count)
+                    .setCount(entry.getValue().sum.copies())
+                    .setHash(entry.getValue().sum.hash())
                     .build())
         .toList();
   }
 
-  /** Empty unless the pattern has a counter that is complete. */
-  OptionalLong count(Pattern pattern) {
-    var counter = byConditions.isEmpty() ? null : byConditions.get(pattern.getConditionsList());
-    return counter != null && counter.coveredBelow == FieldIndex.ALL
-        ? OptionalLong.of(counter.count)
-        : OptionalLong.empty();
+  /** Null unless the pattern has a counter that is complete. */
+  @Nullable MultisetHash of(Pattern pattern) {
+    var counter = byConditions.get(pattern.getConditionsList());
+    return counter != null && counter.coveredBelow == FieldIndex.ALL ? counter.sum : null;
   }
 
   void changed(StoredTuple stored, long change) {
-    if (byConditions.isEmpty()) {
-      return;
-    }
-    var tuple = Json.parse(stored.getTuple());
+    Json tuple = null;
     for (var counter : byConditions.values()) {
-      if (stored.getAge() < counter.coveredBelow && counter.matches.test(tuple)) {
-        counter.count += change;
+      if (stored.getAge() >= counter.coveredBelow) {
+        continue;
       }
+      if (counter.bytes > 0) { // The counter of all tuples need not parse them.
+        tuple = tuple == null ? Json.parse(stored.getTuple()) : tuple;
+        if (!counter.matches.test(tuple)) {
+          continue;
+        }
+      }
+      counter.sum.add(stored.getTuple(), change);
     }
   }
 

@@ -10,9 +10,12 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -37,6 +40,9 @@ final class IndexedContents implements Contents {
   private final Counters counters;
   private long distinct;
   private int largestBytes;
+
+  /** By its pattern's digest. A count claims a hash and then a number, and one scan serves both. */
+  private Map<ByteString, MultisetHash> lastHashed = Map.of();
 
   IndexedContents(Store store, ChannelId id, StoredMany record) {
     this.store = store;
@@ -69,6 +75,7 @@ final class IndexedContents implements Contents {
     var before = named(name);
     var after = Contents.changed(before, tuple, change, newAge);
     counters.changed(after, change);
+    lastHashed = Map.of();
     if (before == null) {
       add(name, after);
     } else if (after.getCount() == 0) {
@@ -80,7 +87,27 @@ final class IndexedContents implements Contents {
 
   @Override
   public long count(Pattern pattern) {
-    return counters.count(pattern).orElseGet(() -> countByScan(pattern));
+    var known = known(pattern);
+    return known != null ? known.copies() : countByScan(pattern);
+  }
+
+  @Override
+  public MultisetHash hash(Pattern pattern) {
+    var known = known(pattern);
+    if (known == null) {
+      known = Contents.super.hash(pattern);
+      lastHashed =
+          Map.of(
+              Digests.sha256(pattern.toBuilder().clearUnlessHash().build().toByteString()), known);
+    }
+    return known;
+  }
+
+  private @Nullable MultisetHash known(Pattern pattern) {
+    var counted = counters.of(pattern);
+    return counted != null || lastHashed.isEmpty()
+        ? counted
+        : lastHashed.get(Digests.sha256(pattern.toByteString()));
   }
 
   @Nullable ExtendIndex lackingIndex(Pattern pattern, boolean forRead) {
@@ -104,7 +131,7 @@ final class IndexedContents implements Contents {
   }
 
   boolean hasCounter(Pattern pattern) {
-    return counters.count(pattern).isPresent();
+    return counters.of(pattern) != null;
   }
 
   /** See {@link Channels#scanCost}. */
@@ -148,15 +175,7 @@ final class IndexedContents implements Contents {
     var counter = counters.open(pattern.getConditionsList());
     if (counter.coveredBelow != FieldIndex.ALL) {
       counter.coveredBelow =
-          oldestFirst(
-                  pattern,
-                  counter.coveredBelow,
-                  slice,
-                  stored -> {
-                    counter.count += stored.getCount();
-                    return true;
-                  })
-              .orElse(FieldIndex.ALL);
+          addTo(counter.sum, pattern, counter.coveredBelow, slice).orElse(FieldIndex.ALL);
     }
   }
 
@@ -174,9 +193,13 @@ final class IndexedContents implements Contents {
     return count[0];
   }
 
-  /** Adds a tuple that is not stored here yet, keeping its age and count. */
-  void adopt(StoredTuple stored) {
-    add(nameOf(stored.getTuple()), stored);
+  /** Takes over the tuples of a channel that has outgrown its record, with their ages. */
+  void adopt(List<StoredTuple> tuples) {
+    counters.open(List.of()).coveredBelow = FieldIndex.ALL;
+    for (var stored : tuples) {
+      counters.changed(stored, stored.getCount());
+      add(nameOf(stored.getTuple()), stored);
+    }
   }
 
   @Override

@@ -25,6 +25,11 @@ final class FoundPage {
     this.find = find;
   }
 
+  /** The age at which the page after this cursor begins. */
+  static long ageOf(ByteString cursor) {
+    return cursor.size() == Long.BYTES ? cursor.asReadOnlyByteBuffer().getLong() : 0;
+  }
+
   List<StoredTuple> tuples() {
     return tuples;
   }

@@ -14,6 +14,7 @@ import dev.fermata.core.space.channel.Counters;
 import dev.fermata.core.space.channel.ExtraIndex;
 import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -95,7 +96,9 @@ final class Indexer {
       }
     }
     boolean counts =
-        !request.hasFind() || request.getFind().getCountOnly() || request.getFind().getWithTotal();
+        !request.hasFind()
+            || request.getFind().getCountOnly()
+            || !request.getFind().getReader().isEmpty();
     var patterns = patternsOf(request);
     if (patterns.isEmpty()) {
       task.run();
@@ -149,7 +152,7 @@ final class Indexer {
     final Runnable tooCostly;
 
     /** The patterns examined so far that rely on a counter, by channel. */
-    final Map<ChannelId, List<Pattern>> counted = new HashMap<>(0);
+    final Map<ChannelId, Map<List<Condition>, Pattern>> counted = new HashMap<>(0);
 
     /** The fields of those patterns that rely on an extra index, by channel. */
     final Map<ChannelId, Set<ExtendIndex>> extraFields = new LinkedHashMap<>(0);
@@ -209,7 +212,9 @@ final class Indexer {
         }
       }
       var extras = extraFields.values().stream().flatMap(Set::stream).toList();
-      if (counted.values().stream().flatMap(List::stream).allMatch(channels::hasCounter)
+      if (counted.values().stream()
+              .flatMap(it -> it.values().stream())
+              .allMatch(channels::hasCounter)
           && extras.stream().allMatch(extraPlaces::isIndexed)) {
         extras.forEach(field -> extraPlaces.lease(field, queuedMillis));
         finish(task);
@@ -290,12 +295,22 @@ final class Indexer {
     private boolean addCost(Pattern pattern) {
       // Counters that were made for want of an index must not count against it once it has one.
       if (channels.hasCounter(pattern) && !(buildsExtras && scanCost(pattern).isPresent())) {
-        counted.computeIfAbsent(pattern.getChannel(), _ -> new ArrayList<>()).add(pattern);
+        // A count and the claim of its hash share one counter.
+        counted
+            .computeIfAbsent(pattern.getChannel(), _ -> new HashMap<>())
+            .putIfAbsent(pattern.getConditionsList(), pattern);
         return true;
       }
       var scan = scanCost(pattern);
-      cost += scan.orElse(0);
+      cost += followsItsHash(pattern) ? 0 : scan.orElse(0);
       return scan.isPresent();
+    }
+
+    /** Such a count costs nothing, since the channel remembers the scan for the hash. */
+    private boolean followsItsHash(Pattern pattern) {
+      return next > 0
+          && patterns.get(next - 1).hasUnlessHash()
+          && patterns.get(next - 1).toBuilder().clearUnlessHash().build().equals(pattern);
     }
 
     /**
@@ -303,7 +318,7 @@ final class Indexer {
      * requests.
      */
     private boolean needsTooManyCounters(ChannelId channel) {
-      var own = counted.getOrDefault(channel, List.of());
+      var own = counted.getOrDefault(channel, Map.of()).values();
       return own.size() > Counters.MAX_COUNTERS / 2
           || (own.size() > 1
               && own.stream().mapToInt(Pattern::getSerializedSize).sum() > Counters.MAX_BYTES / 2);
@@ -383,8 +398,12 @@ final class Indexer {
   private static List<Pattern> patternsOf(SpaceRequest request) {
     return switch (request.getKindCase()) {
       case FIND -> {
-        var pattern = request.getFind().getPattern();
-        yield pattern.getConditionsCount() == 0 ? List.of() : List.of(pattern);
+        var find = request.getFind();
+        var pattern =
+            find.getReader().isEmpty()
+                ? find.getPattern()
+                : find.getPattern().toBuilder().setUnlessHash(0).build();
+        yield Patterns.needsScan(pattern) ? List.of(pattern) : List.of();
       }
       case CHECK -> patternsOf(request.getCheck().getClaimsList());
       case RESERVATION ->
@@ -404,7 +423,7 @@ final class Indexer {
   private static List<Pattern> patternsOf(List<Claim> claims) {
     var patterns = new ArrayList<Pattern>();
     for (var claim : claims) {
-      if (claim.getPattern().getConditionsCount() > 0) {
+      if (Patterns.needsScan(claim.getPattern())) {
         patterns.add(claim.getPattern());
       }
     }

@@ -43,6 +43,7 @@ final class MatchFinder {
   private final Space space;
   private final DeadlineQueue deadlines;
   private final Budgets budgets;
+  private final FittingTuples fitting = new FittingTuples();
   private final LinkedHashMap<Long, Offer> offersByAge = new LinkedHashMap<>();
   private final LinkedHashMap<Search, Start> starts = new LinkedHashMap<>();
 
@@ -57,8 +58,8 @@ final class MatchFinder {
     if (find.getCountOnly()) {
       return Found.newBuilder().setTotal(space.channels.count(pattern)).build();
     }
-    var after = find.getAfter();
-    long from = after.size() == Long.BYTES ? after.asReadOnlyByteBuffer().getLong() : 0;
+    boolean counts = !find.getReader().isEmpty();
+    long from = counts ? fitting.skip(find) : FoundPage.ageOf(find.getAfter());
     var found = isSteerable(find) ? steered(find, from) : null;
     if (found != null) {
       return found;
@@ -69,9 +70,11 @@ final class MatchFinder {
         .oldestFirst(pattern, from, slice(), stored -> page.add(stored, stored.getCount()))
         .ifPresent(page::continueAt);
     var rows = page.found(false);
-    return find.getWithTotal()
-        ? rows.toBuilder().setTotal(space.channels.count(pattern)).build()
-        : rows;
+    if (!counts || !rows.getNext().isEmpty()) {
+      return rows;
+    }
+    var all = space.channels.hash(pattern);
+    return rows.toBuilder().setTotal(all.copies()).setHash(all.hash()).build();
   }
 
   /** Returns the page if it has enough copies whichever holds commit, or else null. */

@@ -46,7 +46,7 @@ final class PageBuilder {
     var ownKey = query.getPattern().getChannel().getKeyBytes();
     this.from = query.getEveryKey() ? cursor : new RowId(ownKey, cursor.name());
     this.later = space.recent.above(read.getPosition(), query);
-    this.undo = new UndoSet(from, budgets);
+    this.undo = new UndoSet(from, budgets, read.getChangedOnly());
   }
 
   /**
@@ -65,7 +65,10 @@ final class PageBuilder {
       return null;
     }
     var slice = slice();
-    boolean sawAll = query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);
+    boolean sawAll =
+        read.getChangedOnly()
+            ? fillChanged()
+            : query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);
     var end = undo.end();
     if (sawAll && emitBefore(null) && end != null) {
       page.setNext(end.cursor());
@@ -96,13 +99,24 @@ final class PageBuilder {
             (key, tuple, change) -> sums.merge(new Changed(key, tuple), change, Long::sum));
     sums.forEach(
         (changed, sum) -> {
-          if (sum != 0 && matches.test(changed.tuple)) {
+          if ((sum != 0 || read.getChangedOnly()) && matches.test(changed.tuple)) {
             var row =
                 new RowId(ByteString.copyFromUtf8(changed.key), TupleName.ofTuple(changed.tuple));
             undo.add(row, changed.tuple, sum);
           }
         });
     return done;
+  }
+
+  /** Adds the present copies of the tuples in the undo set, and of no others. */
+  private boolean fillChanged() {
+    var channel = query.getPattern().getChannel();
+    undo.rows.replaceAll(
+        (_, it) ->
+            new Copies(
+                it.tuple(),
+                it.count() + space.channels.count(Patterns.exactly(channel, it.tuple()))));
+    return true;
   }
 
   /** Adds rows key by key. Returns whether it got past the last stored tuple. */
@@ -170,7 +184,7 @@ final class PageBuilder {
     var first = undo.rows.pollFirstEntry();
     var copies = first.getValue();
     // Only a position that the sequencer never gave out could make a count negative.
-    if (copies.count() <= 0) {
+    if (copies.count() <= 0 && !read.getChangedOnly()) {
       return true;
     }
     if (page.getRowsCount() >= Math.max(read.getLimit(), 1)) {

@@ -22,6 +22,7 @@ import dev.fermata.core.space.Hold;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.ChannelHashes;
+import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -281,15 +282,18 @@ final class SnapshotReader {
     for (int i = 0; i < check.getClaimsCount(); i++) {
       var pattern = check.getClaims(i).getPattern();
       var claimed = Bounds.of(check.getClaims(i));
-      long undo = -later.net(pattern);
-      var possible = space.holds.possible(pattern).plus(undo);
+      // A hash cannot be bounded while holds may change it.
+      var possible =
+          pattern.hasUnlessHash()
+              ? new Bounds(0, 1)
+              : space.holds.possible(pattern).plus(-later.net(pattern));
       if (!claimed.includesAll(possible) && !claimed.includesNone(possible)) {
         var query = Query.newBuilder().setPattern(pattern).build();
         long awaited = space.holds.youngestOverlapping(query, mark);
         if (awaited != 0) {
           return awaited;
         }
-        possible = Bounds.exactly(space.channels.count(pattern) + undo);
+        possible = Bounds.exactly(later.countWithout(pattern));
       }
       if (!claimed.includesAll(possible)) {
         checked.addStale(i);
@@ -318,6 +322,22 @@ final class SnapshotReader {
               .advance(
                   Slice.unlimited(), (_, tuple, change) -> changes.merge(tuple, change, Long::sum));
       return changes;
+    }
+
+    /** The pattern's count with these changes undone. */
+    long countWithout(Pattern pattern) {
+      if (!pattern.hasUnlessHash()) {
+        return space.channels.count(pattern) - net(pattern);
+      }
+      var matches = Patterns.matcher(pattern);
+      var changed = new MultisetHash();
+      for (var change :
+          byChannel.computeIfAbsent(pattern.getChannel(), this::changesTo).entrySet()) {
+        if (matches.test(change.getKey())) {
+          changed.add(change.getKey(), change.getValue());
+        }
+      }
+      return space.channels.hash(pattern).minus(changed).countFor(pattern);
     }
 
     long net(Pattern pattern) {

@@ -110,6 +110,11 @@ public final class SpaceLeader {
                 request,
                 () -> answer(request, timeoutMillis, reply),
                 () -> reply.accept(tooCostly(request)));
+    if (request.getFind().hasSnapshot()) {
+      // No claim will check this answer, so it must not come from a deposed leader.
+      host.confirm(serve);
+      return;
+    }
     if (request.hasFind() && isHeld(request.getFind().getPattern().getChannel())) {
       // The settle of such a hold may still be in the batch window.
       host.afterBatch(serve);

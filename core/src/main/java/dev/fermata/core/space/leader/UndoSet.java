@@ -20,6 +20,7 @@ final class UndoSet {
 
   private final RowId from;
   private final Budgets budgets;
+  private final boolean keepsZeros;
   final NavigableMap<RowId, Copies> rows = new TreeMap<>();
 
   /** The first row that the set does not cover, or null if it covers all rows. */
@@ -27,7 +28,8 @@ final class UndoSet {
 
   private long bytes;
 
-  UndoSet(RowId from, Budgets budgets) {
+  UndoSet(RowId from, Budgets budgets, boolean keepsZeros) {
+    this.keepsZeros = keepsZeros;
     this.from = from;
     this.budgets = budgets;
   }
@@ -45,7 +47,7 @@ final class UndoSet {
       return;
     }
     bytes += rows.containsKey(row) ? 0 : tuple.size();
-    if (rows.merge(row, new Copies(tuple, -change), Copies::plus).count == 0) {
+    if (rows.merge(row, new Copies(tuple, -change), Copies::plus).count == 0 && !keepsZeros) {
       // Drop a tuple that was put and taken again. An old snapshot may have many of those.
       rows.remove(row);
       bytes -= tuple.size();

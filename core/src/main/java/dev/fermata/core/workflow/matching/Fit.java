@@ -21,9 +21,9 @@ public interface Fit {
   /** Whether a committed tuple can serve this want at all. If not, it is malformed. */
   boolean test(int want, ByteString tuple);
 
-  /** The record that the want reads its tuples as. */
-  default Class<?> recordOf(int want) {
-    return Record.class;
+  /** Names the code that {@link #test} runs for this want. Equal names give equal results. */
+  default ByteString readerOf(int want) {
+    return ByteString.copyFromUtf8("any");
   }
 
   /** Null if the want's own pattern is right about the stored tuples. */

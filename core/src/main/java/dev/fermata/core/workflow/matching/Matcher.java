@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
+import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,17 +54,35 @@ final class Matcher {
       finding.setCount(pickAll());
       return;
     }
-    var opened =
-        want.shared()
-            ? pageCache.malformed(want, fit.recordOf(0), tuple -> fit.test(0, tuple))
-            : new Candidates();
+    long malformed = want.shared() && !Patterns.isExact(want.pattern()) ? countMalformed(want) : 0;
     long count = want.shared() ? pageCache.count(want.pattern()) : privateTuples.of(want.pattern());
     var exactly = seenCopies(0, ByteString.EMPTY, count, count);
-    pinMalformed(0, opened);
-    // Further copies of one could otherwise pass for good tuples.
-    opened.malformed().forEach((tuple, n) -> finding.addCeilings(seenCopies(0, tuple, n, n)));
-    finding.setAlternative(1).setCount(Math.max(0, count - opened.malformedTotal()));
+    finding.setAlternative(1).setCount(Math.max(0, count - malformed));
     finding.addFloors(exactly).addCeilings(exactly);
+  }
+
+  /**
+   * A tuple that the count has not opened may be malformed, so it claims by their hash that the
+   * tuples stay the same. The malformed ones may come from an earlier page than that hash, and are
+   * claimed by themselves.
+   */
+  private long countMalformed(Want want) throws PageWanted {
+    var census = pageCache.census(want.pattern(), fit.readerOf(0), tuple -> fit.test(0, tuple));
+    var all = census.all();
+    if (all != null && all.copies() > 0) {
+      finding.setHash(all.hash());
+    }
+    long malformed = 0;
+    for (var row : census.malformed.entrySet()) {
+      long left = Math.max(0, row.getValue() + pageCache.staged(want, row.getKey()));
+      var exactly = seenCopies(0, row.getKey(), left, left);
+      if (left > 0) {
+        finding.addFloors(exactly);
+      }
+      finding.addCeilings(exactly);
+      malformed = Math.addExact(malformed, left);
+    }
+    return malformed;
   }
 
   private void exists(Want want) throws PageWanted {

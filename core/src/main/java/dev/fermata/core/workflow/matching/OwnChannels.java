@@ -297,6 +297,10 @@ public final class OwnChannels {
   /** Converts a finding, which includes staged effects, into claims on committed tuples alone. */
   private List<Claim> claimsBehind(Finding finding, List<Want> wants, Margins margins) {
     var behind = new ArrayList<Claim>();
+    if (finding.hasHash()) {
+      var changed = wants.getFirst().pattern().toBuilder().setUnlessHash(finding.getHash());
+      behind.add(Claim.newBuilder().setPattern(changed).setMax(0).build());
+    }
     var picked = new HashMap<Pattern, Long>();
     for (var pick : finding.getPicksList()) {
       if (wants.get(pick.getWant()).shared()) {

@@ -68,19 +68,7 @@ public final class PageCache {
     }
   }
 
-  /** How far a count has got. Of the tuples that it has opened, it keeps only the malformed. */
-  private static final class Census {
-    final List<Row> malformed = new ArrayList<>(0);
-    @Nullable Found unopened;
-    ByteString next = ByteString.EMPTY;
-    long copies;
-    boolean ended;
-
-    /** The shard's own total, as it was at the latest page. Null for the first. */
-    @Nullable Long total;
-  }
-
-  private record Reader(Pattern pattern, Class<?> record) {}
+  private record Search(Pattern pattern, ByteString reader) {}
 
   private record Request(Find find, Consumer<Found> then) {}
 
@@ -88,7 +76,7 @@ public final class PageCache {
   private final Staging staging;
   private Map<Pattern, Cursor> cursors = new HashMap<>();
   private Map<Pattern, Long> totals = new HashMap<>();
-  private final Map<Reader, Census> censuses = new HashMap<>(0);
+  private final Map<Search, Census> censuses = new HashMap<>(0);
   private @Nullable Request request;
   private long bytes;
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
@@ -171,54 +159,26 @@ public final class PageCache {
     holdsEarlierPages = bytes > 0;
   }
 
-  /**
-   * Opens every tuple that matches, a page at a time, and returns the malformed ones. The next
-   * {@link #count} includes no tuple that arrived after the last page.
-   *
-   * <p>Several pages of a busy channel do not add up to a total that was ever true, since a tuple
-   * that is rewritten moves behind the others. So each further page brings the shard's.
-   */
-  Candidates malformed(Want want, Class<?> record, Predicate<ByteString> fits) throws PageWanted {
-    var found = new Candidates();
-    var pattern = want.pattern();
-    if (Patterns.isExact(pattern)) {
-      return found;
+  /** Runs a census to its end. The next {@link #count} is of the tuples that it has covered. */
+  Census census(Pattern pattern, ByteString reader, Predicate<ByteString> fits) throws PageWanted {
+    var census =
+        censuses.computeIfAbsent(
+            new Search(pattern, reader), _ -> new Census(pattern, reader, readOnly));
+    bytes -= census.open(fits);
+    var next = census.next();
+    if (next != null) {
+      throw ask(next, census::found);
     }
-    var census = censuses.computeIfAbsent(new Reader(pattern, record), _ -> new Census());
-    if (census.unopened != null) {
-      open(census, census.unopened, fits);
+    var all = census.all();
+    if (all != null) {
+      totals.put(pattern, all.copies());
     }
-    if (!census.ended) {
-      boolean withTotal = !census.next.isEmpty() && !readOnly;
-      throw ask(
-          Find.newBuilder()
-              .setPattern(pattern)
-              .setAfter(census.next)
-              .setWithTotal(withTotal)
-              .build(),
-          page -> {
-            census.unopened = page;
-            census.total = withTotal ? page.getTotal() : null;
-          });
-    }
-    totals.put(pattern, census.total == null ? census.copies : census.total);
-    for (var row : census.malformed) {
-      long left = row.getCount() + staging.net.of(want.channel(), row.getTuple());
-      if (left > 0) {
-        found.passOver(row.getTuple(), left);
-      }
-    }
-    return found;
+    return census;
   }
 
-  private void open(Census census, Found page, Predicate<ByteString> fits) {
-    var malformed = page.getRowsList().stream().filter(it -> !fits.test(it.getTuple())).toList();
-    census.malformed.addAll(malformed);
-    page.getRowsList().forEach(row -> census.copies = Math.addExact(census.copies, row.getCount()));
-    census.next = page.getNext();
-    census.ended = census.next.isEmpty();
-    census.unopened = null;
-    bytes += malformed.stream().mapToLong(Row::getSerializedSize).sum() - page.getSerializedSize();
+  /** The net change that is staged for a tuple. */
+  long staged(Want want, ByteString tuple) {
+    return staging.net.of(want.channel(), tuple);
   }
 
   /** How many copies match, staged effects included. */

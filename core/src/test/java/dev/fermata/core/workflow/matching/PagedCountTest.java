@@ -28,7 +28,7 @@ class PagedCountTest {
         var find = channels.pageCache().wanted();
         var page = find.getAfter().isEmpty() ? first : second;
         assertThat(find.getCountOnly()).as("a request beside the pages").isFalse();
-        channels.pageCache().found(page.setTotal(find.getWithTotal() ? 2 : 0).build());
+        channels.pageCache().found(page.setTotal(find.getReader().isEmpty() ? 0 : 2).build());
       }
     }
   }
