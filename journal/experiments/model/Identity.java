@@ -27,19 +27,39 @@ public final class Identity {
     EITHER_OF_TWO_HOLDERS,
     TOKEN_OUTLIVES_INCARNATION,
     LEARNERS_NOT_HEARD,
-    LEAVERS_NOT_HEARD
+    LEAVERS_NOT_HEARD,
+    PROXY_IGNORES_LOG,
+    PROXY_OUTLIVES_FENCE,
+    PROXY_REPLACES_A_DISK,
+    REDEEMER_LEARNS_NOTHING,
+    STORE_IS_NOT_SPENT,
+    STORE_AND_PEER
   }
 
   /** How many of each a history may have. */
   record Bounds(
-      String name, int terms, int entries, int reboots, int copies, int numbers, int stops, int changes) {}
+      String name, int terms, int entries, int reboots, int copies, int numbers, int stops, int changes) {
+    /** Whether holders are proxies. Every node can then be in two places, and needs incarnations. */
+    boolean proxies() {
+      return name.startsWith("prox") || store();
+    }
+
+    boolean store() {
+      return name.equals("store");
+    }
+  }
 
   static final List<Bounds> SCENARIOS =
       List.of(
           new Bounds("twins", 2, 3, 1, 1, 2, 0, 0),
           new Bounds("stops", 2, 2, 0, 1, 2, 1, 0),
           new Bounds("absence", 2, 4, 0, 1, 1, 0, 3),
-          new Bounds("all", 1, 2, 1, 1, 1, 1, 1));
+          new Bounds("all", 1, 2, 1, 1, 1, 1, 1),
+          new Bounds("proxies", 2, 2, 0, 1, 2, 1, 0),
+          new Bounds("proxies-twice", 1, 2, 0, 1, 2, 2, 0),
+          new Bounds("proxies-reboot", 2, 2, 1, 1, 2, 1, 0),
+          new Bounds("proxies-absence", 1, 4, 0, 1, 1, 1, 3),
+          new Bounds("store", 1, 2, 0, 1, 1, 3, 0));
 
   static final int[] NODE = {0, 1, 2, 1};
   static final String[] MACHINE = {"A", "B", "C", "B2"};
@@ -47,11 +67,13 @@ public final class Identity {
   static final int ABSENT = 0, LOST = 1, UNPROVEN = 2, PROVEN = 3;
 
   // A machine's fields. ELECTORS is the set of machines that elected it unanimously.
-  static final int STANDING = 0, TERM = 1, LOG = 2, COMMIT = 3, LEADS = 4, ELECTORS = 5, FENCE = 6,
-      NUMBER = 7, TOKEN = 8, GRANTED = 9, HELD = 10, FIELDS = 13;
+  static final int STANDING = 0, TERM = 1, LOG = 2, COMMIT = 3, LEADS = 4, ELECTORS = 5, NUMBER = 6,
+      TOKEN = 7, GRANTED = 8;
+  // These have a value for each node. A holder knows the term, log and incarnation at the stop.
+  static final int FENCE = 9, HELD = 12, HELD_TERM = 15, HELD_LOG = 18, HELD_NUMBER = 21, FIELDS = 24;
   // The history's fields.
   static final int COMMITTED = 4 * FIELDS, COPIES = COMMITTED + 1, NUMBERS = COPIES + 1,
-      STOPS = NUMBERS + 1, REBOOTS = STOPS + 1, SIZE = REBOOTS + 1;
+      STOPS = NUMBERS + 1, REBOOTS = STOPS + 1, STORE = REBOOTS + 1, SIZE = STORE + 3;
 
   /** The last entry of a log, and through its parent all of it. Members are sets of nodes. */
   record Log(int parent, int term, int voters, int learners, int length, int changes) {}
@@ -116,6 +138,9 @@ public final class Identity {
       case NONE -> true;
       case NO_FENCES, FENCE_AT_LEADER_ONLY, CANDIDATE_KEEPS_INCARNATION -> bounds.name.equals("twins");
       case LEARNERS_NOT_HEARD, LEAVERS_NOT_HEARD -> bounds.name.equals("absence");
+      case PROXY_IGNORES_LOG, PROXY_OUTLIVES_FENCE, PROXY_REPLACES_A_DISK, REDEEMER_LEARNS_NOTHING ->
+          bounds.name.equals("proxies");
+      case STORE_IS_NOT_SPENT, STORE_AND_PEER -> bounds.store();
       default -> bounds.name.equals("stops");
     };
   }
@@ -164,6 +189,9 @@ public final class Identity {
         }
       }
     }
+    if (bounds.store()) {
+      useStore(m);
+    }
     if (now.get(m, GRANTED) == 1 && now.get(m, TOKEN) != 0 && now.get(m, STANDING) == UNPROVEN) {
       step("gets its token's answer", m, 0, s -> prove(s, m));
     }
@@ -179,8 +207,14 @@ public final class Identity {
     restart(s, m);
     if (mistake != Mistake.UNPROVEN_HOLDER) {
       for (int node = 0; node < 3; node++) {
-        s.set(m, HELD + node, 0);
+        dropToken(s, m, node);
       }
+    }
+  }
+
+  void dropToken(State s, int holder, int node) {
+    for (int field = HELD; field < FIELDS; field += 3) {
+      s.set(holder, field + node, 0);
     }
   }
 
@@ -210,23 +244,29 @@ public final class Identity {
     });
   }
 
-  // Incarnations. Only B's matter, since only B has two machines.
+  // Incarnations. Without proxies only B's matter, since only B has two machines.
 
   boolean isFenced(State s, int m, int by) {
-    return NODE[m] == B && s.get(m, STANDING) > LOST && s.get(m, NUMBER) < s.get(by, FENCE)
+    return s.get(m, STANDING) > LOST && s.get(m, NUMBER) < s.get(by, FENCE + NODE[m])
         && mistake != Mistake.NO_FENCES;
   }
 
   void merge(State s, int from, int to) {
-    s.set(to, FENCE, Math.max(s.get(to, FENCE), s.get(from, FENCE)));
+    for (int node = 0; node < 3; node++) {
+      raiseFence(s, to, node, s.get(from, FENCE + node));
+    }
     if (isFenced(s, to, to)) {
       reboot(s, to);
       s.set(to, STANDING, LOST);
     }
   }
 
+  void raiseFence(State s, int m, int node, int number) {
+    s.set(m, FENCE + node, Math.max(s.get(m, FENCE + node), number));
+  }
+
   boolean takeNumber(State s, int m) {
-    if (NODE[m] == B) {
+    if (NODE[m] == B || bounds.proxies()) {
       s.set(m, NUMBER, ++s.values[NUMBERS]);
     }
     if (mistake != Mistake.TOKEN_OUTLIVES_INCARNATION) {
@@ -239,7 +279,7 @@ public final class Identity {
     s.set(m, STANDING, PROVEN);
     s.set(m, TOKEN, 0);
     s.set(m, GRANTED, 0);
-    s.set(m, FENCE, Math.max(s.get(m, FENCE), s.get(m, NUMBER)));
+    raiseFence(s, m, NODE[m], s.get(m, NUMBER));
   }
 
   // Clean stops
@@ -257,6 +297,17 @@ public final class Identity {
         return;
       }
       s.set(holder, HELD + NODE[m], token);
+      if (bounds.proxies()) {
+        // Nobody else counts what a leader holds in its own term, so it names only its commits.
+        boolean leads = s.get(m, LEADS) == 1 && logs.get(s.get(m, COMMIT)).term == s.get(m, TERM);
+        s.set(holder, HELD_LOG + NODE[m], s.get(m, leads ? COMMIT : LOG));
+        s.set(holder, HELD_TERM + NODE[m], s.get(m, TERM));
+        s.set(holder, HELD_NUMBER + NODE[m], s.get(m, NUMBER));
+        merge(s, m, holder);
+      }
+    }
+    if (mistake == Mistake.STORE_AND_PEER) {
+      s.values[STORE + NODE[m]] = (short) token;
     }
     if (mistake != Mistake.STOP_KEEPS_MARK) {
       reboot(s, m);
@@ -272,10 +323,55 @@ public final class Identity {
       step("shows its token to", m, 1 << holder, s -> {
         s.set(m, GRANTED, 1);
         if (mistake != Mistake.TOKEN_NOT_SPENT) {
-          s.set(holder, HELD + NODE[m], 0);
+          dropToken(s, holder, NODE[m]);
+        }
+        if (bounds.proxies() && mistake != Mistake.REDEEMER_LEARNS_NOTHING) {
+          s.set(m, TERM, Math.max(s.get(m, TERM), s.get(holder, TERM)));
+          merge(s, holder, m);
         }
       });
     }
+  }
+
+  void useStore(int m) {
+    int token = now.get(m, TOKEN);
+    if (now.get(m, STANDING) == PROVEN && now.values[STOPS] < bounds.stops) {
+      step("stops, leaving a token in the store", m, 0, s -> {
+        reboot(s, m);
+        s.set(m, TOKEN, s.values[STORE + NODE[m]] = ++s.values[STOPS]);
+      });
+    } else if (token != 0 && now.get(m, STANDING) == UNPROVEN && now.values[STORE + NODE[m]] == token) {
+      step("spends its token in the store", m, 0, s -> {
+        s.set(m, GRANTED, 1);
+        if (mistake != Mistake.STORE_IS_NOT_SPENT) {
+          s.values[STORE + NODE[m]] = 0;
+        }
+      });
+    }
+  }
+
+  /** The stopped voters for which these machines vote for m, or witness its admissions. */
+  int proxies(State s, int m, int holders, int term, boolean voting) {
+    int nodes = 0;
+    for (int holder : machines(bounds.proxies() ? holders : 0)) {
+      for (int node = 0; node < 3; node++) {
+        boolean fenced = s.get(holder, HELD_NUMBER + node) < s.get(m, FENCE + node);
+        boolean refuses = voting && isBehind(logOf(s, m), logs.get(s.get(holder, HELD_LOG + node)));
+        if (s.get(holder, HELD + node) != 0 && s.get(holder, HELD_TERM + node) + (voting ? 1 : 0) <= term
+            && (!fenced || mistake == Mistake.PROXY_OUTLIVES_FENCE)
+            && (!refuses || mistake == Mistake.PROXY_IGNORES_LOG)) {
+          nodes |= 1 << node;
+        }
+      }
+    }
+    return nodes;
+  }
+
+  /** A proven majority, in which proxies count, and a majority of disks, in which they do not. */
+  boolean vouch(int provenNodes, int machines, Log log) {
+    return isMajority(Integer.bitCount(provenNodes & log.voters), log)
+        && (isMajority(Integer.bitCount(nodes(machines) & log.voters), log)
+            || mistake == Mistake.PROXY_REPLACES_A_DISK);
   }
 
   // Raft, with the guard's rules
@@ -287,7 +383,7 @@ public final class Identity {
     for (int voter : machines(others)) {
       merge(s, voter, m);
     }
-    int proven = s.get(m, STANDING) == PROVEN ? 1 : 0;
+    int proven = s.get(m, STANDING) == PROVEN ? 1 << m : 0;
     int lost = s.get(m, STANDING) == LOST ? 1 : 0;
     for (int voter : machines(others)) {
       merge(s, m, voter);
@@ -297,10 +393,11 @@ public final class Identity {
         return;
       }
       term = Math.max(term, s.get(voter, TERM));
-      proven += has(log.voters, voter) && s.get(voter, STANDING) == PROVEN && !behind ? 1 : 0;
+      proven |= has(log.voters, voter) && s.get(voter, STANDING) == PROVEN && !behind ? 1 << voter : 0;
       lost += has(log.voters, voter) && s.get(voter, STANDING) == LOST ? 1 : 0;
     }
-    boolean majority = s.get(m, STANDING) == PROVEN && isMajority(proven, log);
+    boolean majority = (s.get(m, STANDING) == PROVEN || bounds.proxies())
+        && vouch(nodes(proven) | proxies(s, m, proven, term + 1, true), others | 1 << m, log);
     boolean unanimous = (electorate(s, m) & ~nodes(others | 1 << m)) == 0 && !isMajority(lost, log);
     if (!has(log.voters, m) || ++term > bounds.terms || log.length == bounds.entries
         || !(majority || unanimous)) {
@@ -409,15 +506,22 @@ public final class Identity {
         continue;
       }
       reach(s.copy(), "numbers", m, 1 << newcomer);
-      s.set(m, FENCE, Math.max(s.get(m, FENCE), s.get(newcomer, NUMBER)));
+      raiseFence(s, m, NODE[newcomer], s.get(newcomer, NUMBER));
       if (!feed(s, m, witnesses, mistake != Mistake.FENCE_AT_LEADER_ONLY)) {
         continue;
       }
       reach(s.copy(), "numbers and fences among", m, others);
       int unheard = ~nodes(others | 1 << m);
       Log committed = logs.get(s.get(m, COMMIT));
-      boolean ordinary = committed.changes == log.changes && ((log.voters | log.learners) & unheard) == 0
-          && isMajority(1 + provenVoters(s, m, witnesses), log);
+      int proven = 1 << m;
+      for (int witness : machines(witnesses)) {
+        proven |= s.get(witness, STANDING) == PROVEN ? 1 << witness : 0;
+      }
+      int proxies = has(log.voters, newcomer) ? proxies(s, m, proven, s.get(m, TERM), false) : 0;
+      proxies &= ~(1 << NODE[newcomer]);
+      boolean ordinary = committed.changes == log.changes
+          && ((log.voters | log.learners) & unheard & ~proxies) == 0
+          && vouch(nodes(proven) | proxies, others | 1 << m, log);
       boolean unanimous = (s.get(m, ELECTORS) & 1 << newcomer) != 0 && (electorate(s, m) & unheard) == 0;
       if (ordinary || unanimous) {
         prove(s, newcomer);

@@ -16,12 +16,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Admits a leader's unproven followers, each under a new incarnation, and spreads the fences.
  *
- * <p>Invariant: a follower is admitted only after a majority of the voters, all proven and still in
- * this leader's term, have stored its fence, and it holds the log as far as the leader had it when
- * the fence was raised. So it has all that an earlier disk of its node acknowledged. Every quorum
- * has a voter that knows the fence, so no forgotten vote can elect anybody, and no earlier disk
- * counts again. Compare the crash vectors of Michael, Ports, Sharma and Szekeres. The model is
- * journal/experiments/model/Five.java.
+ * <p>Invariant: a follower is admitted only after enough {@linkplain Quorums witnesses}, all proven
+ * and still in this leader's term, have stored its fence, and it holds the log as far as the leader
+ * had it when the fence was raised. So it has all that an earlier disk of its node acknowledged.
+ * Every quorum has a voter that knows the fence, so no forgotten vote can elect anybody, and no
+ * earlier disk counts again. Compare the crash vectors of Michael, Ports, Sharma and Szekeres. The
+ * model is journal/experiments/model/Five.java.
  */
 final class Admissions {
   private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
@@ -124,29 +124,36 @@ final class Admissions {
       return true;
     }
     // A member whose removal is not yet committed could still win with a forgotten vote.
-    boolean membersCommitted = engine.members().getIndex() <= engine.commit();
-    boolean everyone = allHaveAnswered(membersToHear(newcomer), round, newcomer);
-    long provenRound =
-        leadership.reachedByMajority(
-            Long.MAX_VALUE, f -> f.proven && f != newcomer ? f.storedRound : 0);
-    return (provenRound > round || !host.enforces(Rule.ADMISSION_NEEDS_PROVEN_MAJORITY))
-        && membersCommitted
-        && everyone;
+    return engine.areMembersCommitted()
+        && allHaveAnswered(membersToHear(newcomer, round), round, newcomer)
+        && (witnessedRound(newcomer) > round
+            || !host.enforces(Rule.ADMISSION_NEEDS_PROVEN_MAJORITY));
+  }
+
+  /** A proxy shares its holder's disk, so a majority of disks must have answered as well. */
+  private long witnessedRound(FollowerProgress newcomer) {
+    var witnessed =
+        leadership.byVoter(
+            Long.MAX_VALUE,
+            f -> f == newcomer ? 0 : Math.max(f.proxyRound, f.proven ? f.storedRound : 0));
+    var stored = leadership.byVoter(Long.MAX_VALUE, f -> f.storedRound);
+    return Math.min(
+        guard.quorums.reachedByWitnesses(witnessed), guard.quorums.reachedByMajority(stored));
   }
 
   /**
-   * The members that must answer, besides a proven majority. A learner waits for all who stay, so
-   * that no voter that is still wanted sleeps through a move.
+   * The members that must answer, besides the witnesses. A learner waits for all who stay, so that
+   * no voter that is still wanted sleeps through a move.
    */
-  private Stream<String> membersToHear(FollowerProgress newcomer) {
+  private Stream<String> membersToHear(FollowerProgress newcomer, long round) {
     var members =
         Stream.concat(engine.voters().stream(), engine.members().getLearnersList().stream());
-    if (!guard.admitsByMajority()) {
-      return members;
+    boolean votes = engine.voters().contains(newcomer.name);
+    if (guard.admitsByMajority()) {
+      return votes ? Stream.empty() : members.filter(leadership.membershipChanger::isWanted);
     }
-    return engine.voters().contains(newcomer.name)
-        ? Stream.empty()
-        : members.filter(leadership.membershipChanger::isWanted);
+    var byProxy = leadership.byVoter(0, f -> f.proxyRound);
+    return votes ? members.filter(member -> byProxy.applyAsLong(member) <= round) : members;
   }
 
   private boolean allHaveAnswered(Stream<String> names, long round, FollowerProgress newcomer) {

@@ -185,7 +185,7 @@ final class AppendSender {
 
   private static boolean changesMembers(Append append) {
     for (Entry entry : append.getEntriesList()) {
-      if (entry.hasMembers()) {
+      if (entry.hasMembers() || entry.hasSurvivors()) {
         return true;
       }
     }

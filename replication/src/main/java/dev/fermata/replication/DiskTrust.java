@@ -124,7 +124,8 @@ final class DiskTrust {
 
   void trustDisk() {
     guard.get().elections.trustDisk();
-    if (log.incarnation() < log.fenceOf(host.self)) {
+    // With a token, the new incarnation fences the proxy at its holder.
+    if (log.incarnation() < log.fenceOf(host.self) || log.ownToken() != null) {
       guard.get().incarnations.renew(log.term());
     }
     log.prove();

@@ -7,6 +7,7 @@ import dev.fermata.replication.microraft.RaftMessages;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
+import dev.fermata.replication.schema.Proxy;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.Vote;
 import dev.fermata.replication.store.DurableLog;
@@ -18,6 +19,7 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * Filters votes and pre-votes. The votes that a candidate receives are withheld from MicroRaft
  * until they are enough to elect it.
  *
- * <p>Invariant: a candidate wins only if it is proven and has a majority of proven voters, or if
- * every voter has voted for it. Pre-voting is from Ongaro's dissertation on Raft.
+ * <p>Invariant: a candidate wins only with a majority's votes, among which the proven voters and
+ * their proxies are enough as {@linkplain Quorums witnesses}; or if every voter has voted for it.
+ * Pre-voting is from Ongaro's dissertation on Raft.
  */
 final class ElectionGuard {
 
@@ -147,7 +150,7 @@ final class ElectionGuard {
 
   /** Removed voters that must still agree, because their removal is not known to be committed. */
   List<String> leavers() {
-    if (engine.members().getIndex() <= engine.commit()
+    if (engine.areMembersCommitted()
         || !mayMissAQuorum()
         || !host.enforces(Rule.EVEN_UNANIMITY_HEARS_LEAVERS)) {
       return List.of();
@@ -237,6 +240,7 @@ final class ElectionGuard {
   /** Sends MicroRaft's answer to a request for a vote or a pre-vote. */
   void answer(String candidate, Envelope request, RaftMessage answer) {
     var envelope = guard.envelopes.answer(request, answer.getTerm()).setFences(log.fences());
+    envelope.addAllProxies(guard.stopTokens.held.proxies());
     if (yielding && log.isProven()) {
       envelope.setStanding(Standing.UNPROVEN);
     }
@@ -282,8 +286,10 @@ final class ElectionGuard {
     if (host.enforces(Rule.FENCED_VOTES_ARE_DISCARDED)) {
       granted.entrySet().removeIf(it -> guard.incarnations.isFenced(it.getKey(), it.getValue()));
     }
-    if (isProvenMajority() || (isUnanimous() && !isMostlyLost())) {
+    if (isWitnessed(vote.hasVote()) || (isUnanimous() && !isMostlyLost())) {
       new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
+    } else if (hasMajority()) {
+      guard.quorums.seekVerdictFor(provenVoters(vote.hasVote()));
     }
   }
 
@@ -294,9 +300,44 @@ final class ElectionGuard {
             : RaftMessages.preVote(voter, vote.getTerm(), isGranted));
   }
 
-  private boolean isProvenMajority() {
+  /**
+   * The witnesses show that this log has every commit. An unproven voter adds nothing to that, but
+   * the term must be on a majority of disks, or one lost disk could make the group forget it.
+   */
+  private boolean isWitnessed(boolean binding) {
     return !host.enforces(Rule.UNPROVEN_VOTES_NEED_UNANIMITY)
-        || (log.isProven() && count(Standing.PROVEN) >= engine.majority());
+        || (hasMajority() && guard.quorums.areWitnesses(provenVoters(binding)));
+  }
+
+  private boolean hasMajority() {
+    return granted.size() + 1 >= engine.majority();
+  }
+
+  /** Those that have granted the request while proven, themselves or by proxy. */
+  private Set<String> provenVoters(boolean binding) {
+    var proven = new LinkedHashSet<String>();
+    var proxies = new ArrayList<>(guard.stopTokens.held.proxies());
+    if (log.isProven()) {
+      proven.add(host.self);
+    }
+    granted.forEach(
+        (voter, vote) -> {
+          if (vote.getStanding() == Standing.PROVEN) {
+            proven.add(voter);
+            proxies.addAll(vote.getProxiesList());
+          }
+        });
+    proxies.stream().filter(it -> grants(it, binding)).map(Proxy::getNode).forEach(proven::add);
+    return proven;
+  }
+
+  /** A pre-vote ignores the term, or a candidate that is behind the proxy's would never pass it. */
+  private boolean grants(Proxy proxy, boolean binding) {
+    var own = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm()).build();
+    return guard.stopTokens.held.counts(proxy)
+        && (!binding || proxy.getTerm() < log.term())
+        && !(LogEnds.isBehind(own, proxy.getLastTerm(), proxy.getLast())
+            && host.enforces(Rule.PROXY_COMPARES_LOGS));
   }
 
   private boolean isUnanimous() {

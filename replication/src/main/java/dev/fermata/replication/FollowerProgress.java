@@ -35,6 +35,9 @@ final class FollowerProgress {
   /** The latest round that the follower's current start answered with all its fences durable. */
   long storedRound;
 
+  /** The same for the proxy of a follower that has stopped. */
+  long proxyRound;
+
   /** When the follower last gave an answer that counts towards the leader's quorum check. */
   long countedAt;
 

@@ -14,6 +14,7 @@ import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Rejected;
 import dev.fermata.replication.schema.Signal;
 import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.schema.Survivors;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Raft (Ongaro and Ousterhout) assumes that a disk never loses what it synced. Invariant: a
  * replica whose disk may be old or empty helps to commit nothing until it is proven, and helps to
- * elect a leader only in a unanimous vote.
+ * elect a leader only in a unanimous vote, or beside enough proven witnesses: see {@link Quorums}.
  */
 final class Guard implements Engine.Listener {
   /** What the guard needs of its replica. */
@@ -60,8 +61,14 @@ final class Guard implements Engine.Listener {
     /** A later incarnation of this node has replaced this one, so the replica needs a new guard. */
     void onSuperseded();
 
-    /** The replica has left a stop token, and must take no further part until its next start. */
-    void onTokenLeft();
+    /** Replaces the guard, since MicroRaft reads the log's term and vote only when it starts. */
+    void restartEngine();
+
+    /**
+     * Takes the replica out until its next start, so that it can leave a stop token. Refuses if the
+     * guard has been replaced, or a copy is being installed.
+     */
+    boolean stopsForToken(Guard asking);
 
     /**
      * Backpressure: whether so much waits for the disk that no entries should be made or accepted.
@@ -88,6 +95,7 @@ final class Guard implements Engine.Listener {
   final ElectionGuard elections;
   final Incarnations incarnations;
   final StopTokens stopTokens;
+  final Quorums quorums;
 
   /** The index above which some member still needs the log, according to the latest leader. */
   long wantedAbove = Long.MAX_VALUE;
@@ -109,6 +117,7 @@ final class Guard implements Engine.Listener {
     this.group = group;
     this.log = log;
     this.owner = owner;
+    quorums = new Quorums(this);
     envelopes = new EnvelopeSender(host, group, log);
     incarnations = new Incarnations(host, group, log, envelopes);
     engine = new Engine(host, group, log, owner.applied(), this);
@@ -126,7 +135,10 @@ final class Guard implements Engine.Listener {
   }
 
   Log.@Nullable LastEntry lastEntry() {
-    if (!log.isProven() || log.durableStanding() != Standing.PROVEN || !engine.isVoter()) {
+    if (!log.isProven()
+        || log.durableStanding() != Standing.PROVEN
+        || !engine.isVoter()
+        || quorums.isAbsentee(host.self)) {
       return null;
     }
     var voters = engine.voters().stream().sorted().toList();
@@ -134,7 +146,11 @@ final class Guard implements Engine.Listener {
     voters.forEach(it -> known.add(it.equals(host.self) ? log.incarnation() : log.fenceOf(it)));
     // The voters' checksum is included, as rival leaders may have put different changes at one
     // index.
-    long membership = engine.members().getIndex() << Integer.SIZE | checksum(voters);
+    Survivors survivors = quorums.survivors();
+    long changedAt = Math.max(engine.members().getIndex(), survivors.getIndex());
+    long membership =
+        changedAt << Integer.SIZE
+            | checksum(survivors.getVotersCount() > 0 ? survivors.getVotersList() : voters);
     return new Log.LastEntry(
         log.lastTerm(), log.last(), membership, known, voters.indexOf(host.self));
   }
@@ -154,6 +170,7 @@ final class Guard implements Engine.Listener {
     if (envelope.hasSuperseded() || incarnations.refuses(from, envelope)) {
       return;
     }
+    stopTokens.held.onHeardFrom(from, envelope.getStart());
     if (envelope.hasAdmit()) {
       incarnations.onAdmit(envelope.getAdmit());
     }
@@ -194,11 +211,11 @@ final class Guard implements Engine.Listener {
     engine.tick();
     hasCaughtUp &= engine.leader() != null;
     elections.tick();
-    stopTokens.tick();
     Leadership leading = leadership();
     if (leading != null) {
       leading.tick();
     }
+    stopTokens.tick(); // Last, since nothing may follow the leaving of a token.
   }
 
   /**
@@ -207,6 +224,13 @@ final class Guard implements Engine.Listener {
    */
   boolean admitsByMajority() {
     return engine.voters().size() >= 5;
+  }
+
+  void restoreThirdVoter() {
+    Leadership leading = leadership();
+    if (leading != null) {
+      leading.membershipChanger.restoreThirdVoter();
+    }
   }
 
   boolean isHeldAsLoneVoter() {
@@ -247,6 +271,7 @@ final class Guard implements Engine.Listener {
   private void accept(String leader, AppendEntriesSuccessResponse success) {
     Envelope.Builder answer = envelopes.answer(handling, success.getTerm());
     answer.setRepairing(owner.isRepairing());
+    stopTokens.held.proxies().forEach(answer::addProxies);
     if (!owner.filling().isOver()) {
       answer.setRoomBytes(owner.filling().roomBytes());
     }

@@ -8,13 +8,13 @@ import dev.fermata.replication.microraft.RaftMessages;
 import dev.fermata.replication.schema.Accepted;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Members;
+import dev.fermata.replication.schema.Proxy;
 import dev.fermata.replication.schema.Rejected;
 import dev.fermata.replication.schema.Signal;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,8 +133,11 @@ final class Leadership {
     }
     guard.elections.leavers().forEach(leaver -> pingIfQuiet(follower(leaver)));
     guard.wantedAbove = lowestIndexNeeded();
+    if (log.areFencesDurable()) {
+      recordProxies(guard.stopTokens.held.proxies(), guard.envelopes.round());
+    }
     boolean lostQuorum =
-        reachedByMajority(Long.MAX_VALUE, f -> f.countedAt)
+        guard.quorums.reachedByWitnesses(byVoter(Long.MAX_VALUE, f -> f.countedAt))
                 < host.now() - host.timings.raft().leaderTimeoutMillis
             && host.enforces(Rule.LEADER_NEEDS_PROVEN_MAJORITY);
     if (lostQuorum
@@ -207,6 +210,12 @@ final class Leadership {
       follower.storedRound = Math.max(follower.storedRound, round);
     }
     boolean proven = reply.getStanding() == Standing.PROVEN;
+    if (proven
+        && !reply.getFencesUnsynced()
+        && reply.getProxiesCount() > 0
+        && engine.voters().contains(follower.name)) {
+      recordProxies(reply.getProxiesList(), round);
+    }
     if (latest) {
       follower.answeredRound = round;
       follower.proven = proven;
@@ -226,6 +235,17 @@ final class Leadership {
     }
     follower.answeredAt = host.now();
     return true;
+  }
+
+  /** Notes that stopped voters have answered this round, through the holder of their tokens. */
+  private void recordProxies(List<Proxy> proxies, long round) {
+    for (Proxy proxy : proxies) {
+      if (guard.stopTokens.held.counts(proxy) && proxy.getTerm() <= term) {
+        FollowerProgress stopped = follower(proxy.getNode());
+        stopped.proxyRound = Math.max(stopped.proxyRound, round);
+        stopped.countedAt = host.now();
+      }
+    }
   }
 
   private void onRejected(FollowerProgress follower, boolean proven, Envelope reply) {
@@ -254,20 +274,22 @@ final class Leadership {
     follower.heldIndex = Math.max(follower.heldIndex, index);
     if (proven || !host.enforces(Rule.UNPROVEN_DOES_NOT_COMMIT)) {
       follower.provenIndex = Math.max(follower.provenIndex, index);
-      reportMatch(follower, commitsOnHalf() ? Math.min(index, heldByTrueMajority()) : index, flow);
+      reportMatch(follower, isWithheld(follower) ? Math.min(index, heldByQuorum()) : index, flow);
+      if (guard.admitsByMajority()) {
+        releaseWithheld();
+      }
     } else {
       reportMatch(follower, Math.min(index, harmlessIndex()), flow);
     }
   }
 
-  /**
-   * Releases withheld acknowledgements. In an even group the leader's sync may complete a majority.
-   */
-  void onDurable() {
-    if (commitsOnHalf()) {
-      for (FollowerProgress follower : List.copyOf(followers.values())) {
-        long index = Math.min(follower.provenIndex, heldByTrueMajority());
-        if (index > follower.matchIndex && engine.isMember(follower.name)) {
+  /** Passes on the acknowledgements that a sync or a later answer has made part of a quorum. */
+  void releaseWithheld() {
+    for (String voter : engine.voters()) {
+      FollowerProgress follower = followers.get(voter);
+      if (follower != null && follower.provenIndex > follower.matchIndex && isWithheld(follower)) {
+        long index = Math.min(follower.provenIndex, heldByQuorum());
+        if (index > follower.matchIndex) {
           reportMatch(follower, index, NO_FLOW);
         }
       }
@@ -282,12 +304,16 @@ final class Leadership {
     engine.deliver(RaftMessages.accepted(follower.name, term, index, flow));
   }
 
-  private boolean commitsOnHalf() {
-    return engine.voters().size() % 2 == 0 && host.enforces(Rule.TRUE_MAJORITY_WHEN_EVEN);
+  /** Whether MicroRaft would commit too early with this follower: on half, or with absentees. */
+  private boolean isWithheld(FollowerProgress follower) {
+    return (engine.voters().size() % 2 == 0 && host.enforces(Rule.TRUE_MAJORITY_WHEN_EVEN))
+        || guard.quorums.isAbsentee(follower.name);
   }
 
-  private long heldByTrueMajority() {
-    return Math.max(harmlessIndex(), reachedByMajority(log.durableIndex(), f -> f.provenIndex));
+  private long heldByQuorum() {
+    return Math.max(
+        harmlessIndex(),
+        guard.quorums.reachedByQuorum(byVoter(log.durableIndex(), f -> f.provenIndex)));
   }
 
   /**
@@ -298,22 +324,16 @@ final class Leadership {
     return Math.max(engine.commit(), firstIndex - 1);
   }
 
-  /** The highest value that a majority of the voters has reached. */
-  long reachedByMajority(long own, ToLongFunction<FollowerProgress> value) {
-    List<String> voters = engine.voters();
-    long[] values = new long[voters.size()];
-    for (int i = 0; i < values.length; i++) {
-      String voter = voters.get(i);
-      values[i] = voter.equals(host.self) ? own : value.applyAsLong(follower(voter));
-    }
-    Arrays.sort(values);
-    return values[values.length - engine.majority()];
+  /** A value for each voter: the leader's own, and one from each follower's progress. */
+  ToLongFunction<String> byVoter(long own, ToLongFunction<FollowerProgress> value) {
+    return voter -> voter.equals(host.self) ? own : value.applyAsLong(follower(voter));
   }
 
   /** Whether a majority of the voters is up and sound now, and has reached this index. */
   boolean majorityHolds(long index) {
     long own = guard.owner.isRepairing() ? 0 : log.last();
-    return reachedByMajority(own, it -> it.isSound(host) ? it.heldIndex : 0) >= index;
+    return guard.quorums.reachedByMajority(byVoter(own, it -> it.isSound(host) ? it.heldIndex : 0))
+        >= index;
   }
 
   boolean wasHandedOver() {

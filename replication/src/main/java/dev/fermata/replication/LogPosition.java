@@ -11,8 +11,14 @@ record LogPosition(long index, int term, Members members) {
   }
 
   LogPosition after(Entry entry) {
-    return new LogPosition(
-        index + 1, entry.getTerm(), entry.hasMembers() ? entry.getMembers() : members);
+    return new LogPosition(index + 1, entry.getTerm(), membersAfter(entry));
+  }
+
+  private Members membersAfter(Entry entry) {
+    if (entry.hasSurvivors()) {
+      return members.toBuilder().setSurvivors(entry.getSurvivors()).build();
+    }
+    return entry.hasMembers() ? entry.getMembers() : members;
   }
 
   Point point() {

@@ -9,6 +9,8 @@ import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Candidacy;
+import dev.fermata.replication.schema.Entry;
+import dev.fermata.replication.schema.Survivors;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.MembershipChangeMode;
 import java.util.List;
@@ -46,6 +48,7 @@ final class MembershipChanger {
   private @Nullable String transferTarget;
   private boolean targetTold;
   private long handOverUntil;
+  private long restoringUntil;
 
   /** The round after which members were last pinged before a drop; and below, when that expires. */
   private long checkRound;
@@ -66,12 +69,21 @@ final class MembershipChanger {
 
   /**
    * Allows an absent voter to be dropped, so that the other two can prove each other after a
-   * reboot. Does nothing if disks are trusted without proof, since a reboot then needs no help.
+   * reboot; or in a group of five, survivors to be named. Does nothing if disks are trusted without
+   * proof, since a reboot then needs no help.
    */
   void dropAbsent(String voter) {
     if (host.settings.trustDiskAfterMillis() == 0) {
       absent = voter;
     }
+  }
+
+  /**
+   * Makes the third of the target a voter at once, even if it is down, because one of the two is
+   * about to stop. Whichever returns first can then go on with the one that stays.
+   */
+  void restoreThirdVoter() {
+    restoringUntil = host.now() + 3 * host.timings.raft().leaderTimeoutMillis;
   }
 
   void handOver(String node) {
@@ -91,7 +103,7 @@ final class MembershipChanger {
   }
 
   boolean isIdle() {
-    return transferTarget == null && target.isEmpty();
+    return transferTarget == null && target.isEmpty() && !hasAbsenteeReturned();
   }
 
   boolean isHandingOver() {
@@ -106,12 +118,19 @@ final class MembershipChanger {
     if (transferTarget != null) {
       return continueHandOver(leadership.follower(transferTarget));
     }
-    if (target.isEmpty() || plannedAt == host.now()) {
+    if (plannedAt == host.now()) {
       return false;
     }
     plannedAt = host.now();
+    if (changeSurvivors()) {
+      return true;
+    }
+    if (target.isEmpty()) {
+      return false;
+    }
     Optional<Step> step =
-        dropLearner()
+        restoreVoter()
+            .or(this::dropLearner)
             .or(this::promote)
             .or(this::addLearner)
             .or(this::dropVoter)
@@ -159,6 +178,78 @@ final class MembershipChanger {
         guard.group,
         engine.voters(),
         learners());
+  }
+
+  /** Names the three that are left of five, or ends that, and returns whether it did either. */
+  private boolean changeSurvivors() {
+    if (hasAbsenteeReturned()) {
+      LOG.info("Group {}: a voter has returned, so any majority is a quorum again", guard.group);
+      appendSurvivors(List.of());
+      return true;
+    }
+    if (guard.quorums.isNamingJudged()) {
+      // Named anew, the same three leave both verdicts open for the next failure.
+      appendSurvivors(guard.quorums.survivors().getVotersList());
+      return true;
+    }
+    if (absent == null
+        || host.tokenStore() == null
+        || engine.voters().size() != 5
+        || guard.quorums.survivors().getVotersCount() > 0) {
+      return false;
+    }
+    List<String> gone =
+        engine.voters().stream().filter(it -> !it.equals(host.self) && isLongGone(it)).toList();
+    var left = engine.voters().stream().filter(voter -> !gone.contains(voter)).toList();
+    if (gone.size() != 2 || !gone.contains(absent) || !haveJustAnswered(left.stream())) {
+      return false;
+    }
+    LOG.warn(
+        "Group {}: {} have stayed away. Until one is back, a quorum takes two of {}, so that the"
+            + " third can reboot",
+        guard.group,
+        gone,
+        left);
+    host.count(ReplicaEvent.SURVIVORS_NAMED);
+    appendSurvivors(left);
+    return true;
+  }
+
+  /** It must be proven, since until then the group may need two survivors alone to admit it. */
+  private boolean hasAbsenteeReturned() {
+    List<String> survivors = guard.quorums.survivors().getVotersList();
+    return !survivors.isEmpty()
+        && engine.voters().stream()
+            .filter(voter -> !survivors.contains(voter))
+            .anyMatch(voter -> voter.equals(host.self) || isProvenAndUp(voter));
+  }
+
+  private boolean isProvenAndUp(String node) {
+    FollowerProgress follower = leadership.follower(node);
+    return follower.proven && follower.isUp(host);
+  }
+
+  private void appendSurvivors(List<String> voters) {
+    absent = null;
+    checkExpiresAt = 0;
+    var survivors = Survivors.newBuilder().setIndex(guard.log.last() + 1).addAllVoters(voters);
+    engine.append(Entry.newBuilder().setSurvivors(survivors.setId(host.uniqueNumber())));
+  }
+
+  private Optional<Step> restoreVoter() {
+    if (host.now() >= restoringUntil
+        || engine.voters().size() != 2
+        || target.size() != 3
+        || !target.containsAll(engine.voters())
+        || !target.containsAll(learners())) {
+      return Optional.empty();
+    }
+    return learners().isEmpty()
+        ? target.stream()
+            .filter(node -> !engine.isMember(node))
+            .findFirst()
+            .map(node -> new Step(node, ADD_LEARNER))
+        : Optional.of(new Step(learners().getFirst(), ADD_OR_PROMOTE_TO_FOLLOWER));
   }
 
   private Optional<Step> dropLearner() {
@@ -247,6 +338,7 @@ final class MembershipChanger {
   private Optional<Step> dropAbsentVoter() {
     String voter = absent;
     if (voter == null
+        || host.now() < restoringUntil
         || target.size() != 3
         || engine.voters().size() != 3
         || !engine.voters().contains(voter)
@@ -270,12 +362,12 @@ final class MembershipChanger {
    * whole timeout after its death, and a group that drops a voter meanwhile is two voters short.
    */
   private boolean othersHaveJustAnswered(String leaver) {
-    var others =
-        target.stream()
-            .filter(
-                node -> engine.isMember(node) && !node.equals(host.self) && !node.equals(leaver))
-            .map(leadership::follower)
-            .toList();
+    return haveJustAnswered(
+        target.stream().filter(node -> engine.isMember(node) && !node.equals(leaver)));
+  }
+
+  private boolean haveJustAnswered(Stream<String> members) {
+    var others = members.filter(it -> !it.equals(host.self)).map(leadership::follower).toList();
     if (host.now() >= checkExpiresAt) {
       checkRound = guard.envelopes.round();
       checkExpiresAt = host.now() + host.timings.raft().leaderTimeoutMillis;

@@ -77,6 +77,7 @@ final class ReadIndexQueue {
   }
 
   private long confirmedRound() {
-    return leadership.reachedByMajority(Long.MAX_VALUE, follower -> follower.confirmedRound);
+    return guard.quorums.reachedByQuorum(
+        leadership.byVoter(Long.MAX_VALUE, follower -> follower.confirmedRound));
   }
 }

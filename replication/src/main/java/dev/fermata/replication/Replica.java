@@ -63,6 +63,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
    */
   private boolean stopped;
 
+  private boolean leftToken;
   private boolean closed;
 
   Replica(
@@ -100,6 +101,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   void receive(String from, Envelope envelope) {
     if (envelope.hasFetch()) {
       sender.onFetch(from, envelope.getFetch());
+    } else if (leftToken) {
+      guard.stopTokens.onAnswerToStop(from, envelope);
     } else if (envelope.hasChunk() && copies.source() != null) {
       copies.onChunk(from, envelope, guard.incarnations);
     } else if (envelope.hasDiff()) {
@@ -124,6 +127,10 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   void tick() {
     sender.tick();
+    if (leftToken) {
+      guard.stopTokens.tick();
+      return;
+    }
     copies.tick(leader());
     if (!stopped) {
       if (guard.engine.isNearlyFull()
@@ -225,9 +232,14 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   @Override
-  public void onTokenLeft() {
+  public boolean stopsForToken(Guard asking) {
+    if (stopped || asking != guard) {
+      return false;
+    }
     stopped = true;
+    leftToken = true;
     copies.abandon();
+    return true;
   }
 
   void suspect(String node) {
@@ -240,7 +252,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private void onDurable() {
     Leadership leadership = leadership();
     if (leadership != null) {
-      leadership.onDurable();
+      leadership.releaseWithheld();
       catchUp();
     }
   }
@@ -444,7 +456,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     return guard;
   }
 
-  private void restartEngine() {
+  @Override
+  public void restartEngine() {
     guard = new Guard(host, group, log, this);
     start();
   }

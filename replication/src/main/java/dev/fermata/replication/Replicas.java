@@ -17,6 +17,7 @@ import dev.fermata.replication.disk.Disk;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.Mark;
@@ -58,6 +59,11 @@ public final class Replicas implements Logs {
   /** Reports each event to this counter, on the loop. */
   public void countWith(Consumer<ReplicaEvent> counter) {
     host.countWith(counter);
+  }
+
+  /** Has every clean stop leave its tokens in this store. Call it before any group is opened. */
+  public void keepTokensIn(TokenStore store) {
+    host.keepTokensIn(store);
   }
 
   @Override

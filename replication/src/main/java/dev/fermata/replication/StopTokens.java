@@ -3,97 +3,63 @@ package dev.fermata.replication;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
+import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.schema.Envelope;
-import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StopToken;
 import dev.fermata.replication.schema.TokenStep;
 import dev.fermata.replication.schema.TokenStep.Kind;
 import dev.fermata.replication.store.DurableLog;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a replica that stops cleanly while a voter is down be proven after a reboot, when it has no
- * mark and no leader can hear every member. The replica leaves a one-time token with one proven
- * peer, writes the same token to its disk, and presents the token when it returns.
+ * Lets a replica that stops cleanly be proven after a reboot, when it has no mark and too few peers
+ * to be admitted. In a {@link CleanStop} it leaves a one-time token with one keeper: the {@link
+ * TokenStore}, or a proven peer's {@link HeldTokens}. It writes the same token to its disk, and
+ * this class redeems the token when the replica returns.
  *
  * <p>Invariant: a disk has a token only after its replica has stopped acknowledging, so such a disk
- * lacks nothing; and the holder spends the token durably, on one start, before that start counts.
+ * lacks nothing; and the keeper spends the token durably, on one start, before that start counts.
  * The model is journal/experiments/model/Identity.java.
  */
 final class StopTokens {
   private static final Logger LOG = LoggerFactory.getLogger(StopTokens.class);
 
-  /** After this many Raft timeouts the replica stops without a token. */
-  private static final int MAX_TIMEOUTS = 3;
+  /** Stands for the {@link TokenStore} where a token names its keeper. */
+  static final String STORE = "";
 
-  /** A stop that is under way. */
-  private static final class Stop {
-    final long since;
-    final Set<String> silent;
-    final Runnable done;
-
-    /** The peer that will hold the token: the leader if it can, or else the first that can. */
-    @Nullable String candidate;
-
-    /** The candidate's answer to the probe. The deposit is stamped as an answer to it. */
-    Envelope offer = Envelope.getDefaultInstance();
-
-    /** Null while the members are being probed. */
-    @Nullable StopToken token;
-
-    Stop(long since, Set<String> silent, Runnable done) {
-      this.since = since;
-      this.silent = silent;
-      this.done = done;
-    }
-  }
-
-  private record Redemption(long start, long value) {}
+  final HeldTokens held;
 
   private final Guard guard;
   private final Host host;
   private final DurableLog log;
 
-  /** Each node's latest redemption, so that a lost answer can be repeated to the same start. */
-  private final Map<String, Redemption> redeemed = new HashMap<>();
-
-  /** For each node, the earliest round of this replica that a deposit may still answer. */
-  private final Map<String, Long> depositFloors = new HashMap<>();
-
-  private @Nullable Stop stop;
-  private boolean stopping;
+  private @Nullable CleanStop stop;
   private long sentAt;
+  private long asksStoreAt;
+  private String storeTrouble = "";
 
   StopTokens(Guard guard) {
     this.guard = guard;
     host = guard.host;
     log = guard.log;
+    held = new HeldTokens(guard);
   }
 
-  /**
-   * Leaves a token if some member is down, and calls back when the process may end. A learner
-   * counts only beside two voters, where an admission waits for it too.
-   */
+  /** Leaves a token if one may be needed, and calls back when the process may end. */
   void prepareToStop(Runnable done) {
-    var others = new LinkedHashSet<>(guard.engine.voters());
-    boolean votes = others.remove(host.self);
-    if (stopping || !votes || others.isEmpty() || !log.isProven()) {
+    if (stop != null) {
       done.run();
-    } else {
-      if (others.size() == 1) {
-        others.addAll(guard.engine.members().getLearnersList());
-      }
-      stop = new Stop(host.now(), others, done);
-      sentAt = 0;
-      tick();
+      return;
     }
-    stopping = true;
+    stop = new CleanStop(guard, done);
+    stop.begin();
+  }
+
+  /** Why the store has not confirmed this replica's token, or an empty string. */
+  String storeTrouble() {
+    return host.tokenStore() == null ? "this node has no --token-store" : storeTrouble;
   }
 
   void tick() {
@@ -103,145 +69,87 @@ final class StopTokens {
     sentAt = host.now();
     StopToken own = log.ownToken();
     if (stop != null) {
-      continueStop(stop);
-    } else if (own != null && !stopping) {
-      send(own.getNode(), Kind.REDEEM, own.getValue());
-    }
-  }
-
-  private void continueStop(Stop current) {
-    long millis = host.now() - current.since;
-    if (millis < host.timings.raft().leaderTimeoutMillis) {
-      current.silent.forEach(member -> send(member, Kind.PROBE, 0));
-    } else if (current.candidate == null
-        || millis >= MAX_TIMEOUTS * host.timings.raft().leaderTimeoutMillis) {
-      stop = null;
-      current.done.run();
-    } else {
-      if (current.token == null) {
-        current.token = token(current.candidate, host.uniqueNumber());
-      }
-      var deposit = TokenStep.newBuilder().setKind(Kind.DEPOSIT).setValue(current.token.getValue());
-      var envelope = guard.envelopes.answer(current.offer, log.term()).setTokenStep(deposit);
-      guard.envelopes.sendNow(current.token.getNode(), envelope, false);
+      stop.advance();
+    } else if (own != null && own.getNode().equals(STORE)) {
+      redeemInStore(own);
+    } else if (own != null) {
+      var step = TokenStep.newBuilder().setKind(Kind.REDEEM).setValue(own.getValue());
+      var envelope = guard.envelopes.envelope(log.term()).setTokenStep(step);
+      guard.envelopes.sendNow(own.getNode(), envelope, false);
     }
   }
 
   void receive(String from, Envelope envelope) {
-    long value = envelope.getTokenStep().getValue();
-    boolean toThisStart = envelope.getAnswersStart() == guard.envelopes.start;
+    boolean canHold = log.isProven() && stop == null;
     switch (envelope.getTokenStep().getKind()) {
-      case PROBE ->
-          guard.envelopes.sendNow(
-              from, answer(envelope, canHold() ? Kind.CAN_HOLD : Kind.CANNOT_HOLD), false);
-      case CAN_HOLD, CANNOT_HOLD -> {
-        if (toThisStart) {
-          onPresent(from, envelope);
-        }
-      }
-      case DEPOSIT -> onDeposit(from, envelope);
-      case DEPOSITED -> onDeposited(token(from, value));
-      case REDEEM -> onRedeem(from, envelope);
-      case REDEEMED -> {
-        if (toThisStart && token(from, value).equals(log.ownToken())) {
-          onRedeemed(from);
-        }
-      }
+      case PROBE -> held.onProbe(from, envelope, canHold);
+      case DEPOSIT -> held.onDeposit(from, envelope, canHold);
+      case APPOINT -> held.onAppoint(from, envelope);
+      case REDEEM -> held.onRedeem(from, envelope);
+      case RESTORE_VOTER -> guard.restoreThirdVoter();
+      case CAN_HOLD, CANNOT_HOLD, DEPOSITED, APPOINTED -> onAnswerToStop(from, envelope);
+      case REDEEMED -> onRedeemed(from, envelope);
       case UNRECOGNIZED -> {}
     }
   }
 
-  /**
-   * Records a member's answer to the probe. If all members are up, the replica stops without a
-   * token and keeps its mark, since they can admit it after a reboot.
-   */
-  private void onPresent(String member, Envelope answer) {
-    Stop current = stop;
-    if (current == null || current.token != null || !current.silent.remove(member)) {
+  /** The only messages that a replica takes once it has left its token. Others are ignored. */
+  void onAnswerToStop(String from, Envelope envelope) {
+    if (stop != null && envelope.getAnswersStart() == guard.envelopes.start) {
+      stop.onAnswer(from, envelope);
+    }
+  }
+
+  private void onRedeemed(String holder, Envelope answer) {
+    if (answer.getAnswersStart() != guard.envelopes.start
+        || !token(holder, answer.getTokenStep().getValue()).equals(log.ownToken())) {
       return;
     }
-    boolean canHold =
-        answer.getTokenStep().getKind() == Kind.CAN_HOLD && guard.engine.voters().contains(member);
-    if (canHold && (current.candidate == null || member.equals(guard.engine.leader()))) {
-      current.candidate = member;
-      current.offer = answer;
+    // As a proxy, the holder may have voted in any term up to its own.
+    if (answer.getTerm() >= log.term() && host.enforces(Rule.REDEEMER_FOLLOWS_ITS_PROXY)) {
+      log.setTerm(answer.getTerm(), holder);
     }
-    if (current.silent.isEmpty()) {
-      stop = null;
-      current.done.run();
-    }
+    prove(holder);
+    guard.owner.restartEngine();
   }
 
-  private boolean canHold() {
-    return log.isProven() && !stopping;
-  }
-
-  /**
-   * Stores a peer's token. Ignores a late or repeated deposit, which could restore a spent token.
-   */
-  private void onDeposit(String from, Envelope request) {
-    boolean fresh =
-        request.getAnswersStart() == guard.envelopes.start
-            && request.getAnswersRound() >= depositFloors.getOrDefault(from, 0L);
-    if (canHold()
-        && guard.engine.isMember(from)
-        && (fresh || !host.enforces(Rule.DEPOSIT_IS_FRESH))) {
-      depositFloors.put(from, request.getAnswersRound());
-      log.hold(token(from, request.getTokenStep().getValue()));
-      guard.envelopes.sendWhenDurable(from, answer(request, Kind.DEPOSITED));
-    }
-  }
-
-  private void onDeposited(StopToken token) {
-    Stop current = stop;
-    if (current == null || !token.equals(current.token) || !log.isProven()) {
+  private void redeemInStore(StopToken own) {
+    TokenStore store = host.tokenStore();
+    if (store == null || host.now() < asksStoreAt) {
       return;
     }
-    stop = null;
-    LOG.info(
-        "Group {}: stopping while {} is down, so {} holds a token for this replica's return",
+    asksStoreAt = Long.MAX_VALUE;
+    store.redeem(
         guard.group,
-        String.join(", ", current.silent),
-        token.getNode());
-    guard.owner.onTokenLeft();
-    log.stopWith(token);
-    log.whenDurable(current.done);
+        own.getValue(),
+        guard.envelopes.start,
+        confirmed -> {
+          if (!confirmed) {
+            noteStoreTrouble("it does not have that token");
+          } else if (own.equals(log.ownToken())) {
+            prove("the token store");
+          }
+        },
+        why -> {
+          asksStoreAt = host.now() + host.timings.raft().leaderTimeoutMillis;
+          noteStoreTrouble(why);
+        });
   }
 
-  private void onRedeem(String from, Envelope request) {
-    var redemption = new Redemption(request.getStart(), request.getTokenStep().getValue());
-    if (!log.isProven() || request.getStanding() != Standing.UNPROVEN) {
-      return;
+  private void noteStoreTrouble(String why) {
+    if (storeTrouble.isEmpty()) {
+      LOG.warn("Group {}: the token store has not confirmed this disk: {}", guard.group, why);
     }
-    if (log.holds(token(from, redemption.value))) {
-      redeemed.put(from, redemption);
-      depositFloors.put(from, guard.envelopes.round() + 1);
-      if (host.enforces(Rule.TOKEN_IS_SPENT)) {
-        log.dropTokenOf(from);
-      }
-    }
-    if (redemption.equals(redeemed.get(from))) {
-      guard.envelopes.sendWhenDurable(from, answer(request, Kind.REDEEMED));
-    }
+    storeTrouble = why;
   }
 
-  private void onRedeemed(String holder) {
-    LOG.info("Group {}: {} confirms that this is the disk that stopped", guard.group, holder);
+  private void prove(String keeper) {
+    LOG.info("Group {}: {} confirms that this is the disk that stopped", guard.group, keeper);
     host.count(ReplicaEvent.TOKEN_REDEEMED);
     log.prove();
   }
 
-  private static StopToken token(String node, long value) {
+  static StopToken token(String node, long value) {
     return StopToken.newBuilder().setNode(node).setValue(value).build();
-  }
-
-  private void send(String to, Kind kind, long value) {
-    var step = TokenStep.newBuilder().setKind(kind).setValue(value);
-    guard.envelopes.sendNow(to, guard.envelopes.envelope(log.term()).setTokenStep(step), false);
-  }
-
-  private Envelope.Builder answer(Envelope request, Kind kind) {
-    var step = request.getTokenStep().toBuilder().setKind(kind);
-    return guard.envelopes.answer(request, log.term()).setTokenStep(step);
   }
 }

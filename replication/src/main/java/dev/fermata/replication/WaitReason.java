@@ -26,6 +26,11 @@ final class WaitReason {
       return guard.hasCaughtUp ? "" : "catching up with " + leader;
     }
     StopToken token = guard.log.ownToken();
+    if (token != null && token.getNode().equals(StopTokens.STORE)) {
+      String trouble = guard.stopTokens.storeTrouble();
+      return "it stopped cleanly; waiting for the token store%s, or for all the other replicas"
+          .formatted(trouble.isEmpty() ? "" : " (" + trouble + ")");
+    }
     if (token != null) {
       return "it stopped while a voter was down; waiting for %s, which holds its token, or for all"
               .formatted(token.getNode())
@@ -67,6 +72,11 @@ final class WaitReason {
     if (guard.engine.voters().size() == 2 && !guard.elections.missingVoters().isEmpty()) {
       return "the group has dropped a voter that stayed away, and needs both of %s. If one is gone for good, start a blank node under its id"
           .formatted(String.join(" and ", guard.engine.voters()));
+    }
+    List<String> survivors = guard.quorums.survivors().getVotersList();
+    if (!survivors.isEmpty()) {
+      return "two voters stayed away, so a leader takes three proven replicas, two of them among %s; or either of these and the token store; or all five"
+          .formatted(String.join(", ", survivors));
     }
     List<String> needed = guard.elections.indispensableVoters();
     if (guard.engine.voters().size() == 4 && !needed.isEmpty()) {

@@ -63,6 +63,12 @@ class RulesTest {
           new Scenario(3, RulesTest::diskIsCopiedDuringItsAdmission, "lost write");
       case OLD_HOLDER_DROPS_TOKENS ->
           new Scenario(3, RulesTest::holderForgetsASpentToken, "lost write");
+      case PROXY_COMPARES_LOGS -> new Scenario(3, RulesTest::holderLags, "lost write");
+      case PROXY_IS_FENCED -> new Scenario(5, RulesTest::holderMissesAReturn, "lost write");
+      case REDEEMER_FOLLOWS_ITS_PROXY ->
+          new Scenario(3, RulesTest::redeemerMeetsOldMachine, "lost write");
+      case ABSENTEES_NEED_TWO_SURVIVORS ->
+          new Scenario(5, RulesTest::absenteesMeetOldMachine, "term led twice");
       case UNPROVEN_VOTES_NEED_UNANIMITY ->
           new Scenario(3, RulesTest::laggardMeetsEmptyDisk, "never whole again");
       case LOST_MAJORITY_WAITS -> new Scenario(3, RulesTest::bothCopiesAreWiped, "lost write");
@@ -226,6 +232,62 @@ class RulesTest {
     s.a.replaceMachine(holding);
     s.expectWhole("ABC");
     stoppedDiskReturns(s, stopped);
+  }
+
+  /** C holds A's token, but lacks what A committed with B. Then B is wiped. */
+  private static void holderLags(Script s) {
+    s.connect("AB");
+    s.write(s.a);
+    s.b.stop(MemoryDisk::wipe);
+    s.links = (_, _, sent) -> sent.hasTokenStep();
+    s.stopCleanly(s.a);
+    s.connectAll();
+    s.b.start(false);
+    s.writeOn("BC");
+  }
+
+  /** A holds B's token, and sleeps while B is admitted and commits with C and D. C is wiped. */
+  private static void holderMissesAReturn(Script s) {
+    s.connect("ABCD");
+    s.stopCleanly(s.b);
+    s.connect("BCDE");
+    s.b.start(false);
+    s.runFor(5000);
+    s.connect("BCD");
+    s.writeOn("BCD");
+    s.connect("ACE");
+    s.c.restart(MemoryDisk::wipe);
+    s.writeOn("ACE");
+  }
+
+  /** C changes machines by the word of B's proxy. B returns, and meets only C's old machine. */
+  private static void redeemerMeetsOldMachine(Script s) {
+    stopWithoutC(s);
+    s.connect("AC");
+    MemoryDisk old = s.c.replaceMachine(Image.EMPTY);
+    s.writeOn("AC");
+    s.links = (_, _, sent) -> sent.hasTokenStep();
+    s.runFor(10);
+    s.b.start(false);
+    s.runFor(300);
+    s.connect("BC");
+    s.c.moveTo(old);
+    s.writeOn("BC");
+  }
+
+  /** A and C elect a leader with B's new machine, and D and E another with its old one. */
+  private static void absenteesMeetOldMachine(Script s) {
+    s.addStore();
+    s.connect("ABC");
+    s.runFor(8000);
+    s.dropAbsent(s.a, s.d);
+    s.a.restart(MemoryDisk::crash);
+    MemoryDisk old = s.b.replaceMachine(Image.EMPTY);
+    s.writeOn("ABC");
+    s.connect("BDE");
+    s.runFor(10);
+    s.b.moveTo(old);
+    s.writeOn("BDE");
   }
 
   private static Image stopWithoutC(Script s) {

@@ -46,6 +46,21 @@ final class Script extends World {
     }
   }
 
+  static Script withStore(int size) {
+    var s = new Script(size, Settings.TINY);
+    s.addStore();
+    return s;
+  }
+
+  /** Restarts all servers with a token store. A leads again afterwards. */
+  void addStore() {
+    store = new SlowStore(this);
+    servers.forEach(server -> server.restart(MemoryDisk::crash));
+    runFor(3000);
+    leaders().forEach(leader -> leader.hashMachine.log.handOver("A"));
+    runFor(1000);
+  }
+
   /** Cuts every link but those within each of these sides, such as "AB". */
   void connect(String... sides) {
     links =

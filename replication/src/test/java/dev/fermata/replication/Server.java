@@ -7,6 +7,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Store;
 import dev.fermata.memory.MemoryLoop;
 import dev.fermata.replication.disk.Checksummed;
+import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.store.Keys;
@@ -47,6 +48,9 @@ final class Server {
     MemoryLoop own = loop = world.scheduler.newLoop();
     replicas = new Replicas(name, new SkewedLoop(own), disk.mount(own), world.settings);
     replicas.countWith(event -> world.count(event.name()));
+    if (world.store != null) {
+      replicas.keepTokensIn(new TokenStore(world.store.on(own), "", () -> "cluster", name));
+    }
     replicas.connect(
         (to, _, message, _) -> {
           if (sendsUntilCrash >= 0 && sendsUntilCrash-- == 0) {

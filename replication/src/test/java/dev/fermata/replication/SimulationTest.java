@@ -91,6 +91,21 @@ class SimulationTest {
     assertThat(failures.toList()).isEmpty();
   }
 
+  @ParameterizedTest(name = "{0} replicas")
+  @ValueSource(ints = {3, 5})
+  void norWhenSeveralAreEvictedAtOnce(int size) {
+    var failures =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+            .parallel()
+            .boxed()
+            .flatMap(
+                seed ->
+                    apart(seed, () -> new EvictionWalk(seed, size, Settings.TINY).run()).stream()
+                        .map(failure -> "seed " + seed + ": " + failure));
+
+    assertThat(failures.toList()).isEmpty();
+  }
+
   @Test
   void aSeedRepeatsExactly() {
     for (long seed = 0; seed < 5; seed++) {

@@ -35,6 +35,9 @@ abstract class World {
   /** Whether the machines built from now on let followers take diffs. */
   boolean savesAlike;
 
+  /** Where the processes started from now on keep their stop tokens, if anywhere. */
+  SlowStore store;
+
   private final Map<Long, Long> hashAtCount = new HashMap<>();
   private final Map<Integer, Long> startOfLeader = new HashMap<>();
   private final Set<Long> termsLed = new HashSet<>();

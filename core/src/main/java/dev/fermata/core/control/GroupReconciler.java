@@ -142,11 +142,11 @@ public final class GroupReconciler {
     if (stopping || isSlowOrDraining()) {
       giveUpLead(log, now, info, stopping);
     }
-    if (stopping) {
-      return;
+    // Two voters take the third back before one of them stops, and must be told which that is.
+    if (!stopping || log.report().voters().size() == 2) {
+      reconcileMembers(log, now, info);
     }
-    reconcileMembers(log, now, info);
-    if (!info.getMoving()) {
+    if (!stopping && !info.getMoving()) {
       offerToPreferred(log, now, info.getPreferredLeader());
     }
   }

@@ -21,6 +21,7 @@ import dev.fermata.node.gateway.RequestMemory;
 import dev.fermata.node.loop.BatchWindow;
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.loop.Threads;
+import dev.fermata.node.objects.StoreClients;
 import dev.fermata.node.sandbox.Containment;
 import dev.fermata.node.sandbox.Watchdog;
 import dev.fermata.node.security.AuditLogs;
@@ -33,6 +34,7 @@ import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
 import dev.fermata.replication.Replicas;
 import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.host.TokenStore;
 import dev.fermata.warmup.Warmup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -69,7 +71,7 @@ final class Node {
   private static final Duration BETWEEN_SCRUBS = Duration.ofSeconds(20);
 
   /** The wait for replicas to stop cleanly. With every peer up, that takes one round trip. */
-  private static final long MAX_REPLICA_STOP_MILLIS = 3_000;
+  private static final long MAX_REPLICA_STOP_MILLIS = 5_000;
 
   /**
    * After this long the node is ready even if the warm-up is not over, since CPU must be scarce.
@@ -86,6 +88,7 @@ final class Node {
   private final Threads threads;
   private final ReplicaMetrics replicaMetrics;
   private final Containment containment;
+  private final StoreClients stores = new StoreClients();
   private final List<Lane> lanes = new ArrayList<>();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
@@ -93,6 +96,7 @@ final class Node {
     this.options = options;
     var settings = options.settings();
     options.tracing.check();
+    options.checkTokenStore();
     NodeState.checkFormat(settings.self(), name -> Storage.peek(options.data, name));
     var own = options.ownAddress();
     accessMode = options.securityOptions.accessMode(own, options.host);
@@ -166,6 +170,15 @@ final class Node {
           var replication = Settings.DEFAULT.withTrustDiskAfter(options.trustDiskAfterMillis());
           var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
           logs.countWith(replicaMetrics);
+          if (options.tokenStore != null) {
+            var tokens =
+                new TokenStore(
+                    stores.on(loop::execute), options.tokenStore, this::clusterId, options.id);
+            logs.keepTokensIn(tokens);
+            if (index == 0) {
+              tokens.probe(why -> LOG.warn("The token store does not answer. {}", why));
+            }
+          }
           CallTransport http =
               new HttpCallTransport(
                   loop,

@@ -9,10 +9,13 @@ import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.node.objects.StoreClients;
 import dev.fermata.node.sandbox.SandboxPool;
+import dev.fermata.node.security.TextFiles;
 import dev.fermata.node.transport.Address;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,6 +84,9 @@ final class Options {
   @Option(names = "--zone", description = "A shard's replicas are kept in distinct zones.")
   @Nullable String zone;
 
+  @Option(names = "--zone-file", paramLabel = "FILE", description = "Read the zone from a file.")
+  @Nullable Path zoneFile;
+
   /**
    * Lets a node run programs and serve clients without storing shards. The gain was not measured.
    * It is off because every cluster needs nodes that store. Turn it on for an extra node without a
@@ -103,6 +109,20 @@ final class Options {
       converter = Times.class,
       description = "How long a node may be down before its replicas are rebuilt elsewhere.")
   Duration rebuildAfter = Duration.ofMillis(ControlTimings.REBUILD_AFTER_MILLIS);
+
+  /**
+   * Lets any majority go on after all nodes have stopped cleanly and rebooted, where it would wait
+   * for the last. It is off because it needs a store. Turn it on wherever machines are replaced
+   * often, as on Kubernetes. See journal/evictions.md.
+   */
+  @Option(
+      names = "--token-store",
+      paramLabel = "URL",
+      description = {
+        "Where a node that stops leaves proof that its disk is current: an s3: or file: URL.",
+        "Give all nodes the same, and never restore it to an earlier state."
+      })
+  @Nullable String tokenStore;
 
   /**
    * Lets a group go on by itself after a reboot, where it would wait for a node that is gone. The
@@ -320,6 +340,38 @@ final class Options {
     return jitWarmup == null ? cores() >= MIN_CORES_FOR_WARMUP : jitWarmup;
   }
 
+  void checkTokenStore() {
+    if (tokenStore == null) {
+      return;
+    }
+    try {
+      var _ = StoreClients.open(tokenStore);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("--token-store: " + e.getMessage(), e);
+    }
+    if (tokenStore.startsWith("file:")
+        && Path.of(URI.create(tokenStore))
+            .normalize()
+            .startsWith(data.toAbsolutePath().normalize())) {
+      throw new IllegalArgumentException(
+          "--token-store must be outside --data, or an old copy of that would vouch for itself.");
+    }
+  }
+
+  private String zone() {
+    if (zoneFile == null) {
+      return zone == null ? "" : zone;
+    }
+    if (zone != null) {
+      throw new IllegalArgumentException("Give either --zone or --zone-file.");
+    }
+    try {
+      return TextFiles.read(zoneFile).strip();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("Cannot read --zone-file: " + e.getMessage(), e);
+    }
+  }
+
   Settings settings() {
     if (!id.matches("[A-Za-z0-9._-]{1,64}")) {
       throw new IllegalArgumentException("--id may have 1 to 64 letters, digits and any of ._-");
@@ -334,7 +386,7 @@ final class Options {
             .setMaxFormat(maxFormat)
             .setHttp(url())
             .setPeer(peer().toString())
-            .setZone(zone == null ? "" : zone)
+            .setZone(zone())
             .setWorker(!noWorkflows)
             .setStorage(!noReplicas)
             .build();

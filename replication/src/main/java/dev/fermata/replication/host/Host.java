@@ -24,6 +24,7 @@ public final class Host {
   public final CopyBudget copies;
 
   private Logs.@Nullable Wire wire;
+  private @Nullable TokenStore tokenStore;
   private Consumer<ReplicaEvent> counter = _ -> {};
 
   /** Starts high, so that a time of 0 means long ago. */
@@ -41,6 +42,14 @@ public final class Host {
 
   public void connect(Logs.Wire wire) {
     this.wire = wire;
+  }
+
+  public void keepTokensIn(TokenStore store) {
+    tokenStore = store;
+  }
+
+  public @Nullable TokenStore tokenStore() {
+    return tokenStore;
   }
 
   public void countWith(Consumer<ReplicaEvent> counter) {

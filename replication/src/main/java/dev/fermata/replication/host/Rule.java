@@ -39,7 +39,17 @@ public enum Rule {
    * them.
    */
   OLD_HOLDER_DROPS_TOKENS,
-  /** Votes count if they are a proven majority for a proven candidate, or else unanimous. */
+  /** A proxy refuses the candidates that the stopped replica's log would refuse. */
+  PROXY_COMPARES_LOGS,
+  /** A proxy ends with its incarnation, since its node may be admitted behind the holder's back. */
+  PROXY_IS_FENCED,
+  /** A replica gets its holder's term and fences with its token, since its proxy promised those. */
+  REDEEMER_FOLLOWS_ITS_PROXY,
+  /**
+   * One survivor and two absentees elect nobody, since the other two may have replaced that one.
+   */
+  ABSENTEES_NEED_TWO_SURVIVORS,
+  /** Votes count if they include enough proven witnesses, or else are unanimous. */
   UNPROVEN_VOTES_NEED_UNANIMITY,
   /** Not even a unanimous vote counts if most of the voters know that they have lost data. */
   LOST_MAJORITY_WAITS,

@@ -177,6 +177,10 @@ public final class Engine {
     return members;
   }
 
+  public boolean areMembersCommitted() {
+    return members().getIndex() <= commit();
+  }
+
   public List<String> voters() {
     return members().getVotersList();
   }

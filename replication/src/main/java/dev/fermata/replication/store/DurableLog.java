@@ -16,6 +16,7 @@ import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StopToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -243,8 +244,8 @@ public final class DurableLog {
     write();
   }
 
-  public boolean holds(StopToken token) {
-    return head.getHeldTokensList().contains(token);
+  public List<StopToken> heldTokens() {
+    return head.getHeldTokensCount() == 0 ? Collections.emptyList() : head.getHeldTokensList();
   }
 
   /** Keeps a node's token, in place of any earlier one. */
@@ -269,12 +270,14 @@ public final class DurableLog {
 
   /**
    * Advances the commit index. Only two kinds of commit cause a write: the first, after which an
-   * initial member may no longer lead empty replicas, and a change of members, after which the
-   * former members need not be heard. Any other only lets a restart apply more before it hears of a
-   * leader.
+   * initial member may no longer lead empty replicas, and a change of members or survivors, after
+   * which the former ones need not be heard. Any other only lets a restart apply more before it
+   * hears of a leader.
    */
   public void setCommit(long index) {
-    if (commit() == StateStore.GENESIS || recent.get(index).hasMembers()) {
+    if (commit() == StateStore.GENESIS
+        || recent.get(index).hasMembers()
+        || recent.get(index).hasSurvivors()) {
       write();
     }
     head.setCommit(index);

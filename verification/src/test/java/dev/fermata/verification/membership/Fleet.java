@@ -14,12 +14,16 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.memory.MemoryLoop;
 import dev.fermata.memory.MemoryNetwork;
 import dev.fermata.memory.MemoryNode;
+import dev.fermata.memory.MemoryObjects;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.memory.Scheduler;
 import dev.fermata.replication.Replicas;
+import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.memory.MemoryDisk;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,6 +68,9 @@ final class Fleet {
   double loss;
   dev.fermata.replication.host.Settings replication = dev.fermata.replication.host.Settings.DEFAULT;
   Consumer<Packet> observer = _ -> {};
+
+  /** Where the nodes that start from now on keep their stop tokens, if anywhere. */
+  MemoryObjects tokenStore;
 
   /** The outside services, as each lane reaches them. */
   Function<Loop, CallTransport> services = _ -> (_, _) -> {};
@@ -133,10 +140,37 @@ final class Fleet {
             network,
             Settings.of(machine.info, machine.seeds, LANES).withShard(shardSettings),
             machine.records,
-            loop -> new Replicas(id, loop, machine.disk.mount(loop), replication),
+            loop -> replicasOf(machine, loop),
             loop -> (post, then) -> services.apply(loop).send(post, then),
             loop -> isolation.apply(loop));
     machine.running = true;
+  }
+
+  private Replicas replicasOf(Machine machine, MemoryLoop loop) {
+    var id = machine.info.getId();
+    var replicas = new Replicas(id, loop, machine.disk.mount(loop), replication);
+    if (tokenStore != null) {
+      replicas.keepTokensIn(new TokenStore(tokenStore.on(loop), "", () -> "fleet", id));
+    }
+    return replicas;
+  }
+
+  /** Stops these nodes at the same time as SIGTERM does, and their machines forget their marks. */
+  void evict(String... ids) {
+    var stopped = new ArrayList<String>();
+    for (var id : ids) {
+      Runnable stopReplicas =
+          () ->
+              IntStream.range(0, LANES.count())
+                  .forEach(i -> node(id).lane(i).stopReplicas(() -> stopped.add(id)));
+      node(id).lane(0).admin().handOverLeads(() -> scheduler.after(200, stopReplicas));
+    }
+    assertThat(scheduler.runUntil(() -> stopped.size() == ids.length * LANES.count(), 10_000))
+        .isTrue();
+    for (var id : ids) {
+      kill(id);
+      machines.get(id).disk.cutPower();
+    }
   }
 
   void kill(String id) {

@@ -28,6 +28,9 @@ public final class RaftTimings extends TimingGroup {
    */
   public final long resendMillis = vary(75);
 
+  /** How long a stopping replica waits for the token store, before it turns to its peers. */
+  public final long tokenStoreMillis = vary(2_000);
+
   /** How long a new group's other voters leave the first election to its preferred leader. */
   public final long headStartMillis = vary(1_500);
 

@@ -1,0 +1,254 @@
+package dev.fermata.replication;
+
+import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.TokenStore;
+import dev.fermata.replication.microraft.Engine;
+import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Proxy;
+import dev.fermata.replication.schema.TokenStep;
+import dev.fermata.replication.schema.TokenStep.Kind;
+import dev.fermata.replication.store.DurableLog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's clean stop. It leaves its {@linkplain StopTokens token} in the store if there is
+ * one. Otherwise it leaves one with a peer, but only if another voter is missing: while all others
+ * count they can admit it, and its mark serves it better.
+ */
+final class CleanStop {
+  private static final Logger LOG = LoggerFactory.getLogger(CleanStop.class);
+
+  /** In the order in which they come. Each has a timeout. */
+  private enum Phase {
+    STORING,
+    /** Asks who is up. A group of two also takes its third voter back, who may return first. */
+    PROBING,
+    DEPOSITING,
+    /** Writes the token to the disk. The replica takes no part from here on. */
+    LEAVING,
+    /** Makes the token's holder its proxy. */
+    APPOINTING,
+    OVER
+  }
+
+  private final Guard guard;
+  private final Host host;
+  private final DurableLog log;
+  private final Engine engine;
+  private final Runnable done;
+  private final long token;
+
+  /** Each member's first answer to the probe. A deposit is stamped as an answer to that. */
+  private final Map<String, Envelope> answers = new LinkedHashMap<>();
+
+  private Phase phase = Phase.STORING;
+  private long since;
+  private boolean stored;
+  private boolean restoresVoter;
+  private String keeper = StopTokens.STORE;
+
+  CleanStop(Guard guard, Runnable done) {
+    this.guard = guard;
+    this.done = done;
+    host = guard.host;
+    log = guard.log;
+    engine = guard.engine;
+    token = host.uniqueNumber();
+    since = host.now();
+  }
+
+  void begin() {
+    TokenStore store = host.tokenStore();
+    if (!engine.isVoter() || engine.isLoneVoter() || !log.isProven()) {
+      end();
+    } else if (store == null) {
+      enter(Phase.PROBING);
+    } else {
+      store.deposit(guard.group, token, this::onStored, this::goOnWithoutStore);
+    }
+  }
+
+  /** Sends or repeats this phase's message, or goes on if its time is over. */
+  void advance() {
+    long millis = host.now() - since;
+    boolean late = millis >= 2 * host.timings.raft().leaderTimeoutMillis;
+    switch (phase) {
+      case STORING -> {
+        if (millis >= host.timings.raft().tokenStoreMillis) {
+          goOnWithoutStore("it has not answered");
+        }
+      }
+      case PROBING ->
+          probe(late || (millis >= host.timings.raft().leaderTimeoutMillis && !awaitsThirdVoter()));
+      case DEPOSITING, APPOINTING -> {
+        if (late) {
+          end();
+        } else {
+          guard.envelopes.sendNow(
+              keeper, phase == Phase.DEPOSITING ? deposit() : appointment(), false);
+        }
+      }
+      case LEAVING, OVER -> {}
+    }
+  }
+
+  void onAnswer(String from, Envelope answer) {
+    Kind kind = answer.getTokenStep().getKind();
+    if (phase == Phase.PROBING && (kind == Kind.CAN_HOLD || kind == Kind.CANNOT_HOLD)) {
+      answers.putIfAbsent(from, answer);
+      // After a change of members, the rest of the timeout lets the other voter hear of its commit.
+      if (answers.keySet().containsAll(peers()) && !awaitsThirdVoter() && !restoresVoter) {
+        chooseKeeper();
+      }
+    } else if (phase == Phase.DEPOSITING && kind == Kind.DEPOSITED) {
+      leaveToken();
+    } else if (phase == Phase.APPOINTING && kind == Kind.APPOINTED) {
+      end();
+    }
+  }
+
+  private void onStored(boolean taken) {
+    if (!taken) {
+      goOnWithoutStore("another machine of this node wrote there at the same time");
+    } else if (phase == Phase.STORING) {
+      stored = true;
+      enter(Phase.PROBING);
+    }
+  }
+
+  private void goOnWithoutStore(String why) {
+    if (phase == Phase.STORING) {
+      LOG.warn("Group {}: cannot leave a token in the store: {}", guard.group, why);
+      enter(Phase.PROBING);
+    }
+  }
+
+  private void probe(boolean timeIsOver) {
+    if (timeIsOver || (stored && !awaitsThirdVoter() && !restoresVoter)) {
+      chooseKeeper();
+      return;
+    }
+    for (String peer : peers()) {
+      if (!answers.containsKey(peer)) {
+        guard.envelopes.sendNow(peer, message(Kind.PROBE), false);
+      }
+    }
+    restoresVoter |= awaitsThirdVoter();
+    if (restoresVoter) {
+      guard.restoreThirdVoter();
+      peers().forEach(peer -> guard.envelopes.sendNow(peer, message(Kind.RESTORE_VOTER), false));
+    }
+  }
+
+  /** Without a token a third voter would do harm: the two would need it after their reboots. */
+  private boolean awaitsThirdVoter() {
+    return engine.voters().size() == 2 && (stored || holder().isPresent());
+  }
+
+  private void chooseKeeper() {
+    Optional<String> holder = holder();
+    if (stored) {
+      leaveToken();
+    } else if (holder.isEmpty() || missing().isEmpty()) {
+      end();
+    } else {
+      keeper = holder.get();
+      enter(Phase.DEPOSITING);
+    }
+  }
+
+  /** A learner matters only beside two voters, where an admission waits for it too. */
+  private List<String> peers() {
+    List<String> learners =
+        engine.voters().size() == 2 ? engine.members().getLearnersList() : List.of();
+    return Stream.concat(engine.voters().stream(), learners.stream())
+        .filter(member -> !member.equals(host.self))
+        .toList();
+  }
+
+  /** The peers that are silent, unproven, or stopping too. */
+  private List<String> missing() {
+    return peers().stream().filter(peer -> !canHold(peer)).toList();
+  }
+
+  /** The leader if it can hold the token, or else the first voter that can. */
+  private Optional<String> holder() {
+    return Stream.concat(Stream.ofNullable(engine.leader()), answers.keySet().stream())
+        .filter(peer -> canHold(peer) && engine.voters().contains(peer))
+        .findFirst();
+  }
+
+  private boolean canHold(String peer) {
+    return answerOf(peer).getTokenStep().getKind() == Kind.CAN_HOLD;
+  }
+
+  private Envelope answerOf(String peer) {
+    return answers.getOrDefault(peer, Envelope.getDefaultInstance());
+  }
+
+  private void leaveToken() {
+    if (!log.isProven() || !guard.owner.stopsForToken(guard)) {
+      end();
+      return;
+    }
+    LOG.info(
+        "Group {}: {} has a token for this replica's return",
+        guard.group,
+        stored
+            ? "the token store"
+            : keeper + ", for want of " + String.join(", ", missing()) + ",");
+    phase = Phase.LEAVING;
+    log.stopWith(StopTokens.token(keeper, token));
+    // A replica that will trust its disk could count again while its proxy still does.
+    boolean appoints = !stored && host.settings.trustDiskAfterMillis() == 0;
+    log.whenDurable(appoints ? () -> enter(Phase.APPOINTING) : this::end);
+  }
+
+  private Envelope.Builder deposit() {
+    return guard.envelopes.answer(answerOf(keeper), log.term()).setTokenStep(step(Kind.DEPOSIT));
+  }
+
+  private Envelope.Builder appointment() {
+    // Only a leader counts its own entries, so those that it has not committed bind nobody.
+    Leadership leading = guard.leadership();
+    boolean commitsSuffice = leading != null && engine.commit() >= leading.firstIndex;
+    var proxy =
+        Proxy.newBuilder()
+            .setNode(host.self)
+            .setStart(guard.envelopes.start)
+            .setIncarnation(log.incarnation())
+            .setTerm(log.term())
+            .setLast(commitsSuffice ? engine.commit() : log.last())
+            .setLastTerm(log.lastTerm());
+    return guard
+        .envelopes
+        .envelope(log.term())
+        .setFences(log.fences())
+        .setTokenStep(step(Kind.APPOINT).setProxy(proxy));
+  }
+
+  private Envelope.Builder message(Kind kind) {
+    return guard.envelopes.envelope(log.term()).setTokenStep(TokenStep.newBuilder().setKind(kind));
+  }
+
+  private TokenStep.Builder step(Kind kind) {
+    return TokenStep.newBuilder().setKind(kind).setValue(token);
+  }
+
+  private void enter(Phase next) {
+    phase = next;
+    since = host.now();
+    advance();
+  }
+
+  private void end() {
+    phase = Phase.OVER;
+    done.run();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.fermata.replication;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.ObjectStore;
+import dev.fermata.core.port.ObjectStores;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A world's object store. Each write arrives a second time, up to a minute later. */
+final class SlowStore implements ObjectStore {
+  boolean reachable = true;
+  boolean losesAnswers;
+  int maxDelayMillis = 20;
+
+  private final World world;
+  private final Map<String, byte[]> objects = new HashMap<>();
+
+  SlowStore(World world) {
+    this.world = world;
+  }
+
+  ObjectStores on(Loop loop) {
+    return new ObjectStores() {
+      @Override
+      public <T> void use(
+          String url, Function<ObjectStore, T> work, Consumer<T> then, Consumer<String> failed) {
+        world.scheduler.after(
+            1 + world.random.nextInt(maxDelayMillis),
+            () -> {
+              T result = reachable ? work.apply(SlowStore.this) : null;
+              loop.soon(
+                  reachable && !losesAnswers
+                      ? () -> then.accept(result)
+                      : () -> failed.accept("timed out"));
+            });
+      }
+    };
+  }
+
+  @Override
+  public byte[] get(String name) {
+    return objects.get(name);
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) {
+    return twice(() -> objects.putIfAbsent(name, content) == null);
+  }
+
+  @Override
+  public boolean compareAndSet(String name, byte[] expected, byte[] content) {
+    return twice(() -> Arrays.equals(get(name), expected) && objects.put(name, content) != null);
+  }
+
+  private boolean twice(BooleanSupplier write) {
+    world.scheduler.after(world.random.nextInt(60_000), write::getAsBoolean);
+    return write.getAsBoolean();
+  }
+
+  @Override
+  public List<String> list(String folder, String after, int limit) {
+    throw new AssertionError("tokens are never listed");
+  }
+
+  @Override
+  public void delete(String name) {
+    throw new AssertionError("after a deletion, a late write could bring a token back");
+  }
+}

@@ -1,0 +1,67 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.memory.MemoryObjects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whole clusters under load, with the default times. After 20 s an absent voter is dropped. */
+class EvictionsTest {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5_000, 40_000})
+  void theFirstOfTwoReturns(long gapMillis) {
+    var fleet = Fleet.founded(1, 3, 4, 3);
+    var load = new Load(fleet);
+    fleet.evict("n3");
+    fleet.scheduler.runFor(gapMillis);
+    fleet.evict("n2");
+
+    expectServiceWith(fleet, load, "n3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 40_000})
+  void withATokenStoreAnyTwoOfThreeReturn(long gapMillis) {
+    var fleet = withTokenStore(3);
+    var load = new Load(fleet);
+    fleet.evict("n3");
+    fleet.scheduler.runFor(gapMillis);
+    fleet.evict("n1", "n2");
+
+    expectServiceWith(fleet, load, "n2", "n3");
+  }
+
+  @Test
+  void andOneOfFiveCrashesAfterAZoneOfTwoIsLost() {
+    var fleet = withTokenStore(5);
+    var load = new Load(fleet);
+    Stream.of("n4", "n5").forEach(fleet::kill);
+    fleet.scheduler.runFor(30_000);
+    fleet.kill("n2");
+    fleet.machines.get("n2").disk.cutPower();
+
+    expectServiceWith(fleet, load, "n2");
+  }
+
+  private static Fleet withTokenStore(int nodes) {
+    var fleet = new Fleet(1, 0);
+    fleet.tokenStore = new MemoryObjects(fleet.scheduler, fleet.scheduler.newRandom());
+    IntStream.rangeClosed(1, nodes).forEach(i -> fleet.add("n" + i));
+    fleet.found("n1", 4, nodes);
+    fleet.awaitRest();
+    return fleet;
+  }
+
+  private static void expectServiceWith(Fleet fleet, Load load, String... returning) {
+    Stream.of(returning).forEach(fleet::start);
+    fleet.scheduler.runFor(5_000);
+    var overview = fleet.overview();
+    assertThat(overview.sequencer().leader()).as("%s", overview.sequencer()).isNotNull();
+    assertThat(overview.shards()).allMatch(shard -> shard.leader() != null);
+    load.verify();
+  }
+}
