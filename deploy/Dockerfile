@@ -7,6 +7,10 @@ RUN ./fermata dist
 
 # The launcher asks for a JDK, and not just a JRE.
 FROM eclipse-temurin:25-jdk
+# The Helm chart's scripts use curl and jq.
+RUN apt-get update \
+  && apt-get install --yes --no-install-recommends curl jq \
+  && rm -rf /var/lib/apt/lists/*
 RUN groupadd --gid 10001 fermata \
   && useradd --uid 10001 --gid 10001 --no-create-home --home-dir /var/lib/fermata fermata \
   && install -d -o fermata -g fermata -m 0700 /var/lib/fermata

@@ -19,6 +19,15 @@ security:
   # A Secret whose key 'headers' is the file for --service-headers.
   serviceHeadersSecret: ""
 
+# Such as s3://BUCKET/tokens?region=REGION. Each pod that stops leaves its stop tokens there, so after
+# all have stopped, any majority can go on. Otherwise the last pod must return too. It is off because
+# it needs a store, which must never be restored to an earlier state. See journal/evictions.md.
+tokenStore: ""
+
+# Gives each node the zone of its machine, so that no zone holds most of a shard's replicas. Before
+# Kubernetes 1.35 that takes a ClusterRole which can read machines. Turn it off only with one zone.
+zones: true
+
 # Such as 60s. A replica with an undamaged disk then counts after that long without proof that the
 # disk is current. Leave it empty if a volume could ever come back from a snapshot: that
 # would lose commits, which is why it is off. Otherwise it spares a wait for a node that is gone,
@@ -49,3 +58,5 @@ onePodPerMachine: true
 nodeSelector: {}
 tolerations: []
 podAnnotations: {}
+# Such as those that give the pods access to a bucket.
+serviceAccountAnnotations: {}

@@ -3,6 +3,7 @@
 {{- fail "Set either security.secret, which docs/containers.md shows how to make, or security.insecure=true. Without security, whoever can reach a node can run code on it." }}
 {{- end }}
 {{- $scheme := include "fermata.scheme" . | upper }}
+{{- $readsMachine := include "fermata.readsMachine" . }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -12,8 +13,9 @@ spec:
   replicas: {{ .Values.nodes }}
   serviceName: {{ .Release.Name }}-pods
   # After a full stop no node is ready until all are up, so they must not wait for one another.
-  # An update still replaces one pod at a time.
   podManagementPolicy: Parallel
+  # With that policy, a rolling update would take a pod while another is down. See roll.yaml.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   minReadySeconds: 20
   selector:
     matchLabels: {{- include "fermata.selector" . | nindent 6 }}
@@ -24,6 +26,7 @@ spec:
     spec:
       # A node takes up to 25 s to hand over its work and to leave its stop token.
       terminationGracePeriodSeconds: 40
+      serviceAccountName: {{ .Release.Name }}
       automountServiceAccountToken: false
       # They would set variables that begin with FERMATA_.
       enableServiceLinks: false
@@ -44,17 +47,22 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {{- include "fermata.selector" . | nindent 14 }}
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 10001
-        runAsGroup: 10001
-        fsGroup: 10001
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: { type: RuntimeDefault }
+      securityContext: {{- include "fermata.podSecurity" . | nindent 8 }}
+      {{- if $readsMachine }}
+      initContainers:
+        - name: zone
+          {{- include "fermata.script" (list . "scripts/zone.sh") | nindent 10 }}
+          env:
+            - name: MACHINE
+              valueFrom:
+                fieldRef: { fieldPath: spec.nodeName }
+          volumeMounts:
+            - { name: machine, mountPath: /etc/fermata/machine }
+            - { name: account, mountPath: /var/run/secrets/kubernetes.io/serviceaccount, readOnly: true }
+      {{- end }}
       containers:
         - name: node
-          image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
-          imagePullPolicy: {{ .Values.image.pullPolicy }}
+          {{- include "fermata.container" . | nindent 10 }}
           env:
             - name: POD_NAME
               valueFrom:
@@ -70,7 +78,11 @@ spec:
             - node
             - --id=$(POD_NAME)
             - --host=$(POD_NAME).{{ .Release.Namespace }}.svc
+            {{- if $readsMachine }}
+            - --zone-file=/etc/fermata/machine/zone
+            {{- else if .Values.zones }}
             - --zone=$(POD_ZONE)
+            {{- end }}
             - --bind=0.0.0.0
             - --seeds={{ include "fermata.peers" (dict "release" .Release "count" (min 3 .Values.nodes)) }}
             - --data=/var/lib/fermata/data
@@ -86,6 +98,9 @@ spec:
             {{- end }}
             {{- if $security.serviceHeadersSecret }}
             - --service-headers=/etc/fermata/services/headers
+            {{- end }}
+            {{- with .Values.tokenStore }}
+            - {{ printf "--token-store=%s" . | quote }}
             {{- end }}
             {{- with .Values.trustDiskAfter }}
             - --trust-disk-after={{ . }}
@@ -111,14 +126,13 @@ spec:
             periodSeconds: 2
             failureThreshold: 2
           resources: {{- toYaml .Values.resources | nindent 12 }}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /var/lib/fermata }
             - { name: tmp, mountPath: /tmp }
             - { name: marks, mountPath: /dev/shm }
+            {{- if $readsMachine }}
+            - { name: machine, mountPath: /etc/fermata/machine, readOnly: true }
+            {{- end }}
             {{- if $security.secret }}
             - { name: security, mountPath: /etc/fermata/security, readOnly: true }
             {{- end }}
@@ -130,6 +144,15 @@ spec:
         - { name: tmp, emptyDir: {} }
         # The marks that prove a disk current. They outlive a container, but must not outlive the pod.
         - { name: marks, emptyDir: { medium: Memory, sizeLimit: 16Mi } }
+        {{- if $readsMachine }}
+        - { name: machine, emptyDir: {} }
+        # Only the first container gets the account's token.
+        - name: account
+          projected:
+            sources:
+              - serviceAccountToken: { path: token, expirationSeconds: 600 }
+              - configMap: { name: kube-root-ca.crt }
+        {{- end }}
         {{- if $security.secret }}
         - name: security
           secret:

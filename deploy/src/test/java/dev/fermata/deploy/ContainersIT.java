@@ -160,7 +160,7 @@ class ContainersIT {
   }
 
   private static TemplateCommand chart() {
-    return CHART.template().withName("fermata").withNamespace("shop");
+    return CHART.template().withName("fermata").withNamespace("shop").withKubeVersion("1.35.0");
   }
 
   private static List<JsonNode> yaml(String text) {
