@@ -47,18 +47,18 @@ public final class Backup {
 
   /** Takes a backup. {@code progress} gets the size of each piece, from any thread. */
   public static Manifest take(Client client, Path file, LongConsumer progress) throws IOException {
-    try (var archive = new Archive.Writer(file)) {
-      return new Backup(client, progress).writeTo(archive);
+    try (var writer = new BackupFile.Writer(file)) {
+      return new Backup(client, progress).writeTo(writer);
     }
   }
 
-  private Manifest writeTo(Archive.Writer archive) throws IOException {
+  private Manifest writeTo(BackupFile.Writer writer) throws IOException {
     var keeper = Thread.startVirtualThread(this::keepImagesAlive);
     try {
       var manifest = cut();
-      archive.add(manifest);
-      onEveryShard(shard -> copy(shard, archive));
-      archive.finish();
+      writer.add(manifest);
+      onEveryShard(shard -> copy(shard, writer));
+      writer.finish();
       return manifest;
     } finally {
       keeper.interrupt();
@@ -115,14 +115,14 @@ public final class Backup {
     return opened;
   }
 
-  private Piece copy(int shard, Archive.Writer archive) {
+  private Piece copy(int shard, BackupFile.Writer writer) {
     var piece = Piece.getDefaultInstance();
     for (long number = 0; !piece.getLast() && !failed; number++) {
       var fetch = Fetch.newBuilder().setImage(imageOf(shard)).setNumber(number);
       permits.acquireUninterruptibly();
       try {
         piece = steps.take(atImage(shard).setFetch(fetch)).getPiece();
-        archive.add(piece);
+        writer.add(piece);
         progress.accept(piece.getSerializedSize());
       } finally {
         permits.release();

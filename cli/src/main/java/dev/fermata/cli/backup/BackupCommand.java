@@ -41,7 +41,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var manifest = verify ? Archive.verify(file) : take();
+    var manifest = verify ? BackupFile.verify(file) : take();
     var origin = manifest.getOrigin();
     var position = SerialOrder.text(origin.getPosition());
     output.print(

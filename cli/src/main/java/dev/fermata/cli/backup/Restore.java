@@ -2,6 +2,7 @@ package dev.fermata.cli.backup;
 
 import dev.fermata.client.Client;
 import dev.fermata.core.backup.Backups;
+import dev.fermata.core.backup.PieceSplitter;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.node.calls.Target;
@@ -19,7 +20,7 @@ import java.util.function.LongConsumer;
 public record Restore(Path file, Manifest manifest) {
   /** Verifies the whole file, and prepares a restore of it. */
   public static Restore of(Path file) throws IOException {
-    return new Restore(file, Archive.verify(file));
+    return new Restore(file, BackupFile.verify(file));
   }
 
   /**
@@ -60,7 +61,7 @@ public record Restore(Path file, Manifest manifest) {
     var permits = new Semaphore(Steps.PIECES_AT_ONCE);
     var splitter = new PieceSplitter();
     var read =
-        Archive.read(
+        BackupFile.read(
             file,
             whole ->
                 splitter

@@ -40,7 +40,7 @@ public final class UpgradeCheck {
   /** Reads the file once for each shard, so that it holds only one in memory. */
   public static Result of(Path backup) throws IOException {
     var check = new UpgradeCheck();
-    var manifest = Archive.read(backup, check::keepJars);
+    var manifest = BackupFile.read(backup, check::keepJars);
     var initial = manifest.getOrigin().getInitialShards();
     var map = new ShardMap(initial == 0 ? manifest.getShards() : initial, manifest.getShards());
     for (int shard = 0; shard < manifest.getShards(); shard++) {
@@ -58,7 +58,7 @@ public final class UpgradeCheck {
 
   private static ShardImage load(Path backup, int shard) throws IOException {
     var image = new ShardImage();
-    Archive.read(
+    BackupFile.read(
         backup,
         piece -> {
           if (piece.getShard() == shard) {

@@ -35,7 +35,7 @@ class BackupTest {
       node.stop(0);
     }
 
-    assertThat(Archive.verify(file).getFormat()).isEqualTo(6);
+    assertThat(BackupFile.verify(file).getFormat()).isEqualTo(6);
   }
 
   /** A node drops an image that nobody has asked for in a minute, however slow the link is. */

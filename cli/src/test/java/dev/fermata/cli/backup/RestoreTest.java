@@ -70,7 +70,7 @@ class RestoreTest {
   void aFolderWithAnotherClusterIsRefusedBeforeItsNodesAreStarted(@TempDir Path dir)
       throws IOException {
     var file = dir.resolve("monday.backup");
-    try (var archive = new Archive.Writer(file)) {
+    try (var archive = new BackupFile.Writer(file)) {
       archive.add(Manifest.newBuilder().setReplicas(1).build());
       archive.finish();
     }
@@ -85,20 +85,20 @@ class RestoreTest {
   @Test
   void aBackupThatLacksAPieceIsNotWhole(@TempDir Path dir) throws IOException {
     var file = dir.resolve("monday.backup");
-    try (var archive = new Archive.Writer(file)) {
+    try (var archive = new BackupFile.Writer(file)) {
       archive.add(Manifest.newBuilder().setShards(1).build());
       archive.add(Piece.newBuilder().setNumber(0).build());
       archive.add(Piece.newBuilder().setNumber(2).setLast(true).build());
       archive.finish();
     }
 
-    assertThatThrownBy(() -> Archive.verify(file)).hasMessageContaining("lacks piece 1");
+    assertThatThrownBy(() -> BackupFile.verify(file)).hasMessageContaining("lacks piece 1");
   }
 
   @Test
   void aMisspeltServiceIsRefusedBeforeAnyNodeIsAsked(@TempDir Path dir) throws IOException {
     var file = dir.resolve("monday.backup");
-    try (var archive = new Archive.Writer(file)) {
+    try (var archive = new BackupFile.Writer(file)) {
       archive.add(Manifest.newBuilder().putServices("bank", "https://bank").build());
       archive.finish();
     }

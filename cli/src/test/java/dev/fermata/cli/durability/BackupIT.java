@@ -3,8 +3,8 @@ package dev.fermata.cli.durability;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fermata.cli.backup.Archive;
 import dev.fermata.cli.backup.Backup;
+import dev.fermata.cli.backup.BackupFile;
 import dev.fermata.cli.backup.Restore;
 import dev.fermata.client.Client;
 import dev.fermata.client.Query;
@@ -120,7 +120,7 @@ class BackupIT {
     var shortened = Files.write(scratch.resolve("short"), Arrays.copyOf(bytes, bytes.length - 1));
     bytes[bytes.length / 2] ^= 1;
     for (var bad : List.of(shortened, Files.write(scratch.resolve("damaged"), bytes))) {
-      assertThatThrownBy(() -> Archive.verify(bad)).hasMessageContaining("not a whole backup");
+      assertThatThrownBy(() -> BackupFile.verify(bad)).hasMessageContaining("not a whole backup");
     }
   }
 

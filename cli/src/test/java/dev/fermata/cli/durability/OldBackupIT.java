@@ -3,8 +3,8 @@ package dev.fermata.cli.durability;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.cli.backup.Archive;
 import dev.fermata.cli.backup.Backup;
+import dev.fermata.cli.backup.BackupFile;
 import dev.fermata.cli.backup.Restore;
 import dev.fermata.client.Client;
 import dev.fermata.client.Filter;
@@ -130,7 +130,7 @@ class OldBackupIT {
     var second = scratch.resolve("second.backup");
     var largestPiece = new LongAccumulator(Math::max, 0);
     Backup.take(client, second, largestPiece::accumulate);
-    Archive.verify(second);
+    BackupFile.verify(second);
     assertThat(largestPiece.get()).isLessThan(2 << 20);
   }
 

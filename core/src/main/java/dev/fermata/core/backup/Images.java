@@ -4,7 +4,6 @@ import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
-import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Piece;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,13 +52,6 @@ public final class Images {
   public Images(String node, Loop loop) {
     this.node = node;
     this.loop = loop;
-  }
-
-  /** Adds a command that a shard has just applied to the tails of that shard's backups. */
-  public void applied(int shard, Command command, Object result) {
-    if (!images.isEmpty()) {
-      of(shard).forEach(backup -> backup.note(command, result));
-    }
   }
 
   /** Answers a fetch or a close. */

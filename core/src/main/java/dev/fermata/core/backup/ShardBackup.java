@@ -1,14 +1,10 @@
 package dev.fermata.core.backup;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.fermata.core.port.Store;
-import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.schema.StoreEntry;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +17,6 @@ import org.jspecify.annotations.Nullable;
  * the sealed tail together hold every commit below the position, and none above it.
  */
 final class ShardBackup {
-  private static final int PIECE_BYTES = 1 << 20;
-  private static final int BYTES_OF_AN_ENTRY = 96;
-
-  /**
-   * The first key of a backup. Earlier keys are local to the shard, such as its clock and its
-   * restore progress.
-   */
-  private static final byte[] FIRST = {0x10};
-
-  private static final byte[] END = {(byte) 0xff};
-
   final int shard;
 
   /** The random number that identifies the backup. */
@@ -43,49 +28,38 @@ final class ShardBackup {
    */
   final long id;
 
-  private final long time;
-  private final Store.Frozen image;
-  private final Queue<ByteString> commands = new ArrayDeque<>();
+  private final FrozenShard image;
+  private final Queue<ByteString> tail = new ArrayDeque<>();
 
-  /** The commands since the image, or null after the seal. */
-  private @Nullable LogTail tail = new LogTail();
-
-  /** The next key of the image to read, or null once all have been read. */
-  private byte @Nullable [] unread = FIRST;
+  /** Null after the seal. */
+  private Cuts.@Nullable Cut cut;
 
   private long pieces;
 
-  ShardBackup(int shard, long backup, long id, long time, Store.Frozen image) {
+  ShardBackup(int shard, long backup, long id, FrozenShard image, Cuts.Cut cut) {
     this.shard = shard;
     this.backup = backup;
     this.id = id;
-    this.time = time;
     this.image = image;
-  }
-
-  void note(Command command, Object result) {
-    if (tail != null) {
-      tail.note(command, result);
-    }
-  }
-
-  long tailBytes() {
-    return tail == null ? 0 : tail.bytes();
+    this.cut = cut;
   }
 
   boolean isSealed() {
-    return tail == null;
+    return cut == null;
   }
 
-  /**
-   * Cuts the tail at the position. Every commit below the position must have been decided and
-   * applied on this shard.
-   */
-  void seal(Position position) {
-    if (tail != null) {
-      tail.below(position).forEach(command -> commands.add(command.toByteString()));
-      tail = null;
-    }
+  /** Calls back once it is sealed, or its cut has been abandoned. */
+  void seal(Position position, Runnable then) {
+    Objects.requireNonNull(cut)
+        .seal(
+            position,
+            commands -> {
+              if (commands.isPresent() && !isSealed()) {
+                tail.addAll(commands.get());
+                cut = null;
+              }
+              then.run();
+            });
   }
 
   /**
@@ -93,38 +67,19 @@ final class ShardBackup {
    * thread at a time.
    */
   Piece nextPiece() {
-    var piece = Piece.newBuilder().setShard(shard).setNumber(pieces++).setTime(time);
-    if (unread != null) {
-      readImage(unread, piece);
-      return piece.build();
+    boolean inTail = image.isRead();
+    var piece = image.nextPiece().setShard(shard).setNumber(pieces++);
+    for (long bytes = 0; inTail && bytes < FrozenShard.PIECE_BYTES && !tail.isEmpty(); ) {
+      bytes += tail.element().size();
+      piece.addCommands(tail.remove());
     }
-    for (long bytes = 0; bytes < PIECE_BYTES && !commands.isEmpty(); ) {
-      bytes += commands.element().size();
-      piece.addCommands(commands.remove());
-    }
-    return piece.setLast(commands.isEmpty()).build();
-  }
-
-  private void readImage(byte[] from, Piece.Builder piece) {
-    long[] bytes = {0};
-    unread = null;
-    image.scan(
-        from,
-        END,
-        (key, value) -> {
-          piece.addEntries(
-              StoreEntry.newBuilder()
-                  .setKey(UnsafeByteOperations.unsafeWrap(key))
-                  .setValue(UnsafeByteOperations.unsafeWrap(value)));
-          bytes[0] += (long) BYTES_OF_AN_ENTRY + key.length + value.length;
-          if (bytes[0] >= PIECE_BYTES) {
-            unread = Arrays.copyOf(key, key.length + 1);
-          }
-          return unread == null;
-        });
+    return piece.setLast(inTail && tail.isEmpty()).build();
   }
 
   void close() {
+    if (cut != null) {
+      cut.abandon();
+    }
     image.close();
   }
 }

@@ -4,6 +4,8 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.backup.Cuts;
+import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.backup.Images;
 import dev.fermata.core.backup.RestoreLeader;
 import dev.fermata.core.backup.RestoreProgress;
@@ -94,6 +96,9 @@ public final class Shard implements StateMachine<Command, Object> {
 
   Home home;
 
+  /** Those of its ordinary leader, if it has one. */
+  @Nullable Cuts cuts;
+
   /** Closes this replica's leader, or is null if it does not lead. */
   private @Nullable Runnable stepDown;
 
@@ -155,7 +160,9 @@ public final class Shard implements StateMachine<Command, Object> {
   @Override
   public Object apply(Command command) {
     var result = execute(command);
-    images.applied(number, command, result);
+    if (cuts != null) {
+      cuts.applied(command, result);
+    }
     if (stepDown != null) {
       settings.monitor().applied();
     }
@@ -213,6 +220,11 @@ public final class Shard implements StateMachine<Command, Object> {
   /** Whether the state of a shard that resharding has added has got its keys. */
   public static boolean hasKeys(int shard, Store state) {
     return OwnedKeys.read(state::get, shard) != null;
+  }
+
+  FrozenShard freeze() {
+    save();
+    return new FrozenShard(clock.applied(), store.freeze());
   }
 
   /** The write mode that was last logged. */

@@ -1,6 +1,7 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.backup.BackupLeader;
+import dev.fermata.core.backup.Cuts;
 import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ShardTimings;
@@ -28,6 +29,7 @@ final class ShardLeader implements Server {
   private final JarStoreLeader jarStore;
   private final ProgramFence programs;
   private final @Nullable JarCollector collector;
+  private final Cuts cuts;
   private final BackupLeader backup;
   private final SplitCleaner cleaner;
   private final ShardAdmission admission;
@@ -60,9 +62,8 @@ final class ShardLeader implements Server {
             shard.replyCheck);
     programs = new ProgramFence(shard, term, home);
     collector = shard.number == 0 ? new JarCollector(shard.router, shard.loop) : null;
-    backup =
-        new BackupLeader(
-            shard.number, shard.images, new BackupHost(shard, term, space), shard.loop);
+    cuts = new Cuts(shard.number, new CutHost(shard, term, space), shard.loop);
+    backup = new BackupLeader(shard.number, shard.images, cuts, shard::freeze, shard.loop);
     cleaner = new SplitCleaner(shard, term);
     admission =
         new ShardAdmission(
@@ -77,6 +78,7 @@ final class ShardLeader implements Server {
    * these reads of the store fail.
    */
   void open() {
+    shard.cuts = cuts;
     logChangeRetention();
     gate.open();
     programs.open();
@@ -131,6 +133,8 @@ final class ShardLeader implements Server {
     shard.settings.monitor().deposed(shard.number);
     home.close();
     space.close();
+    shard.cuts = null;
+    cuts.close();
     backup.close();
     cleaner.close();
     programs.close();
@@ -179,7 +183,6 @@ final class ShardLeader implements Server {
     } else {
       home.tick();
     }
-    backup.tick();
     programs.tick();
     if (ticks++ % TICKS_BETWEEN_REPORTS == 0) {
       shard.settings.monitor().leading(shard.number, census());

@@ -35,11 +35,11 @@ import java.util.zip.ZipException;
  * in order. The whole is a gzip file, whose checksums cover it. Each piece is a member of its own,
  * so that many are compressed at once.
  */
-public final class Archive {
+public final class BackupFile {
   private static final byte[] FORMAT = "Fermata backup 1\n".getBytes(US_ASCII);
   private static final int BUFFER_BYTES = 1 << 16;
 
-  private Archive() {}
+  private BackupFile() {}
 
   /** Reads a whole file, and returns its manifest only if nothing is damaged or missing. */
   public static Manifest verify(Path file) throws IOException {

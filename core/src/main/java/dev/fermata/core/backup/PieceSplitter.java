@@ -1,4 +1,4 @@
-package dev.fermata.cli.backup;
+package dev.fermata.core.backup;
 
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.StoreEntry;
@@ -12,13 +12,13 @@ import java.util.Map;
  * any size can be restored. It numbers each shard's pieces anew, and always in the same way, so a
  * restore can still be repeated.
  */
-final class PieceSplitter {
+public final class PieceSplitter {
   private static final int MAX_PART_BYTES = 2 << 20;
 
   private final Map<Integer, Long> counts = new HashMap<>();
 
   /** Must be given each shard's pieces in order. */
-  List<Piece> split(Piece whole) {
+  public List<Piece> split(Piece whole) {
     var pieces = new ArrayList<Piece>();
     var piece = whole.toBuilder().clearEntries().clearCommands().clearLast();
     for (var entry : whole.getEntriesList()) {

@@ -1,23 +1,15 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.backup.BackupLeader;
-import dev.fermata.core.port.Store;
+import dev.fermata.core.backup.Cuts;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.function.BooleanSupplier;
 
-/** Adapts a shard and its leader's term to what {@link BackupLeader} needs. */
-record BackupHost(Shard shard, Term term, SpaceLeader space) implements BackupLeader.Host {
+/** Adapts a shard and its leader's term to what {@link Cuts} needs. */
+record CutHost(Shard shard, Term term, SpaceLeader space) implements Cuts.Host {
   @Override
-  public long begin() {
+  public void begin() {
     space.backupBegins();
-    shard.save();
-    return shard.clock.applied();
-  }
-
-  @Override
-  public Store.Frozen freeze() {
-    return shard.store.freeze();
   }
 
   @Override
