@@ -62,11 +62,15 @@ final class PendingAppend {
     mostReplayed = Math.max(mostReplayed, replayed);
   }
 
-  void addTo(Append.Builder append) {
+  void moveTo(Append.Builder append) {
     append.addAllSeen(seen).setRewinds(rewinds).setResumes(resumes).setMostReplayed(mostReplayed);
     if (setbacks.getCount() > 0) {
       append.setSetbacks(setbacks);
     }
     append.addAllFalseClaims(falseClaims);
+    seen.clear();
+    falseClaims.clear();
+    setbacks = Setbacks.getDefaultInstance();
+    rewinds = resumes = mostReplayed = 0;
   }
 }

@@ -139,7 +139,7 @@ public final class Worker {
     admissionIsDue = false;
     for (var next = active.admitNext(); next != null && !leaving; next = active.admitNext()) {
       var run = runs.computeIfAbsent(next.workflow(), id -> new Run(id, this));
-      run.expectedBytes = next.bytes();
+      run.memory.expectedBytes = next.bytes();
       wake(run, next.wake());
     }
   }
@@ -164,7 +164,7 @@ public final class Worker {
     return active.hasWaiting()
         && active.mayGiveWay(run)
         && !run.isContending()
-        && run.isCheckingLeaderlessShard();
+        && run.checker.needsLeaderlessShard();
   }
 
   /**
@@ -245,7 +245,7 @@ public final class Worker {
     }
     run.scheduling = Run.Scheduling.QUEUED;
     if (before == Run.Scheduling.UNQUEUED) {
-      loop.soon(run::advance);
+      loop.soon(() -> run.advance(false));
     } else if (yieldedRuns.add(run) && !yieldedRunIsDue) {
       yieldedRunIsDue = true;
       loop.after(0, this::advanceYieldedRun);
@@ -269,8 +269,8 @@ public final class Worker {
     leaveIdle(run);
     leaveActive(run);
     idle.put(run, loop.millis());
-    run.chargedBytes = run.heldBytes();
-    idleMemory.add(run.chargedBytes);
+    run.memory.idleBytes = run.memory.heldBytes();
+    idleMemory.add(run.memory.idleBytes);
     shrinkIdle();
   }
 
@@ -290,7 +290,7 @@ public final class Worker {
 
   private void leaveIdle(Run run) {
     if (idle.remove(run) != null) {
-      idleMemory.add(-run.chargedBytes);
+      idleMemory.add(-run.memory.idleBytes);
     }
   }
 
@@ -316,7 +316,7 @@ public final class Worker {
     var run = yieldedRuns.remove();
     long began = loop.millis();
     boolean risky = run.supervision.isLikelyToOverrun();
-    run.advanceBetweenOtherWork();
+    run.advance(true);
     yieldedRunIsDue = !yieldedRuns.isEmpty();
     if (yieldedRunIsDue) {
       // Runs that are likely to exceed their CPU limit get at most half of the lane's time.

@@ -9,7 +9,6 @@ import dev.fermata.core.home.state.Retention;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Store;
-import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Attempt;
@@ -267,21 +266,21 @@ public final class Home {
     return change(
         id,
         workflow -> {
-          if (Stamps.mayPrecede(stamp, workflow.stamp())) {
+          var before = workflow.operatorFence();
+          if (Stamps.mayPrecede(stamp, before.stamp())) {
             return refusal(Refusal.OVERTAKEN);
           }
-          if (workflow.isStampedBy(digest)) {
-            return workflow.isStampedInVain()
-                ? refusal(Refusal.NO_UNDELIVERED_CALL)
-                : statusOf(workflow);
+          if (before.command().equals(digest)) {
+            return before.inVain() ? refusal(Refusal.NO_UNDELIVERED_CALL) : statusOf(workflow);
           }
-          if (advancesAMigration(command) && workflow.isMigrationRefused(stamp)) {
+          if (advancesAMigration(command) && before.refusesMigration(stamp)) {
             return refusal(Refusal.OVERTAKEN);
           }
           boolean records = !command.getStamp().getStep() && !workflow.isFinished();
           var response = change.apply(workflow);
           if (records || response.getMigrated()) {
-            workflow.setStamp(stamp.getPosition(), digest, response.hasRefusal());
+            workflow.setOperatorFence(
+                workflow.operatorFence().after(stamp.getPosition(), digest, response.hasRefusal()));
           }
           return response;
         });
@@ -361,23 +360,11 @@ public final class Home {
   }
 
   private HomeResponse record(WorkflowState workflow, Input input) {
-    var response = HomeResponse.newBuilder();
-    for (var answer : input.getAnswersList()) {
-      response.setReceipt(workflow.record(answer, time));
-      response.setSameAnswer(input.getByHand() && workflow.hasAnswer(answer));
-      if (input.getPosted() && response.getReceipt() == Receipt.TOO_LATE) {
-        workflow.withdraw(answer.getCall());
-      }
-      if (response.getReceipt() == Receipt.RECORDED && answer.getKind() != Answer.Kind.ACCEPTED) {
-        workflow.answeredAt(input.getArrivedWallMillis());
-        if (input.getKeepsReceipt()) {
-          workflow.keepReceipt(answer);
-        }
-      } else if (response.getReceipt() == Receipt.REPEATED && input.getKeepsReceipt()) {
-        workflows.keepReceiptOfRepeat(workflow, answer);
-      }
-    }
-    return response.build();
+    var receipt =
+        workflow.record(input, time, repeat -> workflows.keepReceiptOfRepeat(workflow, repeat));
+    boolean same =
+        input.getByHand() && workflow.calls().hasAnswer(input.getAnswersList().getLast());
+    return HomeResponse.newBuilder().setReceipt(receipt).setSameAnswer(same).build();
   }
 
   private HomeResponse reclaim(WorkflowState workflow, Reclaim reclaim) {
@@ -389,7 +376,7 @@ public final class Home {
   }
 
   private HomeResponse resolve(WorkflowState workflow, ResolveCalls resolve) {
-    return workflow.resolve(resolve, time)
+    return workflow.calls().resolve(resolve, time)
         ? statusOf(workflow)
         : refusal(Refusal.NO_UNDELIVERED_CALL);
   }
@@ -457,11 +444,7 @@ public final class Home {
     return change(
         attempt.getContender().getWorkflow(),
         workflow -> {
-          if (attempt.hasPosition()) {
-            workflow.commit(attempt.getPosition(), time);
-          } else {
-            workflow.recordConflict(decide.getConflict());
-          }
+          workflow.decide(attempt, decide.getConflict(), time);
           return NOTHING;
         });
   }

@@ -3,6 +3,7 @@ package dev.fermata.core.home.leader;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.commit.Coordinator;
+import dev.fermata.core.home.state.CallReports;
 import dev.fermata.core.home.state.HistoryPages;
 import dev.fermata.core.home.state.UndeliveredCalls;
 import dev.fermata.core.home.state.WorkflowState;
@@ -432,8 +433,9 @@ public final class HomeLeader implements Home.Listener {
       return extracted;
     }
     var calls =
-        workflow.calls().reports(UndeliveredCalls.MAX_ROWS).stream().map(dispatcher::explain);
-    var deadlines = workflow.calls().deadlines(loop.wallMillis() - homeLog.now());
+        CallReports.of(workflow.calls(), UndeliveredCalls.MAX_ROWS).stream()
+            .map(dispatcher::explain);
+    var deadlines = CallReports.deadlines(workflow.calls(), loop.wallMillis() - homeLog.now());
     return extracted.toBuilder().addAllCalls(calls.toList()).addAllDeadlines(deadlines).build();
   }
 

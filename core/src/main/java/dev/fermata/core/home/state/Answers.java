@@ -16,6 +16,11 @@ public final class Answers {
     return Answer.newBuilder().setCall(call).setKind(kind).build();
   }
 
+  /** The same cancellation or timeout, once its service knows of it. */
+  static Answer withdrawn(Answer answer) {
+    return answer.toBuilder().setWithdrawn(true).build();
+  }
+
   static boolean isFromService(Answer answer) {
     return answer.getKind() == Answer.Kind.VALUE || answer.getKind() == Answer.Kind.FAILED;
   }

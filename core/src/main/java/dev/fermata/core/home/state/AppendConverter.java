@@ -36,9 +36,9 @@ final class AppendConverter {
       return null;
     } else if (entry.hasTimedOut()) {
       return Timeouts.isGivenUp(entry.answer(), intent) ? undoTimeout(entry, intent) : null;
-    } else if (table.isOpen(entry.call) && entry.delivery != null) {
+    } else if (entry.isOpen() && entry.delivery != null) {
       long before = entry.delivery.timeoutMillis();
-      entry.deadline = CallTable.deadline(intent, before == 0 ? time : startOf(entry, before));
+      entry.deadline = CallEntry.deadline(intent, before == 0 ? time : startOf(entry, before));
       entry.delivery.setTimeout(intent.getTimeoutMillis());
       table.changed(entry);
     }
@@ -50,10 +50,10 @@ final class AppendConverter {
     if (!intent.getReopen() && entry.kind != Intent.Kind.TIMER) {
       return null;
     } else if (table.isWithdrawn(entry)) {
-      table.replaceAnswer(entry, entry.answer().toBuilder().setWithdrawn(true).build());
+      table.answers.put(entry, Answers.withdrawn(entry.answer()));
       return null;
     } else if (intent.getReopen()) {
-      entry.deadline = CallTable.deadline(intent, time);
+      entry.deadline = CallEntry.deadline(intent, time);
     }
     return openAgain(entry, intent);
   }
@@ -61,7 +61,7 @@ final class AppendConverter {
   /** The call waits for the rest of a longer timeout, or is lost if no answer can come any more. */
   private @Nullable Delivery undoTimeout(CallEntry entry, Intent intent) {
     var timeout = entry.answer();
-    entry.deadline = CallTable.deadline(intent, startOf(entry, timeout.getTimeoutMillis()));
+    entry.deadline = CallEntry.deadline(intent, startOf(entry, timeout.getTimeoutMillis()));
     if (entry.deadline != 0 && entry.deadline <= time) {
       entry.answer = timeout.toBuilder().setTimeoutMillis(intent.getTimeoutMillis()).build();
       table.changed(entry);
@@ -69,7 +69,7 @@ final class AppendConverter {
     }
     boolean keyed = entry.kind == Intent.Kind.KEYED && intent.getKind() == Intent.Kind.KEYED;
     if (table.isWithdrawn(entry) || !(keyed || timeout.getAccepted())) {
-      table.replaceAnswer(entry, Answers.of(entry.call, Answer.Kind.LOST));
+      table.answers.put(entry, Answers.of(entry.call, Answer.Kind.LOST));
       return null;
     }
     var delivery = openAgain(entry, intent);

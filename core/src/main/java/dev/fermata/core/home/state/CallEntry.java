@@ -28,6 +28,11 @@ final class CallEntry {
    */
   int storedBytes;
 
+  /** Whether the store has a body for it under a key of its own, which may be out of date. */
+  boolean hasStoredRequest;
+
+  boolean hasStoredAnswer;
+
   int answeredAs;
   boolean seen;
 
@@ -48,6 +53,17 @@ final class CallEntry {
     this.call = call;
     this.kind = kind;
     this.deadline = deadline;
+  }
+
+  static long deadline(Intent intent, long time) {
+    long timeout = Math.min(intent.getTimeoutMillis(), Long.MAX_VALUE - time);
+    boolean timed = (timeout > 0 && !intent.getDetached()) || intent.getKind() == Intent.Kind.TIMER;
+    return timed ? Math.max(1, time + timeout) : 0;
+  }
+
+  /** Whether it is unanswered and not detached, so that a branch may be waiting for it. */
+  boolean isOpen() {
+    return answer == null && !isDetached();
   }
 
   Delivery delivery() {
@@ -93,6 +109,8 @@ final class CallEntry {
   static CallEntry fromStored(int number, Call call) {
     var entry = new CallEntry(number, call.getCall(), call.getKind(), call.getDeadline());
     entry.waived = call.getWaived();
+    entry.hasStoredRequest = call.getSeparateRequest();
+    entry.hasStoredAnswer = call.getSeparateAnswerBytes() > 0;
     entry.owed = call.getOwed();
     entry.notBefore = call.getNotBefore();
     entry.facts = call.getFacts();
@@ -107,7 +125,7 @@ final class CallEntry {
     return entry;
   }
 
-  Call.Builder toStored() {
+  Call toStored() {
     var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
     stored.setWaived(waived).setOwed(owed).setNotBefore(notBefore).setQuestion(question);
     if (facts.getSerializedSize() > 0) {
@@ -121,6 +139,6 @@ final class CallEntry {
     if (delivery != null) {
       delivery.write(stored);
     }
-    return stored;
+    return stored.build();
   }
 }

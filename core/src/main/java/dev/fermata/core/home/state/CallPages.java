@@ -4,14 +4,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Call;
 import dev.fermata.core.schema.CallPage;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.WorkflowRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of one call table. Calls are numbered in the order of their intents, and stored
@@ -28,12 +30,12 @@ final class CallPages {
 
   private final Store store;
   private final String workflow;
+
+  /** By number. The place of an evicted entry is null, until a new one takes it. */
+  private final List<@Nullable CallEntry> numbered = new ArrayList<>();
+
+  private final BitSet free = new BitSet(0);
   private final BitSet changedPages = new BitSet(0);
-
-  /** By call number, the bodies that the store holds under their own keys. */
-  private final BitSet storedRequests = new BitSet(0);
-
-  private final BitSet storedAnswers = new BitSet(0);
   private int storedPages;
 
   CallPages(Store store, String workflow) {
@@ -41,10 +43,8 @@ final class CallPages {
     this.workflow = workflow;
   }
 
-  /**
-   * Reads every call, without large bodies. {@link #request} and {@link #answerBody} read those.
-   */
-  List<Call> read(WorkflowRecord record) {
+  /** Reads every entry, without large bodies. */
+  List<CallEntry> read(WorkflowRecord record, CallQueue queue) {
     var calls = new ArrayList<>(record.getCallsList());
     // Before there were pages, the record held every call.
     changedPages.set(0, pagesFor(calls.size()));
@@ -53,61 +53,95 @@ final class CallPages {
       var stored = store.get(Table.CALL_PAGES.key(workflow, page));
       calls.addAll(Stored.parse(CallPage.parser(), stored).getCallsList());
     }
-    for (int number = 0; number < calls.size(); number++) {
-      var call = calls.get(number);
-      storedAnswers.set(number, call.getSeparateAnswerBytes() > 0);
-      storedRequests.set(number, call.getSeparateRequest());
+    var entries = new ArrayList<CallEntry>(calls.size());
+    for (var call : calls) {
+      if (call.getCall().isEmpty()) {
+        free.set(numbered.size());
+        numbered.add(null);
+        continue;
+      }
+      var entry = CallEntry.fromStored(numbered.size(), call);
+      entry.delivery = Delivery.read(queue, workflow, call, record.getStatus().hasEnding());
+      if (entry.hasStoredRequest) {
+        releaseRequest(entry);
+      }
+      numbered.add(entry);
+      entries.add(entry);
     }
-    return calls;
+    return entries;
   }
 
-  ByteString request(int number) {
-    return get(Table.REQUESTS, number);
+  /** Returns a new entry, with the lowest number that is free. */
+  CallEntry add(Intent intent, long time) {
+    int number = free.isEmpty() ? numbered.size() : free.nextSetBit(0);
+    var entry =
+        new CallEntry(number, intent.getCall(), intent.getKind(), CallEntry.deadline(intent, time));
+    entry.question = intent.getQuestion();
+    if (number == numbered.size()) {
+      numbered.add(entry);
+    } else {
+      numbered.set(number, entry);
+      free.clear(number);
+    }
+    changed(entry);
+    return entry;
   }
 
-  ByteString answerBody(int number) {
-    return get(Table.ANSWERS, number);
+  /** Frees an entry's number for another. */
+  void evict(CallEntry entry) {
+    changed(entry);
+    deleteBodies(entry);
+    numbered.set(entry.number, null);
+    free.set(entry.number);
   }
 
-  static boolean isLarge(ByteString body) {
-    return body.size() > MAX_INLINE_BYTES;
+  void changed(CallEntry entry) {
+    changedPages.set(entry.number / PAGE_CALLS);
+  }
+
+  /** The entry's answer with its body, wherever that is. */
+  Answer answerOf(CallEntry entry) {
+    var answer = entry.answer();
+    return entry.storedBytes > 0 && answer.getBody().isEmpty()
+        ? answer.toBuilder().setBody(get(Table.ANSWERS, entry.number)).build()
+        : answer;
+  }
+
+  int places() {
+    return numbered.size();
   }
 
   /** Whether the record that was last written or read holds the whole table. */
   boolean isInRecord() {
-    return storedPages == 0 && storedRequests.isEmpty() && storedAnswers.isEmpty();
+    if (isPaged()) {
+      return false;
+    }
+    for (var entry : numbered) {
+      if (entry != null && (entry.hasStoredRequest || entry.hasStoredAnswer)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isPaged() {
     return storedPages > 0;
   }
 
-  void changed(int number) {
-    changedPages.set(number / PAGE_CALLS);
+  /** Whether no command can change this stored call any more, once its workflow has ended. */
+  static boolean isClosed(Call call) {
+    return call.hasAnswer() && !call.hasDelivery();
   }
 
-  /** Frees a call's number for another call. */
-  void evict(int number) {
-    changed(number);
-    if (storedRequests.get(number)) {
-      store.delete(Table.REQUESTS.key(workflow, number));
-    }
-    if (storedAnswers.get(number)) {
-      store.delete(Table.ANSWERS.key(workflow, number));
-    }
-    storedRequests.clear(number);
-    storedAnswers.clear(number);
-  }
-
-  /** Writes the changed pages of a table with this many calls, and puts the first in the record. */
-  void write(int count, IntFunction<Call.Builder> calls, WorkflowRecord.Builder record) {
-    record.addAllCalls(page(0, count, calls));
+  /** Writes the changed pages, and puts the first in the record. */
+  void writeTo(WorkflowRecord.Builder record) {
+    record.addAllCalls(page(0));
     for (int page = 0; (page = changedPages.nextSetBit(page + 1)) > 0; ) {
-      var stored = CallPage.newBuilder().addAllCalls(page(page, count, calls)).build();
+      var stored = CallPage.newBuilder().addAllCalls(page(page)).build();
       store.put(Table.CALL_PAGES.key(workflow, page), stored.toByteArray());
     }
     changedPages.clear();
-    storedPages = Math.max(0, pagesFor(count) - 1);
+    storedPages = Math.max(0, pagesFor(numbered.size()) - 1);
     record.setCallPages(storedPages);
   }
 
@@ -115,57 +149,64 @@ final class CallPages {
     for (int page = 1; page <= storedPages; page++) {
       store.delete(Table.CALL_PAGES.key(workflow, page));
     }
-    storedRequests.stream().forEach(number -> store.delete(Table.REQUESTS.key(workflow, number)));
-    storedAnswers.stream().forEach(number -> store.delete(Table.ANSWERS.key(workflow, number)));
-    List.of(changedPages, storedRequests, storedAnswers).forEach(BitSet::clear);
+    numbered.stream().filter(Objects::nonNull).forEach(this::deleteBodies);
+    numbered.clear();
+    free.clear();
+    changedPages.clear();
     storedPages = 0;
   }
 
-  private List<Call> page(int page, int count, IntFunction<Call.Builder> calls) {
-    var stored = new ArrayList<Call>(PAGE_CALLS);
-    int end = Math.min(count, (page + 1) * PAGE_CALLS);
-    for (int number = page * PAGE_CALLS; number < end; number++) {
-      var call = calls.apply(number);
-      separateRequest(number, call);
-      separateAnswer(number, call);
-      stored.add(call.build());
-    }
-    return stored;
-  }
-
-  /**
-   * Moves a large request to a key of its own. A call's request never changes, so it is written
-   * only once.
-   */
-  private void separateRequest(int number, Call.Builder call) {
-    if (call.getSeparateRequest()) {
-      return;
-    }
-    var request = call.getIntent().getRequest();
-    if (isLarge(request)) {
-      if (!storedRequests.get(number)) {
-        store.put(Table.REQUESTS.key(workflow, number), request.toByteArray());
-        storedRequests.set(number);
+  private List<Call> page(int page) {
+    var calls = new ArrayList<Call>(PAGE_CALLS);
+    int end = Math.min(numbered.size(), (page + 1) * PAGE_CALLS);
+    for (var entry : numbered.subList(page * PAGE_CALLS, end)) {
+      if (entry != null) {
+        separateRequest(entry);
+        separateAnswer(entry);
       }
-      call.setSeparateRequest(true).setIntent(call.getIntent().toBuilder().clearRequest());
-    } else if (storedRequests.get(number)) {
-      store.delete(Table.REQUESTS.key(workflow, number));
-      storedRequests.clear(number);
+      calls.add(entry == null ? Call.getDefaultInstance() : entry.toStored());
+    }
+    return calls;
+  }
+
+  /** Moves a large request from memory to a key of its own, or deletes one that is done with. */
+  private void separateRequest(CallEntry entry) {
+    var request = entry.delivery == null ? ByteString.EMPTY : entry.delivery.requestInMemory();
+    if (request != null && request.size() > MAX_INLINE_BYTES) {
+      store.put(Table.REQUESTS.key(workflow, entry.number), request.toByteArray());
+      entry.hasStoredRequest = true;
+      releaseRequest(entry);
+    } else if (request != null && entry.hasStoredRequest) {
+      store.delete(Table.REQUESTS.key(workflow, entry.number));
+      entry.hasStoredRequest = false;
     }
   }
 
-  private void separateAnswer(int number, Call.Builder call) {
-    if (call.getSeparateAnswerBytes() > 0) {
-      return;
+  /** The same for an answer, which also stays in memory until a worker has seen it. */
+  private void separateAnswer(CallEntry entry) {
+    var body = entry.answer == null ? ByteString.EMPTY : entry.answer.getBody();
+    if (entry.storedBytes == 0 && body.size() > MAX_INLINE_BYTES) {
+      store.put(Table.ANSWERS.key(workflow, entry.number), body.toByteArray());
+      entry.storedBytes = body.size();
+    } else if (entry.storedBytes == 0 && entry.hasStoredAnswer) {
+      store.delete(Table.ANSWERS.key(workflow, entry.number));
     }
-    var body = call.getAnswer().getBody();
-    if (isLarge(body)) {
-      store.put(Table.ANSWERS.key(workflow, number), body.toByteArray());
-      storedAnswers.set(number);
-      call.setSeparateAnswerBytes(body.size()).setAnswer(call.getAnswer().toBuilder().clearBody());
-    } else if (storedAnswers.get(number)) {
-      store.delete(Table.ANSWERS.key(workflow, number));
-      storedAnswers.clear(number);
+    entry.hasStoredAnswer = entry.storedBytes > 0;
+    if (entry.hasStoredAnswer && entry.seen && !body.isEmpty()) {
+      entry.answer = entry.answer().toBuilder().clearBody().build();
+    }
+  }
+
+  private void releaseRequest(CallEntry entry) {
+    entry.delivery().releaseRequest(() -> get(Table.REQUESTS, entry.number));
+  }
+
+  private void deleteBodies(CallEntry entry) {
+    if (entry.hasStoredRequest) {
+      store.delete(Table.REQUESTS.key(workflow, entry.number));
+    }
+    if (entry.hasStoredAnswer) {
+      store.delete(Table.ANSWERS.key(workflow, entry.number));
     }
   }
 

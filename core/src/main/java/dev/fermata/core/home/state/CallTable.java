@@ -1,34 +1,25 @@
 package dev.fermata.core.home.state;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import com.google.protobuf.ByteString;
-import dev.fermata.core.schema.AfterCommit;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
-import dev.fermata.core.schema.Call;
 import dev.fermata.core.schema.CallFacts;
-import dev.fermata.core.schema.CallReport;
-import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.schema.MigrationVerdict;
-import dev.fermata.core.schema.OpenCall;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Receipt;
-import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.service.Retries;
-import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.workflow.Timeouts;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,9 +31,12 @@ import org.jspecify.annotations.Nullable;
  * A workflow's calls, timers and memos. The table is separate from the journal, so a rewind does
  * not change it.
  *
- * <p>Invariant: the first answer recorded for a call is final. That keeps promise 4: a recorded
+ * <p>Invariant: the first response recorded for a call is final. That keeps promise 4: a recorded
  * response is never fetched twice. A cancellation or a timeout is no response, and a rewind may
  * undo it. A deed is never evicted.
+ *
+ * <p>Invariant: each entry is in exactly one of {@link #open}, {@link #detached} and {@link
+ * #answers}, and each change of one is followed by {@link #changed}.
  */
 public final class CallTable {
   private static final int BYTES_OF_A_CALL = 32;
@@ -51,100 +45,66 @@ public final class CallTable {
   /** How far apart the generations of a reopened call's deliveries begin. */
   private static final int GENERATIONS_APART = 1 << 12;
 
-  private final CallPages pages;
-  private final CallQueue queue;
-  private final String workflow;
+  /** Those that a branch may be waiting for, by number. */
+  final List<CallEntry> open = new ArrayList<>();
 
-  /** By number. The place of an evicted entry is null, until a new one takes it. */
-  private final List<@Nullable CallEntry> numbered = new ArrayList<>();
+  /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
+  final List<CallEntry> detached = new ArrayList<>();
 
-  private final BitSet free = new BitSet(0);
-  private final Map<ByteString, CallEntry> entries = new HashMap<>();
-  private final List<CallEntry> open = new ArrayList<>();
-  private final List<CallEntry> answered = new ArrayList<>();
-  private final List<CallEntry> unseen = new ArrayList<>();
-  private long answerBytes;
-
-  /** The part of those bytes that is in memos, and so counts towards no limit. */
-  private long memoBytes;
-
-  private boolean rewound;
-  private @Nullable OldAnswerLimit oldLimit;
+  final AnswerLog answers;
 
   /** Null unless the workflow is a consumer's. */
   final @Nullable KeyAges keyAges;
 
-  /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
-  private final List<CallEntry> detached = new ArrayList<>();
+  private final CallPages pages;
+  private final CallQueue queue;
+  private final String workflow;
+  private final Map<ByteString, CallEntry> entries = new HashMap<>();
 
   CallTable(CallPages pages, CallQueue queue, WorkflowRecord record) {
     this.pages = pages;
     this.queue = queue;
-    this.workflow = record.getStatus().getWorkflow();
-    rewound = record.getStatus().getRewinds() > 0;
-    oldLimit = OldAnswerLimit.of(record);
+    workflow = record.getStatus().getWorkflow();
+    boolean consumes = !record.getStart().getRun().getSeries().isEmpty();
     keyAges =
-        record.getStart().getRun().getSeries().isEmpty()
-            ? null
-            : new KeyAges(record.getStatus().getSentKeys());
-    for (var call : pages.read(record)) {
-      if (call.getCall().isEmpty()) {
-        free.set(numbered.size());
-        numbered.add(null);
-        continue;
-      }
-      var entry = CallEntry.fromStored(numbered.size(), call);
-      entry.delivery = Delivery.read(queue, workflow, call, record.getStatus().hasEnding());
-      if (call.getSeparateRequest()) {
-        releaseRequest(entry);
-      }
-      numbered.add(entry);
+        consumes || record.getStatus().hasSentKeys()
+            ? new KeyAges(record.getStatus().getSentKeys())
+            : null;
+    var stored = pages.read(record, queue);
+    for (var entry : stored) {
       entries.put(entry.call, entry);
-      (entry.answer != null ? answered : entry.isDetached() ? detached : open).add(entry);
-    }
-    answered.sort(Comparator.comparingInt(entry -> entry.answeredAs));
-    for (var entry : answered) {
-      count(entry, entry.answerBytes());
-      if (!entry.seen) {
-        entry.answer = answerOf(entry);
-        unseen.add(entry);
+      if (entry.answer == null) {
+        (entry.isDetached() ? detached : open).add(entry);
       }
     }
+    answers = new AnswerLog(pages, record, stored);
   }
 
-  /** Whether the workflow's limit on answers allows this one too. */
-  public boolean hasRoomFor(Answer answer) {
-    int bytes = Limits.bytesOf(answer);
-    if (bytes == 0 || answerBytes + bytes <= Limits.MAX_ANSWER_BYTES) {
-      return true;
-    } else if (oldLimit != null) {
-      return oldLimit.hasRoomFor(bytes, answered);
-    }
-    long most = rewound ? Limits.MAX_REWOUND_ANSWER_BYTES : Limits.MAX_ANSWER_BYTES;
-    return answerBytes - memoBytes + bytes <= most;
-  }
-
-  /** Whether the call is unanswered and not detached, so that a branch may be waiting for it. */
-  public boolean isOpen(ByteString call) {
-    var entry = entries.get(call);
-    return entry != null && entry.answer == null && !entry.isDetached();
+  @Nullable CallEntry find(ByteString call) {
+    return entries.get(call);
   }
 
   public boolean has(ByteString call) {
-    return entries.containsKey(call);
+    return find(call) != null;
+  }
+
+  /** Whether a branch may be waiting for the call. */
+  public boolean isOpen(ByteString call) {
+    var entry = find(call);
+    return entry != null && entry.isOpen();
   }
 
   public boolean hasUnseen() {
-    return !unseen.isEmpty();
+    return !answers.unseen().isEmpty();
   }
 
   /** The answers that no worker has acted on yet, in order. */
   public List<Answer> unseen() {
-    var answers = new ArrayList<Answer>(unseen.size());
-    for (var entry : unseen) {
-      answers.add(entry.answer());
+    var unseen = new ArrayList<Answer>(answers.unseen().size());
+    for (var entry : answers.unseen()) {
+      unseen.add(entry.answer());
     }
-    return answers;
+    return unseen;
   }
 
   /** The earliest deadline of an open call, or 0. */
@@ -170,6 +130,15 @@ public final class CallTable {
     return owners;
   }
 
+  boolean isSending() {
+    for (var entry : unanswered()) {
+      if (entry.delivery != null && entry.delivery.owner() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * The calls that the request with this nonce assigned to its sender, and that still need sending.
    */
@@ -183,137 +152,6 @@ public final class CallTable {
     return intents;
   }
 
-  public @Nullable CallReport report(ByteString call) {
-    var entry = entries.get(call);
-    return entry == null || entry.delivery == null ? null : entry.delivery.report();
-  }
-
-  /**
-   * Reports the detached and open calls, and then the answered calls that had failed attempts,
-   * latest first.
-   */
-  public List<CallReport> reports(int most) {
-    return Stream.of(detached, open, answered.reversed())
-        .flatMap(List::stream)
-        .flatMap(entry -> Stream.ofNullable(entry.delivery))
-        .filter(it -> it.stage() != Stage.CLOSED || it.hasFailedAttempts())
-        .filter(Delivery::hasIntent)
-        .limit(most)
-        .map(Delivery::report)
-        .toList();
-  }
-
-  /** The terms of the open calls, which a migration must preserve. */
-  List<OpenCall> openCalls() {
-    var calls = new ArrayList<OpenCall>();
-    for (var entry : open) {
-      if (entry.delivery != null && entry.delivery.hasIntent()) {
-        var report = entry.delivery.report();
-        calls.add(
-            OpenCall.newBuilder()
-                .setCall(entry.call)
-                .setName(report.getService() + "/" + report.getOperation())
-                .setTerms(entry.delivery.terms())
-                .setAccepted(entry.delivery.stage() == Stage.ACCEPTED)
-                .build());
-      }
-    }
-    return calls;
-  }
-
-  /** Stores what a migration's program changes, and gives up the calls that it does not make. */
-  void migrate(MigrationVerdict verdict, boolean converted, long time) {
-    oldLimit = converted ? null : oldLimit;
-    endConflict(false);
-    for (var memo : verdict.getMemosList()) {
-      var _ = enter(memo, time);
-    }
-    verdict.getFactsList().forEach(this::setFacts);
-    verdict.getDroppedCallsList().forEach(call -> drop(call, time));
-    adopt(verdict.getAwaitedList());
-    for (var terms : verdict.getNewTermsList()) {
-      var entry = entries.get(terms.getCall());
-      if (entry != null && entry.delivery != null && isOpen(entry.call)) {
-        if (entry.delivery.isTooLateFor(terms)) {
-          drop(entry.call, time);
-          continue;
-        }
-        if (terms.getTimeoutMillis() != entry.delivery.terms().getTimeoutMillis()) {
-          entry.deadline = deadline(terms, time);
-        }
-        entry.kind = terms.getKind();
-        entry.delivery.setTerms(terms);
-        changed(entry);
-      }
-    }
-  }
-
-  /** Waives a call. If it has no response, a program that needs it after all makes it again. */
-  private void drop(ByteString call, long time) {
-    var entry = entries.get(call);
-    if (entry == null || entry.isDetached()) {
-      return;
-    }
-    entry.waived = true;
-    changed(entry);
-    if (entry.answer == null) {
-      var answer = Answers.of(call, Answer.Kind.CANCELLED).toBuilder().setRepeatable(true);
-      close(entry, answer.build(), time);
-    } else if (entry.isCancelled() || entry.hasTimedOut()) {
-      entry.answer = entry.answer().toBuilder().setRepeatable(true).build();
-    }
-  }
-
-  /** The workflow goes on, with or without the deeds that it was paused for. */
-  void endConflict(boolean waive) {
-    for (var entry : entries.values()) {
-      if (entry.owed) {
-        entry.owed = false;
-        entry.waived = waive;
-        changed(entry);
-      }
-    }
-  }
-
-  private void setFacts(CallFacts facts) {
-    var entry = entries.get(facts.getCall());
-    if (entry != null) {
-      entry.question = facts.getQuestion();
-      entry.waived = facts.getWaived();
-      entry.facts = facts.toBuilder().clearCall().clearKind().clearQuestion().clearWaived().build();
-      changed(entry);
-    }
-  }
-
-  private void evict(List<ByteString> calls) {
-    var evicted = new HashSet<CallEntry>();
-    for (var call : calls) {
-      var entry = entries.get(call);
-      if (entry != null && entry.answer != null && entry.seen && !entry.isDeed()) {
-        count(entry, -entry.answerBytes());
-        entries.remove(call);
-        numbered.set(entry.number, null);
-        free.set(entry.number);
-        pages.evict(entry.number);
-        evicted.add(entry);
-      }
-    }
-    answered.removeIf(evicted::contains);
-  }
-
-  /** The deadlines of its open calls, given what must be added to shard time to get wall time. */
-  public List<Deadline> deadlines(long wallOffset) {
-    return open.stream()
-        .filter(entry -> entry.deadline != 0)
-        .map(
-            entry ->
-                Deadline.newBuilder()
-                    .setCall(entry.call)
-                    .setWallMillis(entry.deadline + wallOffset)
-                    .build())
-        .toList();
-  }
-
   boolean hasDetached() {
     return !detached.isEmpty();
   }
@@ -322,49 +160,58 @@ public final class CallTable {
     return hasDetached() && detached.stream().anyMatch(it -> it.delivery().isUndelivered());
   }
 
-  /** Null if all its after-commit calls are delivered or discarded. */
-  @Nullable AfterCommit afterCommit() {
-    int pending = 0;
-    int failed = 0;
-    for (var entry : detached) {
-      var delivery = entry.delivery();
-      if (delivery.isUndelivered() && delivery.kind() == CallReport.Kind.AFTER_COMMIT) {
-        pending += delivery.stage() == Stage.FAILED ? 0 : 1;
-        failed += delivery.stage() == Stage.FAILED ? 1 : 0;
-      }
-    }
-    return pending + failed == 0
-        ? null
-        : AfterCommit.newBuilder().setPending(pending).setFailed(failed).build();
+  List<CallEntry> unanswered() {
+    return detached.isEmpty() ? open : Stream.concat(open.stream(), detached.stream()).toList();
+  }
+
+  /** Whether this answer to an open call would be recorded as it is. */
+  public boolean takesAsItIs(Answer answer) {
+    var entry = find(answer.getCall());
+    return entry != null
+        && entry.isOpen()
+        && answers.hasRoomFor(answer)
+        && (entry.delivery == null || entry.delivery.qualify(answer).equals(answer));
+  }
+
+  /** The name of the class that an open call's answer is read as, or empty. */
+  public String answerType(ByteString call) {
+    var entry = find(call);
+    return entry == null || entry.delivery == null || !entry.isOpen()
+        ? ""
+        : entry.delivery.answerType();
+  }
+
+  /** Whether the call has this very answer. That of a detached call is not kept. */
+  public boolean hasAnswer(Answer answer) {
+    var entry = find(answer.getCall());
+    return entry != null && entry.answer != null && Answers.areAlike(answer, pages.answerOf(entry));
+  }
+
+  boolean isRecorded(Answer answer) {
+    var entry = find(answer.getCall());
+    return (entry != null && entry.isDetached()) || hasAnswer(answer);
+  }
+
+  boolean isRecorded(Seen seen) {
+    var entry = find(seen.getCall());
+    return entry != null
+        && entry.answer != null
+        && Answers.checksum(pages.answerOf(entry)) == seen.getChecksum();
   }
 
   /**
-   * Adds the calls, timers and memos of an append. Calls that are not held back are assigned to the
-   * append's worker. Returns whether one is a new deed.
+   * Applies an append. New calls that are not held back are assigned to its worker. Returns whether
+   * one is a new deed.
    */
-  boolean intend(Append append, long time) {
+  boolean append(Append append, long time) {
     var progress = append.getProgress();
-    rewound |= append.getRewinds() > 0;
-    boolean newDeed = false;
-    var held = Set.copyOf(append.getHeldCallsList());
-    for (var intent : progress.getIntentsList()) {
-      var known = entries.get(intent.getCall());
-      var delivery =
-          known != null && AppendConverter.isNeededFor(append)
-              ? new AppendConverter(this, time).enterAgain(known, intent)
-              : enter(intent, time);
-      newDeed |= delivery != null && !intent.getQuestion() && !intent.getReopen();
-      long notBefore =
-          delivery == null ? 0 : Objects.requireNonNull(entries.get(intent.getCall())).notBefore;
-      if (delivery != null && (held.contains(intent.getCall()) || notBefore > time)) {
-        delivery.waitUntil(Math.max(time, notBefore));
-      } else if (delivery != null) {
-        delivery.send(Grant.of(append, time));
-      }
-    }
+    var seen = new ArrayList<CallEntry>(append.getSeenCount());
+    append.getSeenList().forEach(it -> seen.add(Objects.requireNonNull(find(it.getCall()))));
+    answers.see(seen, append.getSeenInOrder());
+    boolean newDeed = progress.getIntentsCount() > 0 && intend(append, time);
     progress.getFactsList().forEach(this::setFacts);
     for (var call : progress.getOwedList()) {
-      var entry = entries.get(call);
+      var entry = find(call);
       if (entry != null) {
         entry.owed = true;
         changed(entry);
@@ -373,8 +220,31 @@ public final class CallTable {
     if (progress.getEvictionsCount() > 0) {
       evict(progress.getEvictionsList());
     }
-    if (append.getRenewsLimits()) {
-      oldLimit = OldAnswerLimit.renewedAt(answered);
+    answers.noteRewinds(append);
+    progress.getCancelsList().forEach(call -> cancel(call, time));
+    return newDeed;
+  }
+
+  private boolean intend(Append append, long time) {
+    boolean newDeed = false;
+    var held = Set.copyOf(append.getHeldCallsList());
+    var grant = Grant.of(append, time);
+    for (var intent : append.getProgress().getIntentsList()) {
+      var known = find(intent.getCall());
+      var delivery =
+          known != null && AppendConverter.isNeededFor(append)
+              ? new AppendConverter(this, time).enterAgain(known, intent)
+              : enter(intent, time);
+      if (delivery == null) {
+        continue;
+      }
+      newDeed |= !intent.getQuestion() && !intent.getReopen();
+      long notBefore = known == null ? 0 : known.notBefore;
+      if (held.contains(intent.getCall()) || notBefore > time) {
+        delivery.waitUntil(Math.max(time, notBefore));
+      } else {
+        delivery.send(grant);
+      }
     }
     return newDeed;
   }
@@ -391,38 +261,27 @@ public final class CallTable {
     }
   }
 
-  /** Adds an intent to the table. Returns its delivery if it is a new call, or else null. */
-  private @Nullable Delivery enter(Intent intent, long time) {
-    var entry = entries.get(intent.getCall());
+  /** Adds an intent to the table. Returns its delivery if the call must be sent, or else null. */
+  @Nullable Delivery enter(Intent intent, long time) {
+    var entry = find(intent.getCall());
     if (entry != null) {
       return intent.getReopen() ? enterAgain(entry, intent, time) : null;
     }
-    int number = free.isEmpty() ? numbered.size() : free.nextSetBit(0);
-    entry = new CallEntry(number, intent.getCall(), intent.getKind(), deadline(intent, time));
-    entry.question = intent.getQuestion();
-    if (number == numbered.size()) {
-      numbered.add(entry);
-    } else {
-      numbered.set(number, entry);
-      free.clear(number);
-    }
-    changed(entry);
+    entry = pages.add(intent, time);
     entries.put(entry.call, entry);
     if (entry.kind == Intent.Kind.MEMO) {
-      entry.seen = true;
-      addAnswer(entry, entry.memo(intent));
+      answers.put(entry, entry.memo(intent));
       return null;
     }
     if (!intent.getDetached() && intent.getQuestion() && hasNotice(entry.call)) {
       // It was evicted, but its service still knows that nobody waits under this key.
-      var cancelled = Answers.of(entry.call, Answer.Kind.CANCELLED);
-      addAnswer(entry, cancelled.toBuilder().setWithdrawn(true).build());
+      answers.put(entry, Answers.withdrawn(Answers.of(entry.call, Answer.Kind.CANCELLED)));
       return null;
     }
     if (entry.kind != Intent.Kind.TIMER) {
       entry.delivery = new Delivery(queue, workflow, intent);
       if (keyAges != null && entry.isDeed() && !intent.getDetached()) {
-        entry.delivery.followEarlierRun(keyAges.firstSent(entry.delivery.idempotencyKey()));
+        entry.delivery.followEarlierRun(keyAges);
       }
     }
     addInOrder(entry.isDetached() ? detached : open, entry);
@@ -440,14 +299,60 @@ public final class CallTable {
     list.add(at, entry);
   }
 
-  static long deadline(Intent intent, long time) {
-    long timeout = Math.min(intent.getTimeoutMillis(), Long.MAX_VALUE - time);
-    boolean timed = (timeout > 0 && !intent.getDetached()) || intent.getKind() == Intent.Kind.TIMER;
-    return timed ? Math.max(1, time + timeout) : 0;
+  /**
+   * Gives a later run what it asks of an entry that exists. Returns the call's delivery if it must
+   * be sent again.
+   */
+  private @Nullable Delivery enterAgain(CallEntry entry, Intent intent, long time) {
+    if (entry.kind == Intent.Kind.MEMO) {
+      answers.put(entry, entry.memo(intent));
+    } else if (entry.answer != null && Timeouts.isGivenUp(entry.answer, intent)) {
+      return intent.getKind() == Intent.Kind.ONCE ? null : reopen(entry, intent, time);
+    } else if (entry.isOpen() && entry.delivery != null) {
+      entry.deadline = CallEntry.deadline(intent, time);
+      entry.delivery.setTimeout(intent.getTimeoutMillis());
+      changed(entry);
+    }
+    return null;
+  }
+
+  /**
+   * Starts a timer or a keyed call afresh that was given up. If the service knows that, or the call
+   * was first sent as a once call, its key cannot be sent again. It is then answered as withdrawn.
+   */
+  private @Nullable Delivery reopen(CallEntry entry, Intent intent, long time) {
+    if (entry.kind == Intent.Kind.ONCE || isWithdrawn(entry)) {
+      answers.put(entry, Answers.withdrawn(entry.answer()));
+      return null;
+    }
+    entry.deadline = CallEntry.deadline(intent, time);
+    return openAgain(entry, intent);
+  }
+
+  /** Takes back an answer that only says that the call was given up, and returns its delivery. */
+  @Nullable Delivery openAgain(CallEntry entry, Intent intent) {
+    invariant(!Answers.isFromService(entry.answer()), "%s: a response is taken back", workflow);
+    answers.remove(entry);
+    addInOrder(open, entry);
+    if (entry.kind != Intent.Kind.TIMER) {
+      var earlier = entry.delivery;
+      entry.delivery = new Delivery(queue, workflow, intent.toBuilder().clearReopen().build());
+      entry.delivery.follow(earlier, entry.answeredAs * GENERATIONS_APART);
+    }
+    return entry.delivery;
+  }
+
+  /** Whether the service knows that nobody waits for this call, which has its answer. */
+  boolean isWithdrawn(CallEntry entry) {
+    return entry.answer().getWithdrawn() || hasNotice(entry.call);
+  }
+
+  private boolean hasNotice(ByteString call) {
+    return has(Notices.keyFor(call));
   }
 
   Receipt record(Answer answer, long time) {
-    var entry = entries.get(answer.getCall());
+    var entry = find(answer.getCall());
     if (entry == null || entry.kind == Intent.Kind.TIMER || entry.kind == Intent.Kind.MEMO) {
       return Receipt.NO_SUCH_CALL;
     }
@@ -483,7 +388,7 @@ public final class CallTable {
       delivery.accept();
     } else if (verdict != null && entry.isDetached()) {
       var _ = delivery.close(verdict, time);
-    } else if (verdict != null && hasRoomFor(verdict)) {
+    } else if (verdict != null && answers.hasRoomFor(verdict)) {
       close(entry, delivery.qualify(verdict), time);
     } else if (verdict != null) {
       close(entry, Answers.of(entry.call, Answer.Kind.OVER_LIMIT), time);
@@ -492,11 +397,77 @@ public final class CallTable {
     return Receipt.RECORDED;
   }
 
+  /** Gives an open call its answer. */
+  void close(CallEntry entry, Answer answer, long time) {
+    invariant(open.remove(entry), "%s: a call is answered twice", workflow);
+    answers.put(entry, answer);
+    if (entry.delivery != null) {
+      if (keyAges != null && entry.isDeed()) {
+        entry.delivery.noteKey(keyAges);
+      }
+      detach(entry.delivery.close(answer, time), time);
+    }
+  }
+
+  private void cancel(ByteString call, long time) {
+    var entry = find(call);
+    if (entry != null && entry.isOpen()) {
+      close(entry, Answers.of(call, Answer.Kind.CANCELLED), time);
+    }
+  }
+
+  void cancelAll(long time) {
+    List.copyOf(open).forEach(entry -> cancel(entry.call, time));
+  }
+
+  void expire(long time) {
+    open.stream()
+        .filter(entry -> entry.deadline != 0 && entry.deadline <= time)
+        .sorted((a, b) -> Long.compare(a.deadline, b.deadline))
+        .toList()
+        .forEach(entry -> close(entry, timeoutOf(entry), time));
+  }
+
+  private static Answer timeoutOf(CallEntry entry) {
+    var answer = Answers.of(entry.call, Answer.Kind.TIMED_OUT);
+    return entry.delivery == null ? answer : entry.delivery.withDetails(answer);
+  }
+
+  /** Marks a call that was cancelled or has timed out as one whose service knows that. */
+  void withdraw(ByteString call) {
+    var entry = find(call);
+    if (entry != null && (entry.isCancelled() || entry.hasTimedOut())) {
+      entry.answer = Answers.withdrawn(entry.answer());
+      changed(entry);
+    }
+  }
+
+  void setFacts(CallFacts facts) {
+    var entry = find(facts.getCall());
+    if (entry != null) {
+      entry.question = facts.getQuestion();
+      entry.waived = facts.getWaived();
+      entry.facts = facts.toBuilder().clearCall().clearKind().clearQuestion().clearWaived().build();
+      changed(entry);
+    }
+  }
+
+  /** The workflow goes on, with or without the deeds that it was paused for. */
+  void endConflict(boolean waive) {
+    for (var entry : entries.values()) {
+      if (entry.owed) {
+        entry.owed = false;
+        entry.waived = waive;
+        changed(entry);
+      }
+    }
+  }
+
   /**
    * Resends or discards one or all undelivered calls, and returns whether there were any. A resend
    * ignores a pending call, so that a repeated request cannot cut a {@code Retry-After} short.
    */
-  boolean resolve(ResolveCalls resolve, long time) {
+  public boolean resolve(ResolveCalls resolve, long time) {
     boolean found = false;
     for (var entry : detached) {
       var delivery = entry.delivery();
@@ -536,229 +507,27 @@ public final class CallTable {
     }
   }
 
-  /** Whether this answer to an open call would be recorded as it is. */
-  public boolean takesAsItIs(Answer answer) {
-    var entry = entries.get(answer.getCall());
-    return entry != null
-        && isOpen(entry.call)
-        && hasRoomFor(answer)
-        && (entry.delivery == null || entry.delivery.qualify(answer).equals(answer));
-  }
-
-  /** The name of the class that an open call's answer is read as, or empty. */
-  public String answerType(ByteString call) {
-    var entry = entries.get(call);
-    return entry == null || entry.delivery == null || !isOpen(call)
-        ? ""
-        : entry.delivery.answerType();
-  }
-
-  /** Gives the open calls those terms of a new program which change nothing that was sent. */
-  private void adopt(List<Intent> awaited) {
-    var byCall = new HashMap<ByteString, Intent>();
-    awaited.forEach(call -> byCall.put(call.getCall(), call));
-    for (var entry : open) {
-      if (entry.delivery != null && entry.delivery.hasIntent()) {
-        entry.delivery.adopt(byCall.get(entry.call));
-        changed(entry);
+  private void evict(List<ByteString> calls) {
+    var evicted = new HashSet<CallEntry>();
+    for (var call : calls) {
+      var entry = find(call);
+      if (entry != null && entry.seen && !entry.isDeed()) {
+        entries.remove(call);
+        pages.evict(entry);
+        evicted.add(entry);
       }
     }
-  }
-
-  boolean isRecorded(Answer answer) {
-    var entry = entries.get(answer.getCall());
-    return entry != null
-        && (entry.isDetached()
-            || (entry.answer != null && Answers.areAlike(answer, answerOf(entry))));
-  }
-
-  /** Whether the call has this very answer. That of a detached call is not kept. */
-  boolean hasAnswer(Answer answer) {
-    var entry = entries.get(answer.getCall());
-    return entry != null && !entry.isDetached() && isRecorded(answer);
-  }
-
-  boolean isRecorded(Seen seen) {
-    var entry = entries.get(seen.getCall());
-    return entry != null
-        && entry.answer != null
-        && Answers.checksum(answerOf(entry)) == seen.getChecksum();
-  }
-
-  /**
-   * Puts the unseen answers in the order in which a worker has acted on them, followed by those
-   * that it has not had. Answers reach a worker ahead of the log, and its wakes can be lost, so its
-   * order may differ from the log's. A rewind must repeat the worker's.
-   */
-  void orderAs(List<Seen> answers) {
-    var ordered = new LinkedHashSet<CallEntry>();
-    for (var seen : answers) {
-      var entry = Objects.requireNonNull(entries.get(seen.getCall()));
-      if (!entry.seen) {
-        ordered.add(entry);
-      }
-    }
-    ordered.addAll(unseen);
-    if (!List.copyOf(ordered).equals(unseen)) {
-      int last = answered.getLast().answeredAs;
-      answered.removeIf(ordered::contains);
-      for (var entry : ordered) {
-        entry.answeredAs = ++last;
-        answered.add(entry);
-        changed(entry);
-      }
-      unseen.clear();
-      unseen.addAll(ordered);
-    }
-  }
-
-  /** Marks a call that was cancelled or has timed out as one whose service knows that. */
-  void withdraw(ByteString call) {
-    var entry = entries.get(call);
-    if (entry != null && (entry.isCancelled() || entry.hasTimedOut())) {
-      entry.answer = entry.answer().toBuilder().setWithdrawn(true).build();
-      changed(entry);
-    }
-  }
-
-  void markSeen(List<Seen> answers) {
-    for (var seen : answers) {
-      var entry = Objects.requireNonNull(entries.get(seen.getCall()));
-      entry.seen = true;
-      changed(entry);
-    }
-    unseen.removeIf(entry -> entry.seen);
-  }
-
-  void cancel(ByteString call, long time) {
-    if (isOpen(call)) {
-      var entry = Objects.requireNonNull(entries.get(call));
-      close(entry, Answers.of(call, Answer.Kind.CANCELLED), time);
-    }
-  }
-
-  void cancelAll(long time) {
-    List.copyOf(open).forEach(entry -> cancel(entry.call, time));
-  }
-
-  void expire(long time) {
-    open.stream()
-        .filter(entry -> entry.deadline != 0 && entry.deadline <= time)
-        .sorted((a, b) -> Long.compare(a.deadline, b.deadline))
-        .toList()
-        .forEach(entry -> close(entry, timeoutOf(entry), time));
-  }
-
-  private static Answer timeoutOf(CallEntry entry) {
-    var answer = Answers.of(entry.call, Answer.Kind.TIMED_OUT);
-    return entry.delivery == null ? answer : entry.delivery.withDetails(answer);
-  }
-
-  /**
-   * Reassigns the keyed calls of a lost sender to the new one, and answers its once calls as lost.
-   */
-  void handOver(Reclaim reclaim, Grant grant) {
-    long room = roomOf(reclaim);
-    for (var entry : List.copyOf(unanswered())) {
-      if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
-        if (room > 0 || entry.kind == Intent.Kind.ONCE) {
-          room -= entry.kind == Intent.Kind.ONCE ? 0 : entry.delivery.intent().getSerializedSize();
-          handOver(entry, grant);
-        } else {
-          entry.delivery.waitAfterLoss(grant.time());
-          changed(entry);
-        }
-      }
-    }
-  }
-
-  /** The bytes that a reclaim may still assign. A duplicate finds them used up by its original. */
-  private long roomOf(Reclaim reclaim) {
-    if (reclaim.getMaxBytes() == 0) {
-      return Long.MAX_VALUE;
-    }
-    var given = givenBy(reclaim.getNonce());
-    return reclaim.getMaxBytes() - given.stream().mapToLong(Intent::getSerializedSize).sum();
-  }
-
-  /**
-   * Applies the report of a broken connection. Only the logs of older backups have such commands.
-   */
-  void handBack(Reclaim reclaim, Grant grant) {
-    var entry = entries.get(reclaim.getCall());
-    if (entry != null
-        && entry.delivery != null
-        && reclaim.getNewOwner().equals(entry.delivery.owner())) {
-      handOver(entry, grant);
-    }
-  }
-
-  private void handOver(CallEntry entry, Grant grant) {
-    var lost = entry.delivery().handOver(grant);
-    changed(entry);
-    if (lost != null) {
-      close(entry, lost, grant.time());
-    }
-  }
-
-  /**
-   * Assigns those of the named calls that still wait to the new sender. Returns whether there were
-   * any.
-   */
-  boolean claim(Reclaim reclaim, Grant grant) {
-    boolean claimed = false;
-    long room = roomOf(reclaim);
-    for (var due : reclaim.getDueList()) {
-      var entry = entries.get(due.getCall());
-      if (room > 0 && entry != null && entry.delivery != null && entry.delivery.isWaitingAs(due)) {
-        room -= entry.delivery.intent().getSerializedSize();
-        entry.delivery.send(grant);
-        changed(entry);
-        claimed = true;
-      }
-    }
-    return claimed;
-  }
-
-  private List<CallEntry> unanswered() {
-    return detached.isEmpty() ? open : Stream.concat(open.stream(), detached.stream()).toList();
-  }
-
-  /** Whether no command can change this stored call any more, once its workflow has ended. */
-  static boolean isClosed(Call call) {
-    return call.hasAnswer() && !call.hasDelivery();
+    answers.removeAll(evicted);
   }
 
   /** The approximate bytes that the table has in the store outside its workflow's record. */
   long separateBytes() {
-    return pages.isInRecord() ? 0 : answerBytes + (long) BYTES_OF_A_CALL * numbered.size();
+    return pages.isInRecord() ? 0 : answers.bytes() + (long) BYTES_OF_A_CALL * pages.places();
   }
 
   /** The approximate bytes that the entries of a table with several pages take in memory. */
   long entryBytes() {
-    return pages.isPaged() ? (long) BYTES_OF_AN_ENTRY * numbered.size() : 0;
-  }
-
-  long answerBytes() {
-    return answerBytes;
-  }
-
-  int answerCount() {
-    return answered.size();
-  }
-
-  /**
-   * Adds an answer by its index, from 0, in the order in which they were recorded. Returns its
-   * size.
-   */
-  int addAnswerTo(History.Builder history, int index) {
-    var entry = answered.get(index);
-    var answer = answerOf(entry);
-    history.addAnswers(answer);
-    if (entry.kind != Intent.Kind.MEMO || entry.waived) {
-      history.addFacts(entry.allFacts());
-    }
-    return answer.getSerializedSize() + entry.facts.getSerializedSize();
+    return pages.isPaged() ? (long) BYTES_OF_AN_ENTRY * pages.places() : 0;
   }
 
   void addOpenCalls(History.Builder history) {
@@ -768,9 +537,14 @@ public final class CallTable {
     }
   }
 
-  void write(WorkflowRecord.Builder record) {
-    record.setAnswerBytesBeforeRewind(oldLimit == null ? 0 : oldLimit.exemptBytes());
-    pages.write(numbered.size(), number -> toStoredReleasingBody(numbered.get(number)), record);
+  /** Must follow every change of an entry, or the change may not be stored. */
+  void changed(CallEntry entry) {
+    pages.changed(entry);
+  }
+
+  void writeTo(WorkflowRecord.Builder record) {
+    answers.writeTo(record);
+    pages.writeTo(record);
   }
 
   void leaveQueue() {
@@ -784,142 +558,8 @@ public final class CallTable {
   void purge() {
     pages.delete();
     entries.clear();
-    List.of(numbered, open, answered, unseen, detached).forEach(List::clear);
-    free.clear();
-    answerBytes = memoBytes = 0;
-  }
-
-  /** Must follow every change of an entry, or the change may not be stored. */
-  void changed(CallEntry entry) {
-    pages.changed(entry.number);
-  }
-
-  /**
-   * Returns the entry's stored form. A large answer's body is then in the store, so it is dropped
-   * from memory if a worker has seen it. So is a large request.
-   */
-  private Call.Builder toStoredReleasingBody(@Nullable CallEntry entry) {
-    if (entry == null) {
-      return Call.newBuilder();
-    }
-    var stored = entry.toStored();
-    if (CallPages.isLarge(stored.getIntent().getRequest())) {
-      releaseRequest(entry);
-    }
-    if (entry.answer != null && CallPages.isLarge(entry.answer.getBody())) {
-      entry.storedBytes = entry.answer.getBody().size();
-      if (entry.seen) {
-        entry.answer = entry.answer.toBuilder().clearBody().build();
-      }
-    }
-    return stored;
-  }
-
-  private void releaseRequest(CallEntry entry) {
-    entry.delivery().releaseRequest(() -> pages.request(entry.number));
-  }
-
-  private Answer answerOf(CallEntry entry) {
-    var answer = entry.answer();
-    return entry.storedBytes > 0 && answer.getBody().isEmpty()
-        ? answer.toBuilder().setBody(pages.answerBody(entry.number)).build()
-        : answer;
-  }
-
-  /**
-   * Gives a later run what it asks of an entry that exists. Returns the call's delivery if it must
-   * be sent again.
-   */
-  private @Nullable Delivery enterAgain(CallEntry entry, Intent intent, long time) {
-    if (entry.kind == Intent.Kind.MEMO) {
-      removeAnswer(entry);
-      entry.seen = true;
-      addAnswer(entry, entry.memo(intent));
-    } else if (entry.answer != null && Timeouts.isGivenUp(entry.answer, intent)) {
-      return intent.getKind() == Intent.Kind.ONCE ? null : reopen(entry, intent, time);
-    } else if (isOpen(entry.call) && entry.delivery != null) {
-      entry.deadline = deadline(intent, time);
-      entry.delivery.setTimeout(intent.getTimeoutMillis());
-      changed(entry);
-    }
-    return null;
-  }
-
-  /**
-   * Starts a timer or a keyed call afresh that was given up. If the service knows that, or the call
-   * was first sent as a once call, its key cannot be sent again. It is then answered as withdrawn.
-   */
-  private @Nullable Delivery reopen(CallEntry entry, Intent intent, long time) {
-    if (entry.kind == Intent.Kind.ONCE || isWithdrawn(entry)) {
-      replaceAnswer(entry, entry.answer().toBuilder().setWithdrawn(true).build());
-      return null;
-    }
-    entry.deadline = deadline(intent, time);
-    return openAgain(entry, intent);
-  }
-
-  /** Takes back an answer that only says that the call was given up, and returns its delivery. */
-  @Nullable Delivery openAgain(CallEntry entry, Intent intent) {
-    removeAnswer(entry);
-    addInOrder(open, entry);
-    if (entry.kind != Intent.Kind.TIMER) {
-      var earlier = entry.delivery;
-      entry.delivery = new Delivery(queue, workflow, intent.toBuilder().clearReopen().build());
-      entry.delivery.follow(earlier);
-      entry.delivery.startAtGeneration(entry.answeredAs * GENERATIONS_APART);
-    }
-    return entry.delivery;
-  }
-
-  /** Whether the service knows that nobody waits for this call, which has its answer. */
-  boolean isWithdrawn(CallEntry entry) {
-    return entry.answer().getWithdrawn() || hasNotice(entry.call);
-  }
-
-  private boolean hasNotice(ByteString call) {
-    return entries.containsKey(Delivery.keyOfNotice(call));
-  }
-
-  /** The new answer comes last, and no worker has seen it. */
-  void replaceAnswer(CallEntry entry, Answer answer) {
-    removeAnswer(entry);
-    addAnswer(entry, answer);
-  }
-
-  private void removeAnswer(CallEntry entry) {
-    count(entry, -entry.answerBytes());
-    answered.remove(entry);
-    unseen.remove(entry);
-    entry.answer = null;
-    entry.seen = false;
-    changed(entry);
-  }
-
-  private void close(CallEntry entry, Answer answer, long time) {
-    open.remove(entry);
-    addAnswer(entry, answer);
-    if (entry.delivery != null) {
-      if (keyAges != null && entry.isDeed()) {
-        entry.delivery.noteKey(keyAges);
-      }
-      detach(entry.delivery.close(answer, time), time);
-    }
-  }
-
-  private void count(CallEntry entry, long bytes) {
-    answerBytes += bytes;
-    memoBytes += entry.kind == Intent.Kind.MEMO ? bytes : 0;
-  }
-
-  private void addAnswer(CallEntry entry, Answer answer) {
-    entry.answer = answer;
-    entry.storedBytes = 0;
-    entry.answeredAs = answered.isEmpty() ? 1 : answered.getLast().answeredAs + 1;
-    count(entry, Limits.bytesOf(answer));
-    changed(entry);
-    answered.add(entry);
-    if (!entry.seen) {
-      unseen.add(entry);
-    }
+    open.clear();
+    detached.clear();
+    answers.clear();
   }
 }

@@ -1,7 +1,8 @@
 package dev.fermata.core.home.state;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import com.google.protobuf.ByteString;
-import dev.fermata.api.Retry;
 import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Call;
@@ -14,7 +15,6 @@ import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
-import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.MigrationCheck;
 import java.time.Instant;
 import java.util.function.Supplier;
@@ -31,17 +31,7 @@ import org.jspecify.annotations.Nullable;
  * report of that very attempt. A once call goes back only if the report says that nothing was sent.
  */
 final class Delivery {
-  private static final int MAX_ERROR_BYTES = 200;
-
-  /**
-   * The number of attempts in the standard policy. Later attempts need a token of the service's
-   * retry budget.
-   */
-  private static final int EARLY_ATTEMPTS = Retry.standard().attempts();
-
   private static final String KEY_EXPIRED = "key-expired";
-
-  private static final ByteString EMPTY_OBJECT = ByteString.copyFromUtf8("{}");
 
   private final CallQueue queue;
   private final String workflow;
@@ -60,25 +50,11 @@ final class Delivery {
   private Stage stage = Stage.CLOSED;
   private int generation;
   private long due;
-  private int failedAttempts;
-  private int failedStatuses;
-  private boolean earlyRetry;
-  private boolean tokenRejected;
+  private PastSends past = PastSends.NONE;
 
-  /** Whether the service may have acted on an attempt that has failed. */
-  private boolean outcomeUnknown;
-
-  /** When the service first said that an attempt with its key is in progress: shard time, or 0. */
-  private long inProgressSince;
-
-  /** When the service may first have seen the key, or 0. The key's lifetime runs from then. */
-  private long firstSentWallMillis;
-
-  /** Whether a consumer's earlier attempt may have sent the key. */
-  private boolean sentByEarlierRun;
-
-  private String lastError = "";
+  /** The process that is sending it, and the nonce of the request that made it so. */
   private @Nullable Owner owner;
+
   private long nonce;
 
   /** A new call. {@link #send} or {@link #waitUntil} must follow. */
@@ -110,16 +86,7 @@ final class Delivery {
     delivery.stage = state.getStage();
     delivery.generation = state.getGeneration();
     delivery.due = state.getDue();
-    delivery.failedAttempts = state.getFailedAttempts();
-    delivery.failedStatuses = state.getFailedStatuses();
-    delivery.earlyRetry = state.getEarlyRetry();
-    delivery.tokenRejected = state.getTokenRejected();
-    delivery.inProgressSince = state.getInProgressSince();
-    delivery.firstSentWallMillis = stored.getFirstSentWallMillis();
-    delivery.outcomeUnknown =
-        state.hasOutcomeUnknown() ? state.getOutcomeUnknown() : state.getFailedAttempts() > 0;
-    delivery.sentByEarlierRun = state.getSentByEarlierRun();
-    delivery.lastError = state.getLastError();
+    delivery.past = PastSends.read(state, stored.getFirstSentWallMillis());
     delivery.owner = state.getStage() == Stage.SENDING ? stored.getOwner() : null;
     delivery.nonce = stored.getNonce();
     return delivery;
@@ -132,28 +99,17 @@ final class Delivery {
   }
 
   void write(Call.Builder stored) {
-    stored.setFirstSentWallMillis(firstSentWallMillis);
+    stored.setFirstSentWallMillis(past.firstWallMillis());
     if (hasIntent()) {
       stored.setIntent(intent.toBuilder().clearCall()).setSeparateRequest(storedRequest != null);
     }
     if (owner != null) {
       stored.setOwner(owner).setNonce(nonce);
     }
-    if (stage != Stage.CLOSED || detached || stored.hasIntent()) {
-      stored
-          .getDeliveryBuilder()
-          .setStage(stage)
-          .setGeneration(generation)
-          .setDue(due)
-          .setFailedAttempts(failedAttempts)
-          .setFailedStatuses(failedStatuses)
-          .setEarlyRetry(earlyRetry)
-          .setTokenRejected(tokenRejected)
-          .setLastError(lastError)
-          .setInProgressSince(inProgressSince)
-          .setOutcomeUnknown(outcomeUnknown)
-          .setSentByEarlierRun(sentByEarlierRun)
-          .setDetached(detached);
+    if (stage != Stage.CLOSED || detached || hasIntent()) {
+      var state = past.state().toBuilder().setOutcomeUnknown(past.state().getOutcomeUnknown());
+      stored.setDelivery(
+          state.setStage(stage).setGeneration(generation).setDue(due).setDetached(detached));
     }
   }
 
@@ -165,12 +121,17 @@ final class Delivery {
 
   /** The sender may be another than the one that saw the 401, and hold a rejected token too. */
   Intent intentToSend() {
-    if (!tokenRejected) {
+    if (!past.state().getTokenRejected()) {
       return intent();
     }
     var marked = intent().toBuilder();
     marked.getHttpBuilder().setNeedsNewToken(true);
     return marked.build();
+  }
+
+  /** Null if the request has been left to the store. */
+  @Nullable ByteString requestInMemory() {
+    return storedRequest == null ? intent.getRequest() : null;
   }
 
   /** Drops the request from memory. From now on it is read from the store for each send. */
@@ -245,7 +206,7 @@ final class Delivery {
   }
 
   boolean hasFailedAttempts() {
-    return failedAttempts > 0;
+    return past.failures() > 0;
   }
 
   /** The process that is sending it. */
@@ -277,11 +238,10 @@ final class Delivery {
   }
 
   private void assign(Grant grant) {
+    invariant(stage == Stage.SENDING, "%s: a call that is %s gets a sender", workflow, stage);
     owner = grant.sender();
     nonce = grant.nonce();
-    if (!reliesOnItsKey() || firstSentWallMillis == 0) {
-      firstSentWallMillis = grant.wallMillis();
-    }
+    past = past.sentAt(grant.wallMillis(), intent);
     queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
   }
 
@@ -290,33 +250,19 @@ final class Delivery {
     if (intent.getQuestion() || !intent.getCancelledCall().isEmpty()) {
       return false;
     }
-    if (!reliesOnItsKey()) {
-      return grant.restored() && !detached;
-    }
-    return firstSentWallMillis != 0
-        && grant.wallMillis() - firstSentWallMillis >= Retries.keyLifetimeMillis(intent);
-  }
-
-  private boolean reliesOnItsKey() {
-    return sentByEarlierRun
-        || ((outcomeUnknown || inProgressSince != 0) && intent.getKind() == Intent.Kind.KEYED);
-  }
-
-  /**
-   * Whether the service may have acted on an earlier attempt. The logs of earlier releases have no
-   * wall times, and must lead to the answers that they led to then.
-   */
-  private boolean isInDoubt() {
-    return (outcomeUnknown || inProgressSince != 0) && firstSentWallMillis != 0;
+    return past.reliesOnKey(intent)
+        ? past.hasKeyExpired(intent, grant.wallMillis())
+        : grant.restored() && !detached;
   }
 
   private void withhold(long time) {
     leaveQueue();
-    lastError =
-        reliesOnItsKey()
+    var why =
+        past.reliesOnKey(intent)
             ? "it may have arrived at %s, and its service may have forgotten its key since"
-                .formatted(Instant.ofEpochMilli(firstSentWallMillis))
+                .formatted(Instant.ofEpochMilli(past.firstWallMillis()))
             : "the cluster that was backed up may have sent it";
+    past = past.withError(why);
     enter(Stage.FAILED, time);
     queue.listener.withheld(report());
   }
@@ -325,48 +271,55 @@ final class Delivery {
   @Nullable Paused pause() {
     if (stage != Stage.FAILED || detached) {
       return null;
-    } else if (!reliesOnItsKey()) {
+    } else if (!past.reliesOnKey(intent)) {
       return Restores.pauseBefore(intent);
     }
     var detail =
         ("The deed %s/%s, with the key %s, is not sent again: %s. If the service has acted, answer"
                 + " the call by hand. Then resume the workflow, which sends the call if it is still"
                 + " open.")
-            .formatted(intent.getService(), intent.getOperation(), idempotencyKey(), lastError);
+            .formatted(
+                intent.getService(),
+                intent.getOperation(),
+                idempotencyKey(),
+                past.state().getLastError());
     return Paused.newBuilder().setReason(KEY_EXPIRED).setDetail(detail).build();
   }
 
   /** An operator wants this FAILED call sent. Its key's lifetime begins anew. */
   void resend(long time) {
-    outcomeUnknown |= inProgressSince != 0;
-    firstSentWallMillis = 0;
-    inProgressSince = 0;
-    sentByEarlierRun = false;
+    past = past.renewed();
     waitUntil(time);
   }
 
-  /** Its key's lifetime runs from this send by a consumer's earlier attempt, unless that is 0. */
-  void followEarlierRun(long wallMillis) {
-    sentByEarlierRun = wallMillis != 0;
-    firstSentWallMillis = wallMillis;
+  /** Lets its key's lifetime run from a send by a consumer's earlier attempt, if there was one. */
+  void followEarlierRun(KeyAges ages) {
+    long wallMillis = ages.firstSent(idempotencyKey());
+    past = wallMillis == 0 ? past : past.sentByEarlierRunAt(wallMillis);
   }
 
   /** Tells a consumer's next attempt of its key, unless no attempt can have arrived. */
   void noteKey(KeyAges ages) {
-    if (firstSentWallMillis != 0 && (stage != Stage.WAITING || reliesOnItsKey())) {
-      ages.note(idempotencyKey(), firstSentWallMillis);
+    if (past.firstWallMillis() != 0 && (stage != Stage.WAITING || past.reliesOnKey(intent))) {
+      ages.note(idempotencyKey(), past.firstWallMillis());
     }
   }
 
-  /** Goes on from a delivery of the same call that was given up, and so may have arrived. */
-  void follow(@Nullable Delivery givenUp) {
-    outcomeUnknown = true;
-    firstSentWallMillis = givenUp == null ? 0 : givenUp.firstSentWallMillis;
+  /**
+   * Goes on from a delivery of the same call that was given up, and so may have arrived.
+   *
+   * @param firstGeneration so high that no request for that delivery fits this one
+   */
+  void follow(@Nullable Delivery givenUp, int firstGeneration) {
+    past =
+        past.withUnknownOutcome()
+            .sentAt(givenUp == null ? 0 : givenUp.past.firstWallMillis(), intent);
+    generation = firstGeneration;
   }
 
   /** Its sender is lost, and no other has room for it now. */
   void waitAfterLoss(long time) {
-    outcomeUnknown = true;
+    past = past.withUnknownOutcome();
     waitUntil(time);
   }
 
@@ -374,7 +327,8 @@ final class Delivery {
    * The answer as its program gets it: a refusal says if an earlier attempt may have had effect.
    */
   Answer qualify(Answer answer) {
-    boolean inDoubt = isInDoubt() || Retries.mayMeanAnothersAttempt(intent, answer.getStatus());
+    boolean inDoubt =
+        past.isInDoubt() || Retries.mayMeanAnothersAttempt(intent, answer.getStatus());
     return inDoubt && answer.getKind() == Answer.Kind.FAILED
         ? answer.toBuilder().setAfterUnknownOutcome(true).build()
         : answer;
@@ -382,7 +336,7 @@ final class Delivery {
 
   void waitUntil(long time) {
     leaveQueue();
-    tokenRejected = false;
+    past = past.withoutRejectedToken();
     enter(Stage.WAITING, time);
   }
 
@@ -397,61 +351,29 @@ final class Delivery {
     if (!wasGivenBy(attempt.getNonce())) {
       return null;
     }
-    boolean responded = report.getKind() == Answer.Kind.FAILED;
     long jitterSeed = nonce ^ call.hashCode();
     long retryAfter = attempt.getRetryAfterMillis();
-    long wait = Retries.delayMillis(intent.getRetry(), failedAttempts + 1, retryAfter, jitterSeed);
-    long left = deadline == 0 ? Long.MAX_VALUE : deadline - time;
-    boolean inProgress = responded && isInProgress(report.getStatus(), time, wait, left);
-    if (!inProgress && isFinal(report)) {
-      lastError = attempt.getError();
+    long wait = Retries.delayMillis(intent.getRetry(), past.failures() + 1, retryAfter, jitterSeed);
+    var failed =
+        past.failed(report, intent, time, wait, deadline == 0 ? Long.MAX_VALUE : deadline - time);
+    if (failed == null) {
+      past = past.withError(attempt.getError());
       return report.toBuilder().clearAttempt().build();
     }
+    leaveQueue();
     if (attempt.getStale()) {
       // The call keeps its due time and gets no backoff, since the connection that it waited for
       // will soon be closed as idle.
-      leaveQueue();
       enter(Stage.WAITING, due);
       return null;
     }
-    leaveQueue();
-    failedAttempts++;
-    failedStatuses += responded && !inProgress && !attempt.getTokenRejected() ? 1 : 0;
-    outcomeUnknown |=
-        responded ? Retries.leavesOutcomeUnknown(report.getStatus()) : !attempt.getUnsent();
-    inProgressSince = inProgress && inProgressSince == 0 ? time : inProgressSince;
-    tokenRejected = responded ? attempt.getTokenRejected() : tokenRejected;
-    earlyRetry = attempt.getEarlyRetries() && !detached && failedAttempts < EARLY_ATTEMPTS;
-    lastError = responded ? describe(report) : attempt.getError();
+    past = failed;
     enter(Stage.WAITING, time + wait);
-    var retry = new CallQueue.Retry(waitingSection(), due, workflow, queued(), failedAttempts);
+    var retry = new CallQueue.Retry(waitingSection(), due, workflow, queued(), past.failures());
     queue.listener.willRetry(intent.getService(), retry);
+    boolean responded = report.getKind() == Answer.Kind.FAILED;
     queue.listener.failed(report(), !responded || Retries.isTransient(report.getStatus()));
     return null;
-  }
-
-  /** Whether the status says that an earlier attempt is still under way, and is waited for. */
-  private boolean isInProgress(int status, long time, long waitMillis, long leftMillis) {
-    long waited = inProgressSince == 0 ? 0 : time - inProgressSince;
-    boolean mayBeItsOwn = outcomeUnknown && isInDoubt();
-    return Retries.mayMeanInProgress(intent, status)
-        && (mayBeItsOwn
-            ? Retries.outwaits(intent, waited)
-            : intent.getSharedKey() && Retries.outwaitsAnother(waited, waitMillis, leftMillis));
-  }
-
-  private boolean isFinal(Answer report) {
-    var attempt = report.getAttempt();
-    if (intent.getKind() == Intent.Kind.ONCE) {
-      return !attempt.getUnsent();
-    } else if (attempt.getTokenRejected()) {
-      return tokenRejected;
-    }
-    int status = report.getStatus();
-    boolean plainConflict =
-        Retries.mayMeanInProgress(intent, status) && !Retries.retries(intent, status);
-    return report.getKind() == Answer.Kind.FAILED
-        && (plainConflict || Retries.isUsedUp(intent, failedStatuses + 1));
   }
 
   /**
@@ -461,10 +383,10 @@ final class Delivery {
   @Nullable Answer handOver(Grant grant) {
     if (intent.getKind() == Intent.Kind.ONCE) {
       // Nobody can tell whether the request arrived, so only a keyed call may be sent again.
-      lastError = "its sender was lost";
+      past = past.withError("its sender was lost");
       return Answers.of(call, Answer.Kind.LOST);
     }
-    outcomeUnknown = true;
+    past = past.withUnknownOutcome();
     if (mustWithhold(grant)) {
       withhold(grant.time());
     } else {
@@ -496,8 +418,7 @@ final class Delivery {
     boolean lost = answer.getKind() == Answer.Kind.LOST;
     leaveQueue();
     if ((refused || lost) && before != Stage.FAILED) {
-      failedAttempts++;
-      lastError = refused ? describe(answer) : lastError;
+      past = past.endedBy(answer);
     }
     enter(refused && detached ? Stage.FAILED : Stage.CLOSED, refused && detached ? time : 0);
     if (before == Stage.SENDING && answer.getKind() == Answer.Kind.VALUE) {
@@ -506,7 +427,7 @@ final class Delivery {
       boolean unavailable = lost || Retries.isTransient(answer.getStatus());
       queue.listener.failed(report(), before == Stage.SENDING && unavailable);
     } else if (before == Stage.SENDING && answer.getKind() == Answer.Kind.TIMED_OUT) {
-      var unanswered = report().toBuilder().setFailedAttempts(failedAttempts + 1);
+      var unanswered = report().toBuilder().setFailedAttempts(past.failures() + 1);
       queue.listener.failed(
           unanswered.setLastError("no response within its timeout").build(), true);
     }
@@ -515,7 +436,7 @@ final class Delivery {
     var notice = abandoned && before == Stage.ACCEPTED ? takeNotice() : null;
     if (stage == Stage.CLOSED) {
       // Only a deed that was given up can be wanted again.
-      firstSentWallMillis = abandoned && !intent.getQuestion() ? firstSentWallMillis : 0;
+      past = abandoned && !intent.getQuestion() ? past : past.withoutKey();
       forgetIntent(abandoned && before == Stage.SENDING);
     }
     return notice;
@@ -528,35 +449,14 @@ final class Delivery {
     forgetIntent(false);
   }
 
-  /**
-   * Returns the notice of this call's cancellation, if its operation asks for one. Later calls of
-   * this method return null.
-   */
+  /** Returns the notice of this call's cancellation, once, if its operation asks for one. */
   @Nullable Intent takeNotice() {
     if (intent.getOnCancel().isEmpty()) {
       return null;
     }
-    var notice =
-        Intent.newBuilder()
-            .setCall(keyOfNotice(call))
-            .setIdempotencyKey(IdempotencyKeys.of(keyOfNotice(call)))
-            .setKind(Intent.Kind.KEYED)
-            .setService(intent.getService())
-            .setOperation(intent.getOnCancel())
-            .setRequest(EMPTY_OBJECT)
-            .setDetached(true)
-            .setCancelledCall(call);
+    var notice = Notices.about(intent);
     intent = intent.toBuilder().clearOnCancel().build();
-    return notice.build();
-  }
-
-  static ByteString keyOfNotice(ByteString call) {
-    return ByteString.copyFrom(Digests.sha256(call).substring(16).toByteArray());
-  }
-
-  /** Counts generations from here, so that no request for an earlier delivery fits this one. */
-  void startAtGeneration(int first) {
-    generation = first;
+    return notice;
   }
 
   String idempotencyKey() {
@@ -571,8 +471,8 @@ final class Delivery {
         .setOperation(intent.getOperation())
         .setKind(kind())
         .setStage(stage)
-        .setFailedAttempts(failedAttempts)
-        .setLastError(lastError)
+        .setFailedAttempts(past.failures())
+        .setLastError(past.state().getLastError())
         .setNextTry(stage == Stage.WAITING ? due : 0)
         .build();
   }
@@ -594,7 +494,7 @@ final class Delivery {
     storedRequest = null;
     if (mayYetBeAccepted && !intent.getOnCancel().isEmpty()) {
       intent = intent.toBuilder().clearRequest().clearHttp().build();
-    } else if (failedAttempts > 0) {
+    } else if (past.failures() > 0) {
       intent = intent.toBuilder().clearRequest().clearHttp().clearOnCancel().build();
     } else {
       intent = Intent.getDefaultInstance();
@@ -633,16 +533,10 @@ final class Delivery {
 
   private Section waitingSection() {
     if (detached) {
-      return failedAttempts == 0 ? Section.DETACHED_NEW : Section.DETACHED_RETRY;
+      return past.failures() == 0 ? Section.DETACHED_NEW : Section.DETACHED_RETRY;
     }
-    return failedAttempts == 0 ? Section.HELD : earlyRetry ? Section.EARLY_RETRY : Section.RETRY;
-  }
-
-  /** One line, for logs and lists: the status and the beginning of the body. */
-  private static String describe(Answer failure) {
-    var body = failure.getBody();
-    var text = body.substring(0, Math.min(body.size(), MAX_ERROR_BYTES)).toStringUtf8();
-    var line = text.replaceAll("[\\p{Cc}\\s]+", " ").strip();
-    return "status " + failure.getStatus() + (line.isEmpty() ? "" : ": " + line);
+    return past.failures() == 0
+        ? Section.HELD
+        : past.state().getEarlyRetry() ? Section.EARLY_RETRY : Section.RETRY;
   }
 }

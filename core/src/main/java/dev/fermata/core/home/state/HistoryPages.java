@@ -45,8 +45,8 @@ public final class HistoryPages {
         Extracted.newBuilder()
             .setStatus(workflow.status())
             .setCommitting(workflow.attempt() != null)
-            .addAllIncidents(workflow.incidents())
-            .addAllLog(workflow.log());
+            .addAllIncidents(workflow.chronicle().incidents())
+            .addAllLog(workflow.chronicle().log());
     if (asked.getForMigration() && workflow.hasEnded()) {
       if (!workflow.isPurged()) {
         extracted.getStatusBuilder().setProgram(workflow.start().getProgram());
@@ -54,7 +54,10 @@ public final class HistoryPages {
       return extracted.build();
     }
     if (asked.getForMigration() && !asked.hasCursor()) {
-      extracted.setMigrationFacts(workflow.migrationFacts());
+      extracted
+          .getMigrationFactsBuilder()
+          .setRevision(workflow.revision())
+          .addAllCalls(CallMigration.openCalls(workflow.calls()));
     }
     if (!workflow.isPurged()) {
       var next = extract(workflow, asked, extracted.getHistoryBuilder());
@@ -101,11 +104,12 @@ public final class HistoryPages {
       bytes += segment.getEvents().size();
     }
     var calls = workflow.calls();
+    int answers = calls.answers.all().size();
     int answer = cursor.getAnswer();
-    while (event >= until && answer < calls.answerCount() && bytes < PAGE_BYTES) {
-      bytes += calls.addAnswerTo(page, answer++);
+    while (event >= until && answer < answers && bytes < PAGE_BYTES) {
+      bytes += calls.answers.addTo(page, answer++);
     }
-    if (event < until || answer < calls.answerCount()) {
+    if (event < until || answer < answers) {
       return cursor.toBuilder().clearCheckpointPiece().setEvent(event).setAnswer(answer).build();
     }
     calls.addOpenCalls(page);

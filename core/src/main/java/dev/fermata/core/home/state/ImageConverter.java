@@ -50,7 +50,9 @@ public final class ImageConverter {
     var record = Stored.parse(WorkflowRecord.parser(), value);
     if (value.length > WorkflowTable.MAX_RECORD_BYTES) {
       // It has no pages yet, so it can be read before the keys that follow it are restored.
-      store.put(key, new WorkflowState(store, workflows.callQueue(), record).write().toByteArray());
+      store.put(
+          key,
+          new WorkflowState(store, workflows.callQueue(), record).write().build().toByteArray());
     }
     if (!record.getUnindexed()) {
       var entry = StartIndex.Entry.of(record.getStatus(), record.getStart().getProgram());

@@ -41,7 +41,7 @@ public final class UndeliveredCalls {
     var page = ListedCalls.newBuilder().setMore(items.size() > limit);
     for (var item : items.subList(0, Math.min(limit, items.size()))) {
       var calls = Objects.requireNonNull(workflows.find(item.workflow())).calls();
-      var report = Objects.requireNonNull(calls.report(item.call().getCall()));
+      var report = Objects.requireNonNull(CallReports.about(calls, item.call().getCall()));
       page.addRowsBuilder().setKey(item.key()).setCall(explain.apply(report));
     }
     return page.build();

@@ -3,58 +3,51 @@ package dev.fermata.core.home.state;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Agenda;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
-import dev.fermata.core.schema.Incident;
+import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.schema.LogLine;
 import dev.fermata.core.schema.Migrate;
-import dev.fermata.core.schema.MigrationFacts;
 import dev.fermata.core.schema.PauseWorkflow;
-import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
-import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Segment;
-import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Json;
-import dev.fermata.core.tuple.SerialOrder;
-import dev.fermata.core.workflow.Conflicts;
-import dev.fermata.core.workflow.binding.Encoder;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one workflow at its home. A workflow is first running, possibly paused or with an
- * attempt open. Then it has <i>ended</i>, by a commit or an abort. Once its children are started
- * and its detached calls are delivered it is <i>finished</i>, and only waits to be purged.
+ * One workflow at its home: a {@link Phase}, a {@link Journal} and a {@link CallTable}. The log's
+ * commands come in through the methods that change it. It sends nothing: the home's leader derives
+ * all effects from the state that a command leaves.
+ *
+ * <p>Invariants, which {@link #enter} checks: an ending is final, and a workflow that has ended has
+ * no open call. Once its children are started and its detached calls are delivered, it is
+ * <i>finished</i>, and only waits to be purged.
+ *
+ * <p>Invariant: what {@link #write} stores depends on the commands alone, and not on when the
+ * workflow was last written or loaded.
  */
 public final class WorkflowState {
   private static final int REVISION_COUNT_BITS = 16;
-
-  private static final int MAX_INCIDENTS = 32;
-
-  /** What the record keeps of a program's log, for the console. The node's log has all of it. */
-  private static final int MAX_LOG_LINES = 20;
-
-  private static final int MAX_LOG_CHARS = 200;
 
   /** Half a SHA-256 is enough to tell inputs apart. Older records have the whole digest. */
   private static final int DIGEST_BYTES = 16;
@@ -65,18 +58,31 @@ public final class WorkflowState {
   private static final int OUTCOME_OVERHEAD_BYTES = 64;
 
   private final String id;
-
-  /**
-   * The record without its calls, segments, checkpoints and tail. Its status is out of date; see
-   * {@link #status}.
-   */
-  private final WorkflowRecord.Builder record;
-
-  private final Status.Builder status;
   private final Journal journal;
-  private long firstAttemptWallMillis;
-  private final LargeFields largeFields;
   private final CallTable calls;
+  private final Chronicle chronicle;
+  private final LargeFields largeFields;
+
+  // These are described in the schema, as fields of WorkflowRecord.
+  private Start start;
+  private ByteString digest;
+  private long revision;
+  private long lastNonce;
+  private long startNonce;
+  private int flow;
+  private int handovers;
+  private long journalBytes;
+  private long answeredWallMillis;
+  private long deliveredAt;
+  private long knownRestore;
+  private boolean unindexed;
+  private Contender contender;
+  private List<Start> children;
+  private final List<Long> receipts;
+
+  private Phase phase;
+  private OperatorFence operatorFence;
+  private long firstAttemptWallMillis;
 
   /** What the store holds as its agenda. */
   @Nullable Agenda storedAgenda;
@@ -99,19 +105,28 @@ public final class WorkflowState {
   WorkflowState(Store store, CallQueue queue, WorkflowRecord head) {
     id = head.getStatus().getWorkflow();
     largeFields = new LargeFields(store, id);
-    var stored = largeFields.read(head);
-    record =
-        stored.toBuilder()
-            .clearCalls()
-            .clearSegments()
-            .clearCheckpointRefs()
-            .clearTail()
-            .clearOldJournals()
-            .clearAgenda();
-    status = stored.getStatus().toBuilder();
-    journal = new Journal(store, id, stored);
-    calls = new CallTable(new CallPages(store, id), queue, stored);
-    storedAgenda = stored.hasAgenda() ? stored.getAgenda() : null;
+    var record = largeFields.read(head);
+    journal = new Journal(store, id, record);
+    calls = new CallTable(new CallPages(store, id), queue, record);
+    chronicle = new Chronicle(record);
+    phase = Phase.of(record);
+    operatorFence = OperatorFence.of(record);
+    start = record.getStart();
+    digest = record.getDigest();
+    revision = record.getRevision();
+    lastNonce = record.getLastNonce();
+    startNonce = record.getStartNonce();
+    flow = record.getFlow();
+    handovers = record.getHandovers();
+    journalBytes = record.getJournalBytes();
+    answeredWallMillis = record.getAnsweredWallMillis();
+    deliveredAt = record.getDeliveredAt();
+    knownRestore = record.getKnownRestore();
+    unindexed = record.getUnindexed();
+    contender = record.getContender();
+    children = record.getChildrenList();
+    receipts = new ArrayList<>(record.getReceiptsList());
+    storedAgenda = record.hasAgenda() ? record.getAgenda() : null;
   }
 
   static WorkflowState started(Store store, CallQueue queue, Start start, long time) {
@@ -145,56 +160,60 @@ public final class WorkflowState {
   }
 
   public Start start() {
-    return record.getStart();
+    return start;
   }
 
-  public Status status() {
-    var afterCommit = calls.afterCommit();
-    if (afterCommit == null) {
-      status.clearAfterCommit();
-    } else {
-      status.setAfterCommit(afterCommit);
-    }
-    if (hasCommitted()) {
-      status.clearSentKeys();
-    } else if (calls.keyAges != null) {
-      status.setSentKeys(calls.keyAges.stored());
-    }
-    return status.setEvents(journal.length()).build();
+  public Phase phase() {
+    return phase;
   }
 
   public long revision() {
-    return record.getRevision();
+    return revision;
   }
 
   public CallTable calls() {
     return calls;
   }
 
+  public Status status() {
+    var status = chronicle.newStatus().setEvents(journal.length());
+    if (phase instanceof Phase.Ended(var ending)) {
+      status.setEnding(ending);
+    } else if (phase instanceof Phase.Held(var paused)) {
+      status.setPaused(paused);
+    }
+    if (calls.hasUndelivered()) {
+      CallReports.countAfterCommit(calls, status);
+    }
+    if (calls.keyAges != null && !hasCommitted()) {
+      status.setSentKeys(calls.keyAges.stored());
+    }
+    return status.build();
+  }
+
   public boolean hasEnded() {
-    return status.hasEnding();
+    return phase instanceof Phase.Ended;
   }
 
   public boolean hasCommitted() {
-    return status.getEnding().getCommitted();
+    return phase instanceof Phase.Ended(var ending) && ending.getCommitted();
+  }
+
+  public boolean isPaused() {
+    return phase instanceof Phase.Held;
+  }
+
+  public boolean isOpen() {
+    return phase.isOpen();
   }
 
   /** Whether nothing has been appended yet, so that a worker needs only the start. */
   public boolean isNew() {
-    return record.getLastNonce() == 0;
-  }
-
-  public boolean isPaused() {
-    return status.hasPaused();
-  }
-
-  /** Whether a worker may append to the workflow. */
-  public boolean isOpen() {
-    return !hasEnded() && !record.hasAttempt() && !isPaused();
+    return lastNonce == 0;
   }
 
   public boolean isRunnable() {
-    return isOpen() && (!record.getParked() || calls.hasUnseen());
+    return phase instanceof Phase.Running || (phase instanceof Phase.Parked && calls.hasUnseen());
   }
 
   /**
@@ -202,17 +221,12 @@ public final class WorkflowState {
    * tuple.
    */
   public boolean isActive() {
-    return hasEnded() || isRunnable() || !calls.owners().isEmpty();
+    return hasEnded() || isRunnable() || calls.isSending();
   }
 
-  /** Whether the workflow has not ended or been paused, and is active or is committing. */
+  /** Whether the workflow is committing, or is open and active. */
   public boolean isUnderWay() {
-    return !hasEnded() && !isPaused() && (record.hasAttempt() || isActive());
-  }
-
-  /** Whether nothing is left to do for the workflow, so that it may be purged. */
-  public boolean isFinished() {
-    return isDormant() && !calls.hasUndelivered();
+    return phase instanceof Phase.Committing || (isOpen() && isActive());
   }
 
   /**
@@ -220,38 +234,45 @@ public final class WorkflowState {
    * the queue.
    */
   public boolean isDormant() {
-    return hasEnded() && children().isEmpty() && calls.owners().isEmpty();
+    return hasEnded() && children.isEmpty() && !calls.isSending();
   }
 
-  /**
-   * The shard time at which the workflow last became finished. It is set only if there are detached
-   * calls, which can make that happen more than once.
-   */
-  long deliveredAt() {
-    return record.getDeliveredAt();
+  /** Whether nothing is left to do for the workflow, so that it may be purged. */
+  public boolean isFinished() {
+    return isDormant() && !calls.hasUndelivered();
   }
 
-  void noteFinished(long time) {
-    if (calls.hasDetached()) {
-      record.setDeliveredAt(time);
-    }
+  public boolean isPurged() {
+    return !digest.isEmpty();
   }
 
   public @Nullable Blocked blocked() {
-    return isOpen() && record.hasBlocked() ? record.getBlocked() : null;
+    return phase instanceof Phase.Parked(var blocked) ? blocked : null;
   }
 
   public @Nullable AttemptId attempt() {
-    return record.hasAttempt() ? record.getAttempt() : null;
+    return phase instanceof Phase.Committing(var attempt, _) ? attempt : null;
   }
 
   public @Nullable Conflict conflict() {
-    return record.hasConflict() ? record.getConflict() : null;
+    return phase instanceof Phase.Running(var conflict) ? conflict : null;
   }
 
   /** The flow in which its answers and wakes are queued. */
   public int flow() {
-    return record.getFlow();
+    return flow;
+  }
+
+  public Contender contender() {
+    return contender;
+  }
+
+  public List<Start> children() {
+    return children;
+  }
+
+  public int handovers() {
+    return handovers;
   }
 
   /**
@@ -262,42 +283,39 @@ public final class WorkflowState {
     return firstAttemptWallMillis;
   }
 
-  public Contender contender() {
-    return record.getContender();
-  }
-
-  public List<Start> children() {
-    return record.getChildrenList();
+  /**
+   * The wall time at which the last answer reached the cluster, or 0 if the workflow has parked
+   * since.
+   */
+  public long answeredWallMillis() {
+    return answeredWallMillis;
   }
 
   /** Visits its own program, and those of the children that it has promised or is about to. */
   void visitPrograms(Consumer<ByteString> visitor) {
-    visitor.accept(start().getProgram());
-    Stream.concat(
-            children().stream(),
-            record.getProposed().getCommitActions().getWorkflowsList().stream())
-        .forEach(child -> visitor.accept(child.getProgram()));
+    visitor.accept(start.getProgram());
+    var promised =
+        phase instanceof Phase.Committing(_, var proposed)
+            ? proposed.getCommitActions().getWorkflowsList()
+            : children;
+    promised.forEach(child -> visitor.accept(child.getProgram()));
   }
 
   /** Whether a start with this workflow's id asks for the same thing. */
   public boolean isSameAs(Start other) {
-    return other.getType().equals(status.getType())
+    return other.getType().equals(chronicle.type())
         && (isPurged()
-            ? Digests.sha256(Json.withoutScale(other.getInput())).startsWith(record.getDigest())
-            : Json.withoutScale(other.getInput()).equals(Json.withoutScale(start().getInput())));
-  }
-
-  public boolean isPurged() {
-    return !record.getDigest().isEmpty();
+            ? Digests.sha256(Json.withoutScale(other.getInput())).startsWith(digest)
+            : Json.withoutScale(other.getInput()).equals(Json.withoutScale(start.getInput())));
   }
 
   /** Notes which proposal started the workflow, for a worker that got it ahead of the log. */
   public void startedBy(long nonce) {
-    record.setStartNonce(nonce);
+    startNonce = nonce;
   }
 
   public boolean isRepeat(Append append) {
-    return append.getNonce() == record.getLastNonce();
+    return append.getNonce() == lastNonce;
   }
 
   /**
@@ -305,12 +323,12 @@ public final class WorkflowState {
    * that acted on a start or an answer which the log did not record.
    */
   public boolean accepts(Append append) {
-    if (!isOpen() || append.getRevision() != revision()) {
+    if (!isOpen() || append.getRevision() != revision) {
       return false;
     }
     // A proposal that is not in the log before this append never will be, so this refusal is final.
     // So is the one that the append gets if there is no such workflow yet.
-    if (append.getStartNonce() != 0 && append.getStartNonce() != record.getStartNonce()) {
+    if (append.getStartNonce() != 0 && append.getStartNonce() != startNonce) {
       return false;
     }
     if (append.getProgress().getSegment().getFrom() > journal.length()) {
@@ -330,60 +348,127 @@ public final class WorkflowState {
    * longer listens.
    */
   public void refuse(Append append) {
-    if (isOpen() && append.getRevision() == revision()) {
-      record.setRevision(revision() + 1);
+    if (isOpen() && append.getRevision() == revision) {
+      revision++;
     }
   }
 
+  /** Applies an append that it {@link #accepts}. */
   public void append(Append append, long time) {
     var progress = append.getProgress();
-    if (append.getResumes() > 0 || append.getRewinds() > 0) {
-      noteIncident(append);
-    }
+    chronicle.appended(append, journal.length());
     if (progress.hasSegment()) {
       journal.append(progress);
-      record.setJournalBytes(record.getJournalBytes() + progress.getSegment().getEvents().size());
+      journalBytes += progress.getSegment().getEvents().size();
     }
-    progress.getLogList().forEach(this::noteLogLine);
-    if (append.getSeenInOrder()) {
-      calls.orderAs(append.getSeenList());
+    if (calls.append(append, time)) {
+      chronicle.madeNewDeed();
     }
-    calls.markSeen(append.getSeenList());
-    append.getFalseClaimsList().forEach(this::noteFalseClaim);
-    if (calls.intend(append, time)) {
-      record.clearFalseClaims(); // It owes nothing, so they have led to no conflict.
+    lastNonce = append.getNonce();
+    startNonce = 0;
+    flow = append.getFlow();
+    var next = Phase.after(append);
+    if (next instanceof Phase.Committing) {
+      contender = append.getContender();
+    } else if (next instanceof Phase.Parked && !calls.hasUnseen()) {
+      answeredWallMillis = 0;
     }
-    progress.getCancelsList().forEach(call -> calls.cancel(call, time));
-    record.setRevision(revision() + 1).setLastNonce(append.getNonce()).clearStartNonce();
-    record.setParked(append.getParked()).clearBlocked().clearConflict();
-    if (append.getParked() && !calls.hasUnseen()) {
-      record.clearAnsweredWallMillis();
+    switch (next) {
+      case Phase.Ended(var ending) -> end(ending, time);
+      case Phase.Held(var paused) -> enter(new Phase.Held(chronicle.explain(paused)));
+      case Phase.Running _, Phase.Parked _, Phase.Committing _ -> enter(next);
     }
-    record.setFlow(append.getFlow());
-    if (append.hasBlocked()) {
-      record.setBlocked(append.getBlocked());
+  }
+
+  /** Records answers, and returns the last one's receipt. */
+  public Receipt record(Input input, long time, Consumer<Answer> repeated) {
+    var receipt = Receipt.RECEIPT_UNSPECIFIED;
+    for (var answer : input.getAnswersList()) {
+      receipt = isPurged() ? receiptAfterPurge(answer) : record(answer, time);
+      if (receipt == Receipt.TOO_LATE && input.getPosted() && !hasEnded()) {
+        calls.withdraw(answer.getCall());
+      } else if (receipt == Receipt.REPEATED && input.getKeepsReceipt()) {
+        repeated.accept(answer);
+      } else if (receipt == Receipt.RECORDED && answer.getKind() != Answer.Kind.ACCEPTED) {
+        if (!hasEnded()) {
+          answeredWallMillis = Math.max(answeredWallMillis, input.getArrivedWallMillis());
+        }
+        if (input.getKeepsReceipt()) {
+          keepReceipt(Answers.receipt(answer));
+        }
+      }
     }
-    count(append);
-    if (append.hasAttempt()) {
-      record.setAttempt(append.getAttempt()).setProposed(append.getEnding());
-      record.setContender(append.getContender());
-    } else if (append.hasEnding()) {
-      end(append.getEnding(), time);
-    } else if (append.hasPaused()) {
-      markPaused(Conflicts.withCauses(append.getPaused(), record.getFalseClaimsList()));
+    return receipt;
+  }
+
+  /** After the workflow's end, any answer but the recorded one is too late. */
+  private Receipt record(Answer answer, long time) {
+    var receipt = calls.record(answer, time);
+    boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.isRecorded(answer);
+    return late ? Receipt.TOO_LATE : receipt;
+  }
+
+  public void expire(long time) {
+    calls.expire(time);
+  }
+
+  /** Applies a reclaim, and returns the calls that the new sender must send. */
+  public List<Intent> reclaim(Reclaim reclaim, long time, boolean restored) {
+    var handover = new Handover(calls, reclaim, Grant.of(reclaim, time, restored));
+    if (reclaim.getDueCount() > 0) {
+      // The new sender is alive, so invalidate any reclaim that reported it as lost before this.
+      handovers += handover.ofDueCalls() ? 1 : 0;
+    } else if (!reclaim.getCall().isEmpty()) {
+      handover.ofBrokenCall();
+    } else if (reclaim.getHandovers() == handovers) {
+      handovers++;
+      handover.ofLostSender();
     }
+    return calls.givenBy(reclaim.getNonce());
+  }
+
+  /** Applies the decision about its open attempt. */
+  public void decide(Attempt decided, Conflict conflict, long time) {
+    if (!(phase instanceof Phase.Committing(_, var proposed))) {
+      throw new Invariants.Broken(id + " has a decision, but no attempt");
+    }
+    if (decided.hasPosition()) {
+      end(proposed.toBuilder().setPosition(decided.getPosition()).build(), time);
+    } else {
+      enter(new Phase.Running(conflict));
+    }
+  }
+
+  public void end(Ending ending, long time) {
+    calls.cancelAll(time);
+    enter(
+        new Phase.Ended(
+            ending.hasCommitActions() ? ending.toBuilder().clearCommitActions().build() : ending));
+    firstAttemptWallMillis = contender.getSince();
+    contender = Contender.getDefaultInstance();
+    chronicle.ended();
+    journal.dropCheckpoints();
+    if (ending.getCommitted() && ending.hasCommitActions()) {
+      children =
+          ending.getCommitActions().getWorkflowsList().stream()
+              .map(child -> child.toBuilder().setPromisedAt(ending.getPosition()).build())
+              .toList();
+      ending.getCommitActions().getCallsList().forEach(intent -> calls.detach(intent, time));
+    }
+  }
+
+  public void childrenStarted() {
+    children = List.of();
   }
 
   /** Pauses the workflow. The new revision fences its worker, whose unappended progress is lost. */
   public void pause(PauseWorkflow pause) {
     boolean outdated =
-        (pause.hasRevision() && pause.getRevision() != revision())
-            || (!pause.getUnlessProgram().isEmpty()
-                && pause.getUnlessProgram().equals(start().getProgram()));
+        (pause.hasRevision() && pause.getRevision() != revision)
+            || pause.getUnlessProgram().equals(start.getProgram());
     // A transaction is never paused, since its client expects a prompt outcome.
-    if (isOpen() && !outdated && !start().getProgram().isEmpty()) {
-      record.setRevision(revision() + 1);
-      markPaused(pause.getPaused());
+    if (isOpen() && !outdated && !start.getProgram().isEmpty()) {
+      enter(new Phase.Held(pause.getPaused()));
     }
   }
 
@@ -395,23 +480,14 @@ public final class WorkflowState {
     }
   }
 
-  long knownRestore() {
-    return record.getKnownRestore();
-  }
-
-  void knowRestore(long restore) {
-    record.setKnownRestore(restore);
-  }
-
   /**
    * @param waive whether a workflow in a conflict may go on without the deeds that it owes
    */
   public void resume(boolean waive, long time) {
-    if (isPaused()) {
+    if (phase instanceof Phase.Held(var paused)) {
       calls.endConflict(waive);
-      calls.resume(status.getPaused().getReason(), time);
-      status.clearPaused();
-      record.setRevision(revision() + 1).clearAnsweredWallMillis();
+      calls.resume(paused.getReason(), time);
+      enter(Phase.RUNNING);
     }
   }
 
@@ -421,96 +497,77 @@ public final class WorkflowState {
    */
   public boolean migrate(Migrate migrate, long time) {
     var verdict = migrate.getVerdict();
-    if (hasEnded()
-        || record.hasAttempt()
-        || migrate.getRevision() != revision()
+    if (!(isOpen() || isPaused())
+        || migrate.getRevision() != revision
         || verdict.getUntil() > journal.length()) {
       return false;
     }
-    noteIncident(
-        Incident.newBuilder()
-            .setAt(verdict.getUntil())
-            .setUndone(journal.length() - verdict.getUntil())
-            .setMigratedTo(migrate.getProgram()));
+    chronicle.migrated(migrate, journal.length());
     journal.dropCheckpoints();
-    var progress =
-        Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(verdict.getUntil()));
+    var cut = Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(verdict.getUntil()));
     journal.append(
-        (verdict.hasCheckpoint() ? progress.setCheckpoint(verdict.getCheckpoint()) : progress)
-            .build());
-    calls.migrate(verdict, migrate.getEncoding() == Encoder.VERSION, time);
-    int encoding = Math.max(start().getEncoding(), migrate.getEncoding());
-    record.setStart(start().toBuilder().setProgram(migrate.getProgram()).setEncoding(encoding));
-    record.setParked(record.getParked() && !record.hasBlocked() && verdict.getIdle());
-    record.setRevision(revision() + 1).clearBlocked().clearConflict();
-    if (isPaused()) {
-      status.clearPaused();
-      record.clearAnsweredWallMillis();
-    }
-    status.clearWarning();
+        (verdict.hasCheckpoint() ? cut.setCheckpoint(verdict.getCheckpoint()) : cut).build());
+    new CallMigration(calls, time).apply(migrate);
+    int encoding = Math.max(start.getEncoding(), migrate.getEncoding());
+    start = start.toBuilder().setProgram(migrate.getProgram()).setEncoding(encoding).build();
+    enter(phase.equals(Phase.PARKED) && verdict.getIdle() ? Phase.PARKED : Phase.RUNNING);
     return true;
   }
 
-  /** Whether it is one of the {@link UnindexedWorkflows}. */
-  boolean isUnindexed() {
-    return record.getUnindexed();
+  private void enter(Phase next) {
+    invariant(!hasEnded(), "%s changes after its end", id);
+    invariant(
+        !(next instanceof Phase.Ended) || calls.open.isEmpty(), "%s ends with a call open", id);
+    if (isPaused()) {
+      answeredWallMillis = 0; // An operator's delay is no part of the wait for the ack.
+    }
+    phase = next;
+    revision++;
   }
 
-  void setUnindexed(boolean unindexed) {
-    record.setUnindexed(unindexed);
+  public OperatorFence operatorFence() {
+    return operatorFence;
   }
 
-  StartIndex.Entry indexEntry() {
-    return StartIndex.Entry.of(status, start().getProgram());
+  public void setOperatorFence(OperatorFence fence) {
+    operatorFence = fence;
   }
 
-  MigrationFacts migrationFacts() {
-    return MigrationFacts.newBuilder()
-        .setRevision(revision())
-        .addAllCalls(calls.openCalls())
-        .build();
+  /** Shuts out migrations up to this stamp. Returns false if it no longer runs this program. */
+  public boolean refuseMigrations(ByteString program, Position stamp) {
+    if (hasEnded() || !start.getProgram().equals(program)) {
+      return false;
+    }
+    operatorFence = operatorFence.refusingMigrations(stamp);
+    return true;
   }
 
-  private void markPaused(Paused paused) {
-    status.setPaused(paused);
-    record.setParked(false).clearBlocked().clearConflict();
+  /**
+   * The shard time at which the workflow last became finished. It is set only if there are detached
+   * calls, which can make that happen more than once.
+   */
+  long deliveredAt() {
+    return deliveredAt;
   }
 
-  public void commit(Position position, long time) {
-    end(record.getProposed().toBuilder().setPosition(position).build(), time);
-  }
-
-  public void recordConflict(Conflict conflict) {
-    record.clearAttempt().clearProposed().setConflict(conflict).setRevision(revision() + 1);
-  }
-
-  public void end(Ending ending, long time) {
-    invariant(!hasEnded(), "%s ends twice", id);
-    status.clearSetbacks();
-    status.setEnding(
-        ending.hasCommitActions() ? ending.toBuilder().clearCommitActions().build() : ending);
-    firstAttemptWallMillis = record.getContender().getSince();
-    record.clearAttempt().clearProposed().clearBlocked().clearConflict().clearContender();
-    status.clearPaused();
-    record.clearFalseClaims();
-    journal.dropCheckpoints();
-    calls.cancelAll(time);
-    if (ending.getCommitted()) {
-      for (var child : ending.getCommitActions().getWorkflowsList()) {
-        record.addChildren(child.toBuilder().setPromisedAt(ending.getPosition()));
-      }
-      ending.getCommitActions().getCallsList().forEach(intent -> calls.detach(intent, time));
+  void noteFinished(long time) {
+    if (calls.hasDetached()) {
+      deliveredAt = time;
     }
   }
 
-  /** Lets a repeat of this answer be acknowledged for as long as the outcome is kept. */
-  public void keepReceipt(Answer answer) {
-    keepReceipt(Answers.receipt(answer));
+  long knownRestore() {
+    return knownRestore;
   }
 
+  void knowRestore(long restore) {
+    knownRestore = restore;
+  }
+
+  /** Lets a repeat of an answer be acknowledged for as long as the outcome is kept. */
   void keepReceipt(long receipt) {
-    if (!record.getReceiptsList().contains(receipt)) {
-      record.addReceipts(receipt);
+    if (!receipts.contains(receipt)) {
+      receipts.add(receipt);
     }
   }
 
@@ -527,7 +584,6 @@ public final class WorkflowState {
   }
 
   private boolean hasReceipt(Answer answer) {
-    var receipts = record.getReceiptsList();
     return receipts.contains(Answers.receipt(answer))
         || receipts.contains(Answers.receipt(answer.getCall()));
   }
@@ -536,143 +592,25 @@ public final class WorkflowState {
     return hasReceipt(answer) ? Receipt.REPEATED : Receipt.TOO_LATE;
   }
 
-  public Receipt record(Answer answer, long time) {
-    if (isPurged()) {
-      return receiptAfterPurge(answer);
-    }
-    var receipt = calls.record(answer, time);
-    // After the workflow's end, only a repeat of the recorded answer is acknowledged. Any other
-    // answer is too late.
-    boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.isRecorded(answer);
-    return late ? Receipt.TOO_LATE : receipt;
-  }
-
-  public boolean hasAnswer(Answer answer) {
-    return !isPurged() && calls.hasAnswer(answer);
-  }
-
-  /** Notes that a service's answer to this call was refused, if the call was cancelled. */
-  public void withdraw(ByteString call) {
-    if (!hasEnded()) {
-      calls.withdraw(call);
-    }
-  }
-
-  /** Notes when a recorded answer reached the cluster, so that any leader can time the ack. */
-  public void answeredAt(long wallMillis) {
-    if (!hasEnded()) {
-      record.setAnsweredWallMillis(Math.max(answeredWallMillis(), wallMillis));
-    }
-  }
-
-  /**
-   * The wall time at which the last answer reached the cluster, or 0 if the workflow has parked
-   * since.
-   */
-  public long answeredWallMillis() {
-    return record.getAnsweredWallMillis();
-  }
-
-  public void expire(long time) {
-    calls.expire(time);
-  }
-
-  public int handovers() {
-    return record.getHandovers();
-  }
-
-  /** Applies a reclaim, and returns the calls that the new sender must send. */
-  public List<Intent> reclaim(Reclaim reclaim, long time, boolean restored) {
-    var grant = Grant.of(reclaim, time, restored);
-    if (reclaim.getDueCount() > 0) {
-      if (calls.claim(reclaim, grant)) {
-        // The new sender is alive, so invalidate any reclaim that reported it as lost before this.
-        record.setHandovers(handovers() + 1);
-      }
-    } else if (!reclaim.getCall().isEmpty()) {
-      calls.handBack(reclaim, grant);
-    } else if (reclaim.getHandovers() == handovers()) {
-      record.setHandovers(handovers() + 1);
-      calls.handOver(reclaim, grant);
-    }
-    return calls.givenBy(reclaim.getNonce());
-  }
-
-  /** Resends or discards undelivered calls, and returns whether there were any. */
-  public boolean resolve(ResolveCalls resolve, long time) {
-    return calls.resolve(resolve, time);
-  }
-
-  /** The stamp of the last operator's request about it. */
-  public Position stamp() {
-    return record.getStamp();
-  }
-
-  public boolean isStampedBy(ByteString commandDigest) {
-    return record.getStampedCommand().equals(commandDigest);
-  }
-
-  /** Whether that request was about undelivered calls, and found none. */
-  public boolean isStampedInVain() {
-    return record.getStampedInVain();
-  }
-
-  public void setStamp(Position stamp, ByteString commandDigest, boolean inVain) {
-    record.setStamp(stamp).setStampedCommand(commandDigest).setStampedInVain(inVain);
-  }
-
-  /** Shuts out migrations up to this stamp. Returns false if it no longer runs this program. */
-  public boolean refuseMigrations(ByteString program, Position stamp) {
-    if (hasEnded() || !start().getProgram().equals(program)) {
-      return false;
-    }
-    record.setMigrationRefused(SerialOrder.later(record.getMigrationRefused(), stamp));
-    return true;
-  }
-
-  public boolean isMigrationRefused(Stamp stamp) {
-    return record.hasMigrationRefused()
-        && (stamp.getUndated()
-            || !SerialOrder.isBefore(record.getMigrationRefused(), stamp.getPosition()));
-  }
-
-  public void childrenStarted() {
-    record.clearChildren();
-  }
-
   Journal journal() {
     return journal;
   }
 
-  List<LogLine> log() {
-    return record.getLogList();
+  Chronicle chronicle() {
+    return chronicle;
   }
 
-  private void noteFalseClaim(String claim) {
-    var latest = new LinkedHashSet<>(record.getFalseClaimsList());
-    latest.addLast(claim);
-    if (latest.size() > Conflicts.MAX_CAUSES) {
-      latest.removeFirst();
-    }
-    record.clearFalseClaims().addAllFalseClaims(latest);
+  /** Whether it is one of the {@link UnindexedWorkflows}. */
+  boolean isUnindexed() {
+    return unindexed;
   }
 
-  private void noteLogLine(LogLine line) {
-    if (record.getLogCount() == MAX_LOG_LINES) {
-      record.removeLog(0);
-    }
-    var text = line.getText();
-    boolean fits = text.codePointCount(0, text.length()) <= MAX_LOG_CHARS;
-    record.addLog(
-        fits
-            ? line
-            : line.toBuilder()
-                .setText(text.substring(0, text.offsetByCodePoints(0, MAX_LOG_CHARS)) + "...")
-                .build());
+  void setUnindexed(boolean unindexed) {
+    this.unindexed = unindexed;
   }
 
-  List<Incident> incidents() {
-    return record.getIncidentsList();
+  StartIndex.Entry indexEntry() {
+    return StartIndex.Entry.of(status(), start.getProgram());
   }
 
   boolean isArchived() {
@@ -680,38 +618,31 @@ public final class WorkflowState {
   }
 
   ByteString inputDigest() {
-    return Digests.sha256(Json.withoutScale(start().getInput())).substring(0, DIGEST_BYTES);
+    return Digests.sha256(Json.withoutScale(start.getInput())).substring(0, DIGEST_BYTES);
   }
 
   /** The approximate bytes that remain once the journal is purged. */
   long outcomeBytes() {
     return OUTCOME_OVERHEAD_BYTES
         + status().getSerializedSize()
-        + (long) Long.BYTES * record.getReceiptsCount();
+        + (long) Long.BYTES * receipts.size();
   }
 
   /** The approximate bytes in the store besides the record that was last written. */
   long separateBytes() {
-    long segmentBytes = journal.hasSegments() ? Math.max(1, record.getJournalBytes()) : 0;
+    long segmentBytes = journal.hasSegments() ? Math.max(1, journalBytes) : 0;
     return segmentBytes + calls.separateBytes() + largeFields.storedBytes();
   }
 
   /** About how many bytes a worker needs to run the workflow. */
   public long historyBytes() {
-    return Math.max(start().getInput().size() + calls.answerBytes(), separateBytes());
+    return Math.max(start.getInput().size() + calls.answers.bytes(), separateBytes());
   }
 
   /** About how many bytes this object holds beyond its record, as of its last read or write. */
   long loadedBytes() {
-    return Math.max(start().getInput().size(), largeFields.storedBytes() + calls.separateBytes())
+    return Math.max(start.getInput().size(), largeFields.storedBytes() + calls.separateBytes())
         + calls.entryBytes();
-  }
-
-  /** Keeps only what a repeated start or a question about its outcome needs. */
-  void purge() {
-    journal.purge();
-    calls.purge();
-    record.setDigest(inputDigest()).clearStart().clearIncidents().clearLog();
   }
 
   /** What a new leader must know of the workflow, or null if it is dormant. */
@@ -722,62 +653,53 @@ public final class WorkflowState {
     return Agenda.newBuilder().setDeadline(calls.deadline()).setActive(isActive()).build();
   }
 
+  /** Keeps only what a repeated start or a question about its outcome needs. */
+  void purge() {
+    journal.purge();
+    calls.purge();
+    chronicle.purge();
+    digest = inputDigest();
+    start = Start.getDefaultInstance();
+  }
+
   /** Writes what has changed under keys of its own, and returns the record that refers to it. */
-  WorkflowRecord write() {
-    var stored = record.clone().setStatus(status());
-    journal.outline(stored);
-    calls.write(stored);
-    if (storedAgenda != null) {
-      stored.setAgenda(storedAgenda);
+  WorkflowRecord.Builder write() {
+    var record =
+        WorkflowRecord.newBuilder()
+            .setStatus(status())
+            .setDigest(digest)
+            .setRevision(revision)
+            .setLastNonce(lastNonce)
+            .setStartNonce(startNonce)
+            .setFlow(flow)
+            .setHandovers(handovers)
+            .setJournalBytes(journalBytes)
+            .setAnsweredWallMillis(answeredWallMillis)
+            .setDeliveredAt(deliveredAt)
+            .setKnownRestore(knownRestore)
+            .setUnindexed(unindexed);
+    if (!isPurged()) {
+      record.setStart(start);
     }
-    largeFields.write(stored);
-    return stored.build();
+    if (!contender.getWorkflow().isEmpty()) {
+      record.setContender(contender);
+    }
+    if (storedAgenda != null) {
+      record.setAgenda(storedAgenda);
+    }
+    children.forEach(record::addChildren);
+    receipts.forEach(record::addReceipts);
+    phase.writeTo(record);
+    operatorFence.writeTo(record);
+    chronicle.writeTo(record);
+    journal.outline(record);
+    calls.writeTo(record);
+    largeFields.write(record);
+    return record;
   }
 
   /** Deletes what a purged workflow still has under keys of its own. */
   void delete() {
     largeFields.delete();
-  }
-
-  private void count(Append append) {
-    status.setWorker(append.getWorker().getNode());
-    status.setRewinds(status.getRewinds() + append.getRewinds());
-    status.setResumes(status.getResumes() + append.getResumes());
-    status.setMostReplayed(Math.max(status.getMostReplayed(), append.getMostReplayed()));
-    if (append.hasSetbacks()) {
-      status.setSetbacks(Starvation.after(status.getSetbacks(), append.getSetbacks()));
-    }
-    if (append.getProgress().hasMalformed()) {
-      var more = append.getProgress().getMalformed();
-      status.setMalformed(
-          more.toBuilder().setCount(status.getMalformed().getCount() + more.getCount()));
-    }
-    if (append.getProgress().hasFailedBranches()) {
-      var more = append.getProgress().getFailedBranches();
-      status.setFailedBranches(
-          more.toBuilder().setCount(status.getFailedBranches().getCount() + more.getCount()));
-    }
-    if (!append.getProgress().getWarning().isEmpty()) {
-      status.setWarning(append.getProgress().getWarning());
-    }
-  }
-
-  private void noteIncident(Append append) {
-    var progress = append.getProgress();
-    long at = progress.hasSegment() ? progress.getSegment().getFrom() : journal.length();
-    noteIncident(
-        Incident.newBuilder()
-            .setAt(at)
-            .setResumes(append.getResumes())
-            .setRewinds(append.getRewinds())
-            .setUndone(journal.length() - at)
-            .setWorker(append.getWorker().getNode()));
-  }
-
-  private void noteIncident(Incident.Builder incident) {
-    if (record.getIncidentsCount() == MAX_INCIDENTS) {
-      record.removeIncidents(0);
-    }
-    record.addIncidents(incident);
   }
 }

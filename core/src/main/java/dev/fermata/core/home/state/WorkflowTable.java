@@ -311,18 +311,17 @@ public final class WorkflowTable {
     forget(workflow);
     var record = prepare(workflow);
     long separateBytes = workflow.separateBytes();
-    var history = record.toBuilder().clearStatus().build();
-    if (separateBytes == 0 && record.getCallsList().stream().allMatch(CallTable::isClosed)) {
+    var status = record.getStatus();
+    var history = record.clearStatus().build();
+    if (separateBytes == 0 && record.getCallsList().stream().allMatch(CallPages::isClosed)) {
       workflow.archived = true;
       record =
           WorkflowRecord.newBuilder()
-              .setStatus(record.getStatus())
               .setDigest(workflow.inputDigest())
               .addAllReceipts(record.getReceiptsList())
-              .setHistory(histories.append(segment, history.toByteString()))
-              .build();
+              .setHistory(histories.append(segment, history.toByteString()));
     }
-    store.put(Table.RECORDS.key(workflow.id()), record.toByteArray());
+    store.put(Table.RECORDS.key(workflow.id()), record.setStatus(status).build().toByteArray());
     return history.getSerializedSize() + separateBytes;
   }
 
@@ -549,7 +548,7 @@ public final class WorkflowTable {
   }
 
   private void write(WorkflowState workflow) {
-    var record = prepare(workflow).toByteArray();
+    var record = prepare(workflow).build().toByteArray();
     store.put(Table.RECORDS.key(workflow.id()), record);
     if (workflow.isDormant()) {
       uncache(workflow.id());
@@ -559,7 +558,7 @@ public final class WorkflowTable {
   }
 
   /** Writes everything of a workflow except its record, and returns the record. */
-  private WorkflowRecord prepare(WorkflowState workflow) {
+  private WorkflowRecord.Builder prepare(WorkflowState workflow) {
     if (!workflow.isUnindexed()) {
       index(workflow);
     }

@@ -1,0 +1,63 @@
+package dev.fermata.core.home.state;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.Deadline;
+import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.schema.Status;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A workflow's calls, as operators and clients see them. */
+public final class CallReports {
+  private CallReports() {}
+
+  /**
+   * Reports the detached and open calls, and then the answered calls that had failed attempts,
+   * latest first.
+   */
+  public static List<CallReport> of(CallTable table, int most) {
+    return Stream.of(table.detached, table.open, table.answers.all().reversed())
+        .flatMap(List::stream)
+        .flatMap(entry -> Stream.ofNullable(entry.delivery))
+        .filter(it -> it.stage() != Stage.CLOSED || it.hasFailedAttempts())
+        .filter(Delivery::hasIntent)
+        .limit(most)
+        .map(Delivery::report)
+        .toList();
+  }
+
+  /** The deadlines of its open calls, given what must be added to shard time to get wall time. */
+  public static List<Deadline> deadlines(CallTable table, long wallOffset) {
+    return table.open.stream()
+        .filter(entry -> entry.deadline != 0)
+        .map(
+            entry ->
+                Deadline.newBuilder()
+                    .setCall(entry.call)
+                    .setWallMillis(entry.deadline + wallOffset)
+                    .build())
+        .toList();
+  }
+
+  static @Nullable CallReport about(CallTable table, ByteString call) {
+    var entry = table.find(call);
+    return entry == null || entry.delivery == null ? null : entry.delivery.report();
+  }
+
+  /** Counts the after-commit calls that are neither delivered nor discarded. */
+  static void countAfterCommit(CallTable table, Status.Builder status) {
+    for (var entry : table.detached) {
+      var delivery = entry.delivery();
+      if (delivery.isUndelivered() && delivery.kind() == CallReport.Kind.AFTER_COMMIT) {
+        var counts = status.getAfterCommitBuilder();
+        if (delivery.stage() == Stage.FAILED) {
+          counts.setFailed(counts.getFailed() + 1);
+        } else {
+          counts.setPending(counts.getPending() + 1);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.fermata.core.home.state;
+
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Reclaim;
+import java.util.List;
+
+/** Applies one reclaim: gives some of a workflow's calls to a new sender. */
+record Handover(CallTable table, Reclaim reclaim, Grant grant) {
+  /** Assigns those of the named calls that still wait. Returns whether there were any. */
+  boolean ofDueCalls() {
+    boolean claimed = false;
+    long room = room();
+    for (var due : reclaim.getDueList()) {
+      var entry = table.find(due.getCall());
+      if (room > 0 && entry != null && entry.delivery != null && entry.delivery.isWaitingAs(due)) {
+        room -= entry.delivery.intent().getSerializedSize();
+        entry.delivery.send(grant);
+        table.changed(entry);
+        claimed = true;
+      }
+    }
+    return claimed;
+  }
+
+  /** Reassigns the keyed calls of a lost sender, and answers its once calls as lost. */
+  void ofLostSender() {
+    long room = room();
+    for (var entry : List.copyOf(table.unanswered())) {
+      if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
+        if (room > 0 || entry.kind == Intent.Kind.ONCE) {
+          room -= entry.kind == Intent.Kind.ONCE ? 0 : entry.delivery.intent().getSerializedSize();
+          handOver(entry);
+        } else {
+          entry.delivery.waitAfterLoss(grant.time());
+          table.changed(entry);
+        }
+      }
+    }
+  }
+
+  /** Only the logs of older backups report a broken connection in this way. */
+  void ofBrokenCall() {
+    var entry = table.find(reclaim.getCall());
+    if (entry != null
+        && entry.delivery != null
+        && reclaim.getNewOwner().equals(entry.delivery.owner())) {
+      handOver(entry);
+    }
+  }
+
+  private void handOver(CallEntry entry) {
+    var lost = entry.delivery().handOver(grant);
+    table.changed(entry);
+    if (lost != null) {
+      table.close(entry, lost, grant.time());
+    }
+  }
+
+  /** The bytes that it may still assign. A duplicate finds them used up by its original. */
+  private long room() {
+    if (reclaim.getMaxBytes() == 0) {
+      return Long.MAX_VALUE;
+    }
+    var given = table.givenBy(reclaim.getNonce());
+    return reclaim.getMaxBytes() - given.stream().mapToLong(Intent::getSerializedSize).sum();
+  }
+}

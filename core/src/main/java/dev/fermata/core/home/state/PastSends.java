@@ -1,0 +1,167 @@
+package dev.fermata.core.home.state;
+
+import dev.fermata.api.Retry;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.DeliveryState;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.service.Retries;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the earlier attempts at a call mean for the next: whether there is one, and whether it could
+ * make a deed twice.
+ *
+ * @param state holds their failures. Its stage, generation and due time mean nothing here
+ * @param firstWallMillis when the service may first have seen the key, or 0. The key's lifetime
+ *     runs from then
+ */
+record PastSends(DeliveryState state, long firstWallMillis) {
+  static final PastSends NONE = new PastSends(DeliveryState.getDefaultInstance(), 0);
+
+  private static final int MAX_ERROR_BYTES = 200;
+
+  /**
+   * The number of attempts in the standard policy. Later attempts need a token of the service's
+   * retry budget.
+   */
+  private static final int EARLY_ATTEMPTS = Retry.standard().attempts();
+
+  static PastSends read(DeliveryState state, long firstWallMillis) {
+    var past = new PastSends(state, firstWallMillis);
+    return !state.hasOutcomeUnknown() && past.failures() > 0 ? past.withUnknownOutcome() : past;
+  }
+
+  int failures() {
+    return state.getFailedAttempts();
+  }
+
+  /** Whether only its key keeps the service from acting twice, if the call is sent again. */
+  boolean reliesOnKey(Intent intent) {
+    return state.getSentByEarlierRun()
+        || (mayHaveArrived() && intent.getKind() == Intent.Kind.KEYED);
+  }
+
+  boolean hasKeyExpired(Intent intent, long wallMillis) {
+    return firstWallMillis != 0
+        && wallMillis - firstWallMillis >= Retries.keyLifetimeMillis(intent);
+  }
+
+  /**
+   * Whether the service may have acted on an earlier attempt. The logs of earlier releases have no
+   * wall times, and must lead to the answers that they led to then.
+   */
+  boolean isInDoubt() {
+    return mayHaveArrived() && firstWallMillis != 0;
+  }
+
+  PastSends sentAt(long wallMillis, Intent intent) {
+    return firstWallMillis != 0 && reliesOnKey(intent) ? this : new PastSends(state, wallMillis);
+  }
+
+  PastSends sentByEarlierRunAt(long wallMillis) {
+    return new PastSends(state.toBuilder().setSentByEarlierRun(true).build(), wallMillis);
+  }
+
+  /** An operator has begun the key's lifetime anew. */
+  PastSends renewed() {
+    var renewed = state.toBuilder().setOutcomeUnknown(mayHaveArrived());
+    return new PastSends(renewed.clearInProgressSince().clearSentByEarlierRun().build(), 0);
+  }
+
+  PastSends withoutKey() {
+    return new PastSends(state, 0);
+  }
+
+  PastSends withUnknownOutcome() {
+    return with(state.toBuilder().setOutcomeUnknown(true));
+  }
+
+  PastSends withoutRejectedToken() {
+    return state.getTokenRejected() ? with(state.toBuilder().clearTokenRejected()) : this;
+  }
+
+  PastSends withError(String error) {
+    return with(state.toBuilder().setLastError(error));
+  }
+
+  /** Counts the refusal or the loss that ends the call. */
+  PastSends endedBy(Answer answer) {
+    var next = state.toBuilder().setFailedAttempts(failures() + 1);
+    return with(
+        answer.getKind() == Answer.Kind.FAILED ? next.setLastError(describe(answer)) : next);
+  }
+
+  /**
+   * Counts a failed attempt. Returns null if no other may follow.
+   *
+   * @param waitMillis until the next attempt
+   * @param leftMillis until the call times out
+   */
+  @Nullable PastSends failed(
+      Answer report, Intent intent, long time, long waitMillis, long leftMillis) {
+    var attempt = report.getAttempt();
+    boolean responded = report.getKind() == Answer.Kind.FAILED;
+    boolean inProgress =
+        responded
+            && Retries.mayMeanInProgress(intent, report.getStatus())
+            && outwaits(intent, time, waitMillis, leftMillis);
+    if (!inProgress && isFinal(report, intent)) {
+      return null;
+    }
+    var next = state.toBuilder().setFailedAttempts(failures() + 1);
+    if (responded && !inProgress && !attempt.getTokenRejected()) {
+      next.setFailedStatuses(state.getFailedStatuses() + 1);
+    }
+    if (responded ? Retries.leavesOutcomeUnknown(report.getStatus()) : !attempt.getUnsent()) {
+      next.setOutcomeUnknown(true);
+    }
+    if (inProgress && state.getInProgressSince() == 0) {
+      next.setInProgressSince(time);
+    }
+    if (responded) {
+      next.setTokenRejected(attempt.getTokenRejected());
+    }
+    next.setEarlyRetry(
+        attempt.getEarlyRetries() && !intent.getDetached() && failures() + 1 < EARLY_ATTEMPTS);
+    return with(next.setLastError(responded ? describe(report) : attempt.getError()));
+  }
+
+  /** Whether the call still waits for an earlier attempt that its service says is under way. */
+  private boolean outwaits(Intent intent, long time, long waitMillis, long leftMillis) {
+    long waited = state.getInProgressSince() == 0 ? 0 : time - state.getInProgressSince();
+    boolean mayBeItsOwn = state.getOutcomeUnknown() && isInDoubt();
+    return mayBeItsOwn
+        ? Retries.outwaits(intent, waited)
+        : intent.getSharedKey() && Retries.outwaitsAnother(waited, waitMillis, leftMillis);
+  }
+
+  private boolean isFinal(Answer report, Intent intent) {
+    var attempt = report.getAttempt();
+    if (intent.getKind() == Intent.Kind.ONCE) {
+      return !attempt.getUnsent();
+    } else if (attempt.getTokenRejected()) {
+      return state.getTokenRejected();
+    }
+    int status = report.getStatus();
+    boolean plainConflict =
+        Retries.mayMeanInProgress(intent, status) && !Retries.retries(intent, status);
+    return report.getKind() == Answer.Kind.FAILED
+        && (plainConflict || Retries.isUsedUp(intent, state.getFailedStatuses() + 1));
+  }
+
+  private boolean mayHaveArrived() {
+    return state.getOutcomeUnknown() || state.getInProgressSince() != 0;
+  }
+
+  private PastSends with(DeliveryState.Builder next) {
+    return new PastSends(next.build(), firstWallMillis);
+  }
+
+  /** One line, for logs and lists: the status and the beginning of the body. */
+  private static String describe(Answer failure) {
+    var body = failure.getBody();
+    var text = body.substring(0, Math.min(body.size(), MAX_ERROR_BYTES)).toStringUtf8();
+    var line = text.replaceAll("[\\p{Cc}\\s]+", " ").strip();
+    return "status " + failure.getStatus() + (line.isEmpty() ? "" : ": " + line);
+  }
+}

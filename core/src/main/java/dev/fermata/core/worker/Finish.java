@@ -1,0 +1,132 @@
+package dev.fermata.core.worker;
+
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.Priority;
+import dev.fermata.core.sandbox.ExecutionHandle;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.workflow.Pause;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Takes a program that has returned or aborted to its last append, or finds that it must rewind.
+ * After any wait the program is asked again, and so comes here again.
+ *
+ * <p>Invariant: an ending is appended only with an attempt that has all its claims, or after a
+ * check of them.
+ */
+record Finish(Run run, Worker worker, ExecutionHandle execution) {
+  void returned(Pause.Returned returned) {
+    if (returned.ending().getCommitActions().getWorkflowsCount() == 0) {
+      commit(returned);
+      return;
+    }
+    int bytes = returned.ending().getCommitActions().getSerializedSize();
+    if (run.permit.isTooSmallFor(bytes)) {
+      queueAsLarge(bytes);
+      return;
+    }
+    var latest = new LatestDeploy(worker, returned.ending());
+    Consumer<Boolean> loaded =
+        run.then(_ -> commit(new Pause.Returned(latest.apply(), returned.deltas())));
+    latest.load(() -> loaded.accept(true));
+  }
+
+  private void commit(Pause.Returned returned) {
+    if (returned.ending().hasPosition()) {
+      end(returned.ending()); // A read-only workflow is ordered at its snapshot.
+      return;
+    }
+    if (returned.deltas().isEmpty()) {
+      endAtSnapshot(returned.ending());
+      return;
+    }
+    var parts = run.conflictRetry.parts(execution.claims(), returned.deltas());
+    int bytes = parts.stream().mapToInt(Part::getSerializedSize).sum();
+    if (run.permit.isTooSmallFor(bytes)) {
+      queueAsLarge(bytes);
+      return;
+    }
+    var conflict = run.conflictRetry.takeConflict();
+    var verdict = conflict == null ? Verdict.GRANTED : conflict.getVerdict();
+    var contested =
+        parts.stream()
+            .filter(part -> conflict != null && part.getShard() == conflict.getShard())
+            .findFirst();
+    if (verdict == Verdict.OVERFLOW) {
+      run.verify(execution, () -> end(Endings.OVERFLOW));
+    } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
+      run.permit.release();
+      run.conflictRetry.queue(
+          ReservedPart.of(contested.get(), List.of()), run.then(stale -> onReserved(stale)));
+    } else if (conflict == null && worker.speculativeReads.distrusts(execution.claims())) {
+      // A claim is probably false, so check first. A check costs a fraction of a failed attempt.
+      run.verify(execution, () -> worker.speculativeReads.trust(execution.claims()));
+    } else {
+      var contender = run.conflictRetry.attempt(parts, worker.loop.wallMillis());
+      end(returned.ending(), Append.newBuilder().setContender(contender).addAllParts(parts));
+    }
+  }
+
+  /**
+   * Waits among the large requests. If others are waiting too, the execution is dropped and later
+   * replayed, so that the queue holds no staged tuples.
+   */
+  private void queueAsLarge(int bytes) {
+    run.conflictRetry.leave();
+    if (worker.scheduler.hasWaiting(Priority.START, Flows.LARGE)) {
+      run.drop();
+    }
+    Consumer<Boolean> admitted = run.then(_ -> {});
+    run.permit.acquireLarge(worker.scheduler, bytes, () -> admitted.accept(true));
+  }
+
+  /**
+   * Continues after a reservation is granted. If the shard has reported false claims, the run
+   * rewinds without a check, which would delay the shard's queue.
+   */
+  private void onReserved(List<Claim> stale) {
+    if (stale.isEmpty()) {
+      run.verify(execution, () -> {});
+    } else {
+      run.rewind(execution, stale);
+    }
+  }
+
+  void aborted(Ending ending) {
+    if (ending.getPause()) {
+      // Check the claims first. A failure that was caused by a stale read is rewound like any other
+      // outcome.
+      run.verify(
+          execution,
+          () ->
+              run.pause(
+                  Append.newBuilder().setProgress(execution.drain()),
+                  ending.getReason(),
+                  ending.getDetail()));
+    } else if (execution.claims().isEmpty()) {
+      end(ending);
+    } else {
+      endAtSnapshot(ending);
+    }
+  }
+
+  private void endAtSnapshot(Ending ending) {
+    run.check(
+        execution, ClaimChecker.Purpose.ENDING, position -> end(Endings.at(position, ending)));
+  }
+
+  private void end(Ending ending) {
+    run.conflictRetry.leave();
+    end(ending, Append.newBuilder());
+  }
+
+  private void end(Ending ending, Append.Builder attempt) {
+    run.supervision.ended();
+    run.append(attempt.setProgress(execution.drain()).setEnding(ending));
+  }
+}
