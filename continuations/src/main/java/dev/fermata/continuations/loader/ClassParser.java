@@ -46,6 +46,8 @@ final class ClassParser {
           old ? ClassReader.SKIP_FRAMES : ClassReader.EXPAND_FRAMES);
       if (old) {
         withoutFrames.add(name);
+      } else {
+        Coverage.addProbes(type, bytes);
       }
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
       // A corrupt length in a class file makes ASM allocate an array of that length.
