@@ -29,7 +29,7 @@ record Needs(int cores, int niceness, boolean downloads) {
 
   private static final Map<String, Needs> EXCEPTIONS =
       Map.of(
-          "cli/ChaosIT", new Needs(12, 0, false),
+          "cli/ChaosIT", new Needs(18, 0, false),
           "cli/ReproductionsIT", ALONE,
           "cli/DocumentsIT", new Needs(3, 0, true),
           "replication/SimulationTest", SPARE_TIME,
