@@ -10,6 +10,7 @@ import dev.fermata.cli.cluster.CertifyCommand;
 import dev.fermata.cli.cluster.DownCommand;
 import dev.fermata.cli.cluster.DrainCommand;
 import dev.fermata.cli.cluster.InitCommand;
+import dev.fermata.cli.cluster.PreferZonesCommand;
 import dev.fermata.cli.cluster.ReadOnlyCommand;
 import dev.fermata.cli.cluster.ReshardCommand;
 import dev.fermata.cli.cluster.RevokeCommand;
@@ -95,6 +96,7 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       ReadOnlyCommand.class,
       ReshardCommand.class,
+      PreferZonesCommand.class,
       TrustDiskCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

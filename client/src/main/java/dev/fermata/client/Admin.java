@@ -211,6 +211,17 @@ public final class Admin {
     return answer.path("serving").asInt();
   }
 
+  /**
+   * Keeps leaders and workflows in these zones, or with none in all. Returns the zones in force.
+   *
+   * @throws RefusedException with 409 if no node is in one of them
+   */
+  public List<String> preferZones(List<String> zones) {
+    record Zones(List<String> zones) {}
+    var path = "/v1/admin/preferred-zones";
+    return requests.change("PUT", path, Map.of("zones", zones), TO_ANSWER, Zones.class).zones();
+  }
+
   /** Trusts the disk of whichever node answers, so give this client only one node. */
   public JsonNode vouch() {
     return requests.ask("POST", "/v1/admin/vouch", null, TO_ANSWER, JsonNode.class);

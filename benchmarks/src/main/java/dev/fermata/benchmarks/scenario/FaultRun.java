@@ -195,6 +195,16 @@ final class FaultRun implements AutoCloseable {
     card.atMost("bystandersP99Ms", waits(bystanders, false).p99(), calmP99() + BYSTANDER_MILLIS);
   }
 
+  /** Judges a time in which several nodes were away, with those who talked to them shown apart. */
+  void judgeOutage(Window outage, double worstMillis, Scorecard card) {
+    long from = outage.beganAt() - (long) (1_000 * calmP99());
+    var purchases = accepted(new Window(from, outage.endedAt()));
+    card.note("outageMs", waits(purchases, false));
+    card.note("talkingToTheDeadMs", waits(purchases, true));
+    card.atMost("outageWorstMs", waits(purchases, false).max(), worstMillis);
+    card.atMost("outageRefused", figures(outage).refused(), 0);
+  }
+
   private Set<Integer> shardsWithNewLeaders(Window time) {
     return leaderChanges.stream()
         .filter(change -> time.contains(change.seenAt()))

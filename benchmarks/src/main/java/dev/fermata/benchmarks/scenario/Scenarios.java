@@ -28,6 +28,7 @@ public final class Scenarios implements Iterable<String> {
               entry("pauses", new Pauses()),
               entry("coming-and-going", new JoinAndDrain()),
               entry("zones", new Zones()),
+              entry("regions", new Regions()),
               entry("outside-faults", new OutsideFaults()),
               entry("overload", new Overload()),
               entry("stall", new Stall()),

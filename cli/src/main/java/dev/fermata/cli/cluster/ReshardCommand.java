@@ -2,6 +2,7 @@ package dev.fermata.cli.cluster;
 
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
+import dev.fermata.cli.text.ClusterText;
 import dev.fermata.client.Client;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -43,15 +44,16 @@ public final class ReshardCommand implements Callable<Integer> {
 
   /** Reshards and waits, and prints the progress on standard error. */
   public static void reshard(Client client, int shards) throws InterruptedException {
-    int told = 0;
-    for (int serving = client.admin().reshard(shards);
-        serving < shards;
-        serving = client.cluster().path("shards").size()) {
-      if (serving > told) {
-        Output.tell("%d of %d shards serve...", serving, shards);
-        told = serving;
-      }
+    var told = "";
+    for (int serving = client.admin().reshard(shards); serving < shards; ) {
       Thread.sleep(POLL_INTERVAL);
+      var cluster = client.cluster();
+      serving = cluster.path("shards").size();
+      var progress = ClusterText.resharding(cluster).strip();
+      if (!progress.isEmpty() && !progress.equals(told)) {
+        Output.tell("%s", progress);
+        told = progress;
+      }
     }
   }
 }

@@ -24,6 +24,8 @@ public final class ClusterText {
             cluster.path("readOnly").asBoolean()
                 ? "The cluster is READ-ONLY, until 'fermata read-only --undo'.\n"
                 : "",
+            preferredZones(cluster),
+            resharding(cluster),
             groups(cluster),
             obstacles(cluster, _ -> true),
             byReason(cluster, "damage", _ -> true),
@@ -35,6 +37,27 @@ public final class ClusterText {
   /** Formats why the replicas on some nodes wait, grouped by node and reason. */
   public static String obstacles(JsonNode cluster, Predicate<String> nodes) {
     return byReason(cluster, "waiting", nodes);
+  }
+
+  /** Says how far a resharding has come and what it waits for, or nothing if none is under way. */
+  public static String resharding(JsonNode cluster) {
+    int serving = cluster.path("shards").size();
+    int pending = cluster.path("pendingShards").asInt();
+    var full = names(cluster.path("splitLacksRoomOn"));
+    var wait =
+        full.isEmpty() ? "" : " The next split waits for more room on the disks of " + full + ".";
+    return pending == 0
+        ? ""
+        : "%d of %d shards serve.%s\n".formatted(serving, serving + pending, wait);
+  }
+
+  private static String preferredZones(JsonNode cluster) {
+    var zones = names(cluster.path("preferredZones"));
+    return zones.isEmpty() ? "" : "Preferred zones: " + zones + ".\n";
+  }
+
+  private static String names(JsonNode list) {
+    return list.valueStream().map(Table::text).collect(joining(", "));
   }
 
   private static String byReason(JsonNode cluster, String field, Predicate<String> nodes) {

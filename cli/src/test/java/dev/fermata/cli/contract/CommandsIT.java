@@ -49,6 +49,8 @@ class CommandsIT {
 
     try (var client = Client.of(cluster.urls())) {
       assertThat(client.cluster().findValuesAsText("zone")).containsExactly("a", "b", "c");
+      fermata("prefer-zones", "c", "a", "--cluster", cluster.urls().getFirst()).succeeds();
+      assertThat(client.cluster().path("preferredZones")).hasToString("[\"a\",\"c\"]");
       client.transact("before", new Transaction().put("kept", "k", Map.of(), 1));
 
       var n2 = cluster.member("n2");

@@ -64,6 +64,8 @@ class OpenApiIT {
     ask(200, "POST /v1/stamps", "");
     ask(200, "PUT /v1/admin/read-only", "");
     ask(200, "DELETE /v1/admin/read-only", "");
+    ask(200, "PUT /v1/admin/preferred-zones", "", "{'zones': []}");
+    ask(409, "PUT /v1/admin/preferred-zones", "", "{'zones': ['moon']}");
     ask(200, "PUT /v1/admin/shards", "", "{'shards': 4}");
     var expiry = "{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}";
     ask(200, "PUT /v1/admin/triggers/{name}", "lapse", expiry);

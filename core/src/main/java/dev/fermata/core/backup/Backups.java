@@ -108,7 +108,7 @@ public final class Backups {
       refuse(Why.CONFLICT, RESTORING);
     } else if (step.hasDescribe()) {
       describe();
-    } else if (step.getShard() >= Groups.shardCount(view)) {
+    } else if (step.hasOpen() || step.getShard() >= Groups.shardCount(view)) {
       // This node may not have heard of a resharding yet.
       await(ControlRequests.refresh(router, () -> askShard(step)));
     } else {
@@ -125,10 +125,6 @@ public final class Backups {
         ControlRequests.refresh(
             router,
             () -> {
-              if (router.view().getPendingShards() > 0) {
-                refuse(Why.CONFLICT, "The cluster is being resharded. Back it up afterwards.");
-                return;
-              }
               var manifest = manifest();
               positions.next(position -> describe(manifest, position));
             }));
@@ -244,11 +240,23 @@ public final class Backups {
       refuse(Why.INVALID, "There is no shard " + step.getShard() + ".");
       return;
     }
+    // A shard gives no image once it has split beyond this view, since the backup would lack the
+    // other half. A later split closes its leader, which abandons an image that is not sealed.
+    var request = Request.newBuilder().setBackup(step);
+    if (step.hasOpen()) {
+      request.setShards(Groups.shardCount(router.view()));
+    }
     await(
         router.ask(
             Groups.ofShard(step.getShard()),
-            Request.newBuilder().setBackup(step).build(),
-            response -> then.accept(outcomeOf(step, response.getBackup()))));
+            request.build(),
+            response ->
+                then.accept(
+                    outcomeOf(
+                        step,
+                        response.getShards() > 0
+                            ? refusal("it has just split. Take the backup again")
+                            : response.getBackup()))));
   }
 
   private void await(PendingRequest pending) {

@@ -27,6 +27,7 @@ import dev.fermata.core.schema.Probe;
 import dev.fermata.core.schema.ReplicaReport;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.schema.Zones;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -223,18 +224,9 @@ public final class Admin {
   }
 
   public void drain(String node, boolean draining, Stamp stamp, Consumer<Outcome<Integer>> then) {
-    var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
-    var job =
-        jobs.begin(
-            jobs.router.timings().request().adminTimeoutMillis,
-            () -> new Outcome.Unknown<>(late),
-            then);
     var drain = Drain.newBuilder().setNode(node).setDraining(draining);
     var request = Stamps.on(ControlRequest.newBuilder().setDrain(drain), stamp);
-    job.atEnd(
-        ControlRequests.control(
-                jobs.router, request, response -> job.end(drained(node, draining, response)))
-            ::cancel);
+    askControl(request, view -> drained(node, draining, view), then);
   }
 
   /**
@@ -267,6 +259,26 @@ public final class Admin {
 
   /** Raises the cluster's number of shards, and returns how many shards serve so far. */
   public void reshard(int shards, Consumer<Outcome<Integer>> then) {
+    askControl(
+        ControlRequest.newBuilder().setReshard(shards),
+        view -> new Outcome.Done<>(Groups.shardCount(view)),
+        then);
+  }
+
+  /** Replaces the zones in which leaders and workflows are kept, and returns those in force. */
+  public void preferZones(List<String> zones, Stamp stamp, Consumer<Outcome<List<String>>> then) {
+    var request = ControlRequest.newBuilder().setPreferZones(Zones.newBuilder().addAllNames(zones));
+    askControl(
+        Stamps.on(request, stamp),
+        view -> new Outcome.Done<>(List.copyOf(view.getPreferredZonesList())),
+        then);
+  }
+
+  /** Asks for a change of the view. Unless that is refused, the new view gives the outcome. */
+  private <T> void askControl(
+      ControlRequest.Builder request,
+      Function<View, Outcome<T>> outcome,
+      Consumer<Outcome<T>> then) {
     var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
     var job =
         jobs.begin(
@@ -274,27 +286,23 @@ public final class Admin {
             () -> new Outcome.Unknown<>(late),
             then);
     Consumer<ControlResponse> answered =
-        response ->
-            job.end(
-                response.hasRefusal()
-                    ? new Outcome.Refused<>(Why.CONFLICT, response.getRefusal())
-                    : new Outcome.Done<>(Groups.shardCount(response.getView())));
-    var request = ControlRequest.newBuilder().setReshard(shards);
+        response -> {
+          if (response.getOvertaken()) {
+            job.end(Stamps.overtaken());
+          } else if (response.hasRefusal()) {
+            job.end(new Outcome.Refused<>(Why.CONFLICT, response.getRefusal()));
+          } else {
+            job.end(outcome.apply(response.getView()));
+          }
+        };
     job.atEnd(ControlRequests.control(jobs.router, request, answered)::cancel);
   }
 
-  private static Outcome<Integer> drained(String node, boolean draining, ControlResponse response) {
-    if (response.getOvertaken()) {
-      return Stamps.overtaken();
-    }
-    if (response.hasRefusal()) {
-      return new Outcome.Refused<>(Why.CONFLICT, response.getRefusal());
-    }
+  private static Outcome<Integer> drained(String node, boolean draining, View view) {
     // The answer has a later view than the drain's own, in which the node may take replicas again.
-    return draining
-            && Views.node(response.getView(), node).filter(it -> !it.getDraining()).isPresent()
+    return draining && Views.node(view, node).filter(it -> !it.getDraining()).isPresent()
         ? new Outcome.Unknown<>("the drain was cancelled meanwhile, or the node has joined anew")
-        : new Outcome.Done<>(Views.groupsOn(response.getView(), node).size());
+        : new Outcome.Done<>(Views.groupsOn(view, node).size());
   }
 
   /**

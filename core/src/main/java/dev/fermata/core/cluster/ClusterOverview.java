@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's current state as one node sees it. Before bootstrap it has no nodes and no shards.
+ *
+ * @param splitLacksRoomOn the nodes for whose disks a resharding waits
  */
-public record ClusterOverview(View view, Group sequencer, List<Group> shards) {
+public record ClusterOverview(
+    View view, Group sequencer, List<Group> shards, List<String> splitLacksRoomOn) {
   /**
    * One group.
    *

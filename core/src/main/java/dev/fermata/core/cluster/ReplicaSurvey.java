@@ -153,10 +153,16 @@ final class ReplicaSurvey {
       var nobody =
           new ClusterOverview.Group(
               -1, null, List.of(), Census.getDefaultInstance(), Map.of(), Map.of(), Map.of());
-      return new ClusterOverview(view, nobody, List.of());
+      return new ClusterOverview(view, nobody, List.of(), List.of());
     }
     var shards = IntStream.range(0, Groups.shardCount(view)).map(Groups::ofShard);
-    return new ClusterOverview(view, group(Groups.CONTROL), shards.mapToObj(this::group).toList());
+    var next =
+        censuses.getOrDefault(Groups.ofShard(Groups.shardCount(view)), Census.getDefaultInstance());
+    return new ClusterOverview(
+        view,
+        group(Groups.CONTROL),
+        shards.mapToObj(this::group).toList(),
+        next.getWithoutRoomList());
   }
 
   private ClusterOverview.Group group(int group) {

@@ -61,7 +61,14 @@ final class ControlLeader implements Server {
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
       case MOVED, CREATED, CLOSE_PROGRAMS -> edits.add(new OpenRequest(request, reply));
-      case DEPLOY, DRAIN, RESTORED, WRITE_MODE, RESHARD, SERVING_SHARDS, SPLIT_SHARD -> {
+      case DEPLOY,
+          DRAIN,
+          RESTORED,
+          WRITE_MODE,
+          PREFER_ZONES,
+          RESHARD,
+          SERVING_SHARDS,
+          SPLIT_SHARD -> {
         edits.add(new OpenRequest(request, reply));
         revise();
       }
@@ -215,6 +222,7 @@ final class ControlLeader implements Server {
         switch (request.getKindCase()) {
           case DEPLOY -> draft.deploy(request.getDeploy());
           case WRITE_MODE -> draft.setWriteMode(request.getWriteMode());
+          case PREFER_ZONES -> draft.preferZones(request.getPreferZones().getNamesList());
           case RESHARD -> Resharding.begin(draft, request.getReshard(), heartbeats.starts());
           case RESTORED -> draft.endRestore(request.getRestored());
           default -> draft.drainOnce(request);

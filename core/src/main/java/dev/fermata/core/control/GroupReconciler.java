@@ -217,9 +217,26 @@ public final class GroupReconciler {
     now.slowStart.see(router.view(), millis);
     if (!isHealthy(preferred)) {
       now.slowStart.restart(millis);
+      offerToPreferredZone(log, now);
     } else if (now.ticks >= now.nextOfferAt && (now.eager || now.slowStart.isLeadDue(millis))) {
       now.nextOfferAt = now.ticks + router.timings().control().leadOfferTicks;
       log.handOver(preferred);
+    }
+  }
+
+  /** An election knows no zones, and the preferred leader may be away for long. */
+  private void offerToPreferredZone(Log<?, ?> log, Term now) {
+    if (now.ticks < now.nextOfferAt || isInPreferredZone(router.self().getNode())) {
+      return;
+    }
+    var successors =
+        log.report().voters().stream()
+            .filter(this::isInPreferredZone)
+            .filter(this::isHealthy)
+            .toList();
+    if (!successors.isEmpty()) {
+      now.nextOfferAt = now.ticks + router.timings().control().leadOfferTicks;
+      log.handOver(successors.get((group + now.offers++) % successors.size()));
     }
   }
 
@@ -243,6 +260,12 @@ public final class GroupReconciler {
       now.offeredWhileStopping = stopping ? successor : null;
       log.handOver(successor);
     }
+  }
+
+  private boolean isInPreferredZone(String node) {
+    return Views.node(router.view(), node)
+        .map(it -> Views.isInPreferredZone(router.view(), it))
+        .orElse(true);
   }
 
   private boolean isSlowOrDraining() {

@@ -14,7 +14,8 @@ import java.util.function.BiFunction;
 /**
  * Chooses the preferred leaders so that the groups' weights are even over lanes, then over nodes,
  * and then over zones. It moves leads along augmenting paths, as in Harvey, Ladner, Lovász and
- * Tamir's optimal semi-matchings.
+ * Tamir's optimal semi-matchings. A group is led from a preferred zone while it has a voter there
+ * that can lead.
  *
  * <p>Each move lowers the sum of the squared loads of lanes, or keeps that sum and lowers the sum
  * for nodes. So balancing terminates, and a balanced view stays as it is. A node that is down keeps
@@ -59,7 +60,9 @@ final class LeaderBalancer {
     for (int group = 0; group < draft.groups().size(); group++) {
       var info = draft.group(group);
       var leader = info.getPreferredLeader();
-      if (info.getWantedList().contains(leader) && !draft.node(leader).getDraining()) {
+      if (info.getWantedList().contains(leader)
+          && !draft.node(leader).getDraining()
+          && suitsZones(leader, group)) {
         give(group, leader);
       } else {
         orphans.add(group);
@@ -67,7 +70,7 @@ final class LeaderBalancer {
     }
     for (int group : orphans) {
       var best =
-          comparingInt((String node) -> canLead(node) ? 0 : 1)
+          comparingInt((String node) -> canLead(node, group) ? 0 : 1)
               .thenComparingInt(node -> lane(node, group).load)
               .thenComparingInt(node -> node(node).load)
               .thenComparing(this::isLastAmongEquals)
@@ -98,7 +101,7 @@ final class LeaderBalancer {
     for (boolean directly : List.of(true, false)) {
       for (int group : from.groups) {
         for (var voter : draft.group(group).getWantedList()) {
-          if (draft.weight(group) != weight || !canLead(voter)) {
+          if (draft.weight(group) != weight || !canLead(voter, group)) {
             continue;
           }
           var to = binOf.apply(voter, group);
@@ -132,7 +135,17 @@ final class LeaderBalancer {
     return node(node).groups.contains(Groups.CONTROL) != divideEvenly;
   }
 
-  private boolean canLead(String node) {
+  private boolean canLead(String node, int group) {
+    return isAvailable(node) && suitsZones(node, group);
+  }
+
+  private boolean suitsZones(String node, int group) {
+    return draft.isInPreferredZone(node)
+        || draft.group(group).getWantedList().stream()
+            .noneMatch(voter -> draft.isInPreferredZone(voter) && isAvailable(voter));
+  }
+
+  private boolean isAvailable(String node) {
     return draft.node(node).getUp() && !draft.node(node).getDraining();
   }
 

@@ -93,7 +93,12 @@ final class ProxyChooser {
     }
     return control.getReplicasList().stream()
         .filter(voter -> !voter.equals(control.getPreferredLeader()))
-        .filter(voter -> Views.node(view, voter).filter(Views::isInService).isPresent())
+        .filter(
+            voter ->
+                Views.node(view, voter)
+                    .filter(Views::isInService)
+                    .filter(node -> Views.isInPreferredZone(view, node))
+                    .isPresent())
         .toList();
   }
 }

@@ -104,6 +104,9 @@ public final class Stamps {
     if (request.hasWriteMode()) {
       return List.of("write mode");
     }
+    if (request.hasPreferZones()) {
+      return List.of("preferred zones");
+    }
     var deploy = request.getDeploy();
     var services =
         Stream.concat(

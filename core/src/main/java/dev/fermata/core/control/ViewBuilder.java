@@ -269,6 +269,29 @@ final class ViewBuilder {
     return null;
   }
 
+  /** Replaces the preferred zones. Returns the reason for a refusal, or null. */
+  @Nullable String preferZones(List<String> zones) {
+    var known =
+        nodes().stream()
+            .map(NodeInfo::getZone)
+            .filter(zone -> !zone.isEmpty())
+            .distinct()
+            .sorted()
+            .toList();
+    for (var zone : zones) {
+      if (!known.contains(zone)) {
+        return "No node is in the zone '%.100s'. The nodes' zones are %s.".formatted(zone, known);
+      }
+    }
+    next.clearPreferredZones()
+        .addAllPreferredZones(known.stream().filter(zones::contains).toList());
+    return null;
+  }
+
+  boolean isInPreferredZone(String node) {
+    return Views.isInPreferredZone(next, node(node));
+  }
+
   /** Adds a shard without keys, whose replicas these processes will create. */
   void addShard(Map<String, Long> initialMembers) {
     next.setInitialShards(ShardMap.of(before).initial());

@@ -4,6 +4,7 @@ import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Slowness;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.schema.ViewOrBuilder;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -59,6 +60,12 @@ public final class Views {
   /** Whether the node is up, and neither slow nor being drained. Only such a node should lead. */
   public static boolean isInService(NodeInfo node) {
     return node.getUp() && !node.hasSlow() && !node.getDraining();
+  }
+
+  /** Whether the node should lead and run workflows, as far as its zone goes. */
+  public static boolean isInPreferredZone(ViewOrBuilder view, NodeInfo node) {
+    return view.getPreferredZonesCount() == 0
+        || view.getPreferredZonesList().contains(node.getZone());
   }
 
   /** The reason in words for an operator. */

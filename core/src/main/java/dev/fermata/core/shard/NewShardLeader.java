@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SplitCommand;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ final class NewShardLeader implements Server {
   /** The copy and the sequence number of the step that was proposed last. */
   private CopyProgress last = CopyProgress.getDefaultInstance();
 
+  private List<String> withoutRoom = List.of();
   private boolean closed;
 
   NewShardLeader(Shard shard, Runnable activated) {
@@ -42,7 +44,7 @@ final class NewShardLeader implements Server {
   public void serve(Request request, Consumer<Response> reply) {
     var response = Response.newBuilder();
     if (request.hasCensus()) {
-      reply.accept(response.setCensus(Census.getDefaultInstance()).build());
+      reply.accept(response.setCensus(Census.newBuilder().addAllWithoutRoom(withoutRoom)).build());
     } else if (request.hasCopy()) {
       serve(request.getCopy(), POLLS, progress -> reply.accept(response.setCopy(progress).build()));
     }
@@ -76,14 +78,14 @@ final class NewShardLeader implements Server {
 
   /** Refuses a copy that would not fit on some voter's disk, or that has used up its room. */
   private void proposeIfThereIsRoom(CopyStep step, Consumer<CopyProgress> reply) {
-    var full = shard.log.votersWithoutRoomFor(step.getBytes());
-    if (full.isEmpty()) {
+    withoutRoom = shard.log.votersWithoutRoomFor(step.getBytes());
+    if (withoutRoom.isEmpty()) {
       proposeInOrder(step, reply);
     } else {
       LOG.warn(
           "shard {}: the resharding waits until there is more room on the disks of {}",
           shard.number,
-          full);
+          withoutRoom);
       reply.accept(CopyProgress.getDefaultInstance());
     }
   }

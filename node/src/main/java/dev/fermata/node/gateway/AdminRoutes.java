@@ -46,6 +46,7 @@ final class AdminRoutes {
             ADMIN, POST, "/v1/admin/programs", Admin.MAX_JAR_BYTES, stamping.of(this::deploy)),
         new Route(ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
         new Route(ADMIN, PUT, "/v1/admin/shards", this::reshard),
+        new Route(ADMIN, PUT, "/v1/admin/preferred-zones", stamping.of(this::preferZones)),
         new Route(ADMIN, GET, "/v1/admin/drains/{node}", this::drainProgress),
         new Route(
             ADMIN,
@@ -181,6 +182,14 @@ final class AdminRoutes {
     admin.reshard(
         form.count("shards", 1, ShardMap.MAX_SHARDS),
         answering(exchange, serving -> json -> json.writeNumberField("serving", serving)));
+  }
+
+  private void preferZones(Exchange exchange, Stamp stamp) {
+    var form = JsonBody.ofBody(exchange.body(), List.of("zones"));
+    admin.preferZones(
+        form.items("zones").stream().map(zone -> JsonBody.text("zones", zone)).toList(),
+        stamp,
+        answering(exchange, zones -> json -> Documents.writeTexts(json, "zones", zones)));
   }
 
   /** An operator declares that this node's disk holds all that the node ever acknowledged. */

@@ -200,6 +200,7 @@ final class Documents {
           json.writeStringField("id", orNull(view.getCluster()));
           json.writeNumberField("format", view.getFormat());
           json.writeBooleanField("readOnly", view.getWriteMode().getReadOnly());
+          writeTexts(json, "preferredZones", view.getPreferredZonesList());
           json.writeArrayFieldStart("nodes");
           for (var node : view.getNodesList()) {
             json.writeStartObject();
@@ -218,6 +219,8 @@ final class Documents {
           json.writeEndArray();
           int initialShards = Views.isBootstrapped(view) ? ShardMap.of(view).initial() : 0;
           json.writeNumberField("initialShards", initialShards);
+          json.writeNumberField("pendingShards", view.getPendingShards());
+          writeTexts(json, "splitLacksRoomOn", overview.splitLacksRoomOn());
           json.writeArrayFieldStart("shards");
           for (var shard : overview.shards()) {
             json.writeStartObject();

@@ -698,6 +698,25 @@ paths:
                   serving: { type: integer }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/admin/preferred-zones:
+    put:
+      operationId: preferZones
+      summary: Keep leaders and workflows in some zones
+      description: An empty list means all zones. The answer is 409 if no node is in one of them.
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: '#/components/schemas/Zones' }
+      responses:
+        '200':
+          description: The zones that are now preferred. The leads follow within about a minute.
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Zones' }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/admin/drains/{node}:
     parameters:
       - { name: node, in: path, required: true, schema: { type: string } }
@@ -1159,6 +1178,12 @@ components:
               attemptsPerSecond: { type: number }
         silent: { $ref: '#/components/schemas/Silent' }
 
+    Zones:
+      type: object
+      required: [zones]
+      properties:
+        zones: { type: array, items: { type: string } }
+
     Cluster:
       type: object
       required: [id, format, readOnly, nodes, shards, sequencer, types]
@@ -1166,6 +1191,12 @@ components:
         id: { type: [string, 'null'] }
         format: { type: integer, description: The newest format that is switched on. }
         readOnly: { type: boolean }
+        preferredZones: { type: array, items: { type: string } }
+        pendingShards: { type: integer, description: How many shards a resharding has yet to add. }
+        splitLacksRoomOn:
+          type: array
+          items: { type: string }
+          description: The nodes for whose disks that resharding waits.
         initialShards:
           type: integer
           description: The shards that it was founded with. Linear hashing needs this to find a key's shard.

@@ -90,6 +90,12 @@ public final class Rig implements AutoCloseable {
     }
   }
 
+  public void preferZones(List<String> zones) {
+    try (var client = Client.of(urls.stream().map(URI::toString).toList(), credentials)) {
+      client.admin().preferZones(zones);
+    }
+  }
+
   public Driver driver() {
     return driver;
   }

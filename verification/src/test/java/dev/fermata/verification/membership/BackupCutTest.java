@@ -84,6 +84,39 @@ class BackupCutTest {
   }
 
   @Test
+  void aSplitThatWaitsForRoomIsShownAndHoldsUpNoBackup() {
+    old = Fleet.founded(1, 3, SHARDS, 3);
+    var tuple = "{\"text\":\"%s\"}".formatted("x".repeat(20_000));
+    IntStream.range(0, 30).forEach(key -> change("put", "tuple", key, tuple));
+    old.scheduler.runFor(10_000);
+    var disk = old.machines.get("n2").disk;
+    disk.setCapacityBytes(disk.usedBytes() * 21 / 20);
+    this.<Integer>done(old, then -> old.admin("n1").reshard(2 * SHARDS, then));
+    old.scheduler.runFor(10_000);
+    assertThat(old.overview().splitLacksRoomOn()).containsExactly("n2");
+
+    backUp();
+    restore(1);
+
+    assertThat(rows("big")).hasSize(30);
+  }
+
+  @Test
+  void aShardThatHasSplitGivesNoImageUntilTheViewHasItsOtherHalf() {
+    old = Fleet.founded(1, 3, 1, 3);
+    var control = old.overview().sequencer().leader();
+    old.dropped = (_, packet) -> packet.getRequest().getControl().hasServingShards();
+    this.<Integer>done(old, then -> old.admin("n1").reshard(2, then));
+    old.scheduler.runFor(10_000);
+    assertThat(step(old, on(0).setDescribe(true)).getManifest().getShards()).isOne();
+
+    Outcome<BackupResponse> opened =
+        old.await(then -> old.admin(control).backup(on(0).setOpen(1).build(), then));
+
+    assertThat(opened.toString()).contains("it has just split");
+  }
+
+  @Test
   void aSealedImageOutlastsItsLeaderAndAnyAmountOfChange() {
     old = Fleet.founded(1, 3, 1, 3);
     var tuple = "{\"text\":\"%s\"}".formatted("x".repeat(900_000));

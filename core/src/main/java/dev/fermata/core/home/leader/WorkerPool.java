@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the nodes that run one home's workflows. The leader's own node runs them, which saves
- * network hops, except for two shares:
+ * network hops, except for two shares, which go only to preferred zones:
  *
  * <ul>
  *   <li>Nodes that take no replicas, and followers that lead nothing, always get a fair share. The
@@ -111,6 +111,7 @@ final class WorkerPool {
     var free =
         view.getNodesList().stream()
             .filter(node -> Views.isInService(node) && node.getWorker())
+            .filter(node -> Views.isInPreferredZone(view, node))
             .filter(node -> !leaders.contains(node.getId()))
             .filter(node -> !node.getId().equals(router.self().getNode()))
             .toList();

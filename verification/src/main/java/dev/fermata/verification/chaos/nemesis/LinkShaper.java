@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.ToIntBiFunction;
 
 /**
@@ -24,7 +25,9 @@ public final class LinkShaper implements AutoCloseable {
       add chain ip shaper losses { type filter hook input priority 0; }
       """;
 
-  private final List<DelayProxy> proxies = new ArrayList<>();
+  private record Link(String caller, String callee, DelayProxy proxy) {}
+
+  private final List<Link> links = new ArrayList<>();
   private volatile ToIntBiFunction<String, String> delayMillis = (_, _) -> 0;
 
   /** Must come before the nodes start, since connections that exist are not redirected. */
@@ -51,7 +54,7 @@ public final class LinkShaper implements AutoCloseable {
             target,
             () -> delayMillis.applyAsInt(caller, callee),
             () -> delayMillis.applyAsInt(callee, caller));
-    proxies.add(proxy);
+    links.add(new Link(caller, callee, proxy));
     return "add rule ip shaper proxies ip saddr %s ip daddr %s tcp dport %d dnat to 127.0.0.1:%d\n"
         .formatted(Nemesis.host(from), Nemesis.host(to), target.getPort(), proxy.port());
   }
@@ -69,9 +72,26 @@ public final class LinkShaper implements AutoCloseable {
     Commands.run("nft", TABLES + "flush chain ip shaper losses\n" + (percent > 0 ? rule : ""));
   }
 
+  /**
+   * Loses this share of the packets, each way, between such nodes, in place of any earlier loss.
+   */
+  public void loseBetween(BiPredicate<String, String> pairs, int perMille) {
+    var rules = new StringBuilder(TABLES + "flush chain ip shaper losses\n");
+    for (var link : links) {
+      if (pairs.test(link.caller, link.callee)) {
+        for (var end : List.of("sport", "dport")) {
+          rules.append(
+              "add rule ip shaper losses tcp %s %d numgen random mod 1000 < %d drop\n"
+                  .formatted(end, link.proxy.port(), perMille));
+        }
+      }
+    }
+    Commands.run("nft", rules.toString());
+  }
+
   @Override
   public void close() {
-    proxies.forEach(DelayProxy::close);
+    links.forEach(link -> link.proxy.close());
     Commands.run("nft", TABLES + "delete table ip shaper\n");
   }
 }
