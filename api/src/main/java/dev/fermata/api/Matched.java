@@ -11,7 +11,12 @@ public record Matched(List<Part<?>> parts) {
 
   /** Whether this take or read was part of the chosen alternative. */
   public boolean has(Match.Want<?> want) {
-    return parts.stream().anyMatch(part -> part.want().equals(want));
+    for (var part : parts) {
+      if (part.want().equals(want)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The tuple that it found, or the first of them. */

@@ -1,5 +1,8 @@
 package dev.fermata.api;
 
+import static java.util.Collections.max;
+import static java.util.Collections.min;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +33,8 @@ public record Retry(
     if (attempts < 1) {
       throw new IllegalArgumentException("A call needs at least 1 attempt, not " + attempts + ".");
     }
-    if (statuses.size() > 300 || statuses.stream().anyMatch(code -> code < 300 || code > 599)) {
+    if (statuses.size() > 300
+        || !(statuses.isEmpty() || (min(statuses) >= 300 && max(statuses) <= 599))) {
       throw new IllegalArgumentException("Only statuses from 300 to 599 can be retried.");
     }
     if (firstBackoff.isNegative()

@@ -1,17 +1,15 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.CommitActions;
-import java.util.function.Supplier;
 
 /** Stages the calls and starts that follow the commit. They are dropped if their branch is. */
 final class AfterCommitActions {
   private AfterCommitActions() {}
 
-  static void add(Branch branch, CommitActions more, Supplier<Location> where) {
+  static void add(Branch branch, CommitActions more) {
     var all = branch.commitActions.toBuilder().mergeFrom(more).build();
-    Budget.COMMIT_ACTIONS.check(all.getCallsCount() + all.getWorkflowsCount(), where);
-    Budget.COMMIT_ACTION_BYTES.check(all.getSerializedSize(), where);
+    Budget.COMMIT_ACTIONS.check(all.getCallsCount() + all.getWorkflowsCount(), branch);
+    Budget.COMMIT_ACTION_BYTES.check(all.getSerializedSize(), branch);
     branch.commitActions = all;
   }
 

@@ -2,7 +2,6 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.tuple.Limits;
-import java.util.function.Supplier;
 
 /** The limits on one workflow, so that a runaway harms no other. They are counts, never times. */
 public enum Budget {
@@ -43,12 +42,14 @@ public enum Budget {
 
   /** Checks a limit while the program runs, and takes the location from the stack. */
   void check(long used) {
-    check(used, Location::here);
+    if (used > most) {
+      throw exceeded(Location.here());
+    }
   }
 
-  void check(long used, Supplier<Location> where) {
+  void check(long used, Branch where) {
     if (used > most) {
-      throw exceeded(where.get());
+      throw exceeded(where.location());
     }
   }
 

@@ -55,7 +55,8 @@ public final class Conflicts {
   static Stop of(Ledger ledger, KnownCalls calls, @Nullable Branch sender) {
     var next =
         sender != null && sender.waitingFor instanceof Wait.Calling(var deed, _)
-            ? "send the deed %s (%s)".formatted(Descriptions.label(deed), sender.location())
+            ? "send the deed %s (%s)"
+                .formatted(Descriptions.textOf(Descriptions.label(deed)), sender.location())
             : "commit";
     var owed = Descriptions.some(ledger.owed(), MAX_DEEDS, deed -> describe(deed, calls));
     return new Stop(
@@ -80,7 +81,10 @@ public final class Conflicts {
   }
 
   private static String describe(CallFacts deed, KnownCalls calls) {
-    var label = deed.getLabel().isEmpty() ? "a call from before the last upgrade" : deed.getLabel();
+    var label =
+        deed.getLabel().isEmpty()
+            ? "a call from before the last upgrade"
+            : Descriptions.textOf(deed.getLabel());
     return calls.isUsed(deed.getCall()) ? label + " (which it makes in another order)" : label;
   }
 }

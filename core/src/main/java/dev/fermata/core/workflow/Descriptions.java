@@ -26,7 +26,7 @@ final class Descriptions {
   private static final int MAX_PARTS = 8;
 
   /** A label is stored with each deed. */
-  private static final int MAX_LABEL_CHARS = 100;
+  private static final int MAX_LABEL_BYTES = 100;
 
   private Descriptions() {}
 
@@ -95,8 +95,24 @@ final class Descriptions {
   }
 
   /** Names a deed by its operation and the beginning of its request. */
-  static String label(Intent call) {
-    return Stop.clip((subject(call) + " " + clip(call.getRequest())).strip(), MAX_LABEL_CHARS);
+  static ByteString label(Intent call) {
+    var text = Scratch.empty();
+    var http = call.getHttp();
+    if (!http.getMethod().isEmpty()) {
+      text.add(http.getMethod()).addAscii(' ');
+    }
+    text.add(call.getService()).addAscii('/');
+    text.add(http.getTarget().isEmpty() ? call.getOperation() : http.getTarget());
+    if (!call.getRequest().isEmpty()) {
+      text.addAscii(' ').add(call.getRequest());
+    }
+    return text.first(MAX_LABEL_BYTES + 1);
+  }
+
+  /** The last character of a label that was cut may be broken. */
+  static String textOf(ByteString label) {
+    var text = label.toStringUtf8();
+    return label.size() > MAX_LABEL_BYTES ? Stop.clip(text, text.length() - 1) : text;
   }
 
   private static String answer(Answer answer) {

@@ -19,10 +19,11 @@ final class EventParts {
 
   private EventParts() {}
 
+  static boolean isTooLarge(Event event) {
+    return event.getSerializedSize() > PART_BYTES;
+  }
+
   static List<Event> split(Event event) {
-    if (event.getSerializedSize() <= PART_BYTES) {
-      return List.of(event);
-    }
     var bytes = event.toByteString();
     var parts = new ArrayList<Event>();
     for (int from = 0; from < bytes.size(); from += PART_BYTES) {

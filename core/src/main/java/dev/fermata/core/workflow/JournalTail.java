@@ -1,7 +1,6 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.port.Invariants;
@@ -9,12 +8,9 @@ import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.journal.Event;
-import dev.fermata.core.schema.journal.EventOrBuilder;
 import dev.fermata.core.schema.journal.Events;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -26,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalTail {
   private static final int BYTES_FOR_ONE_EVENT = 1_024;
-  private static final byte[] NO_BYTES = {};
-  private static final int INITIAL_BYTES = 128;
 
   private final long loadedLength;
   private long checkpointAt;
@@ -38,10 +32,8 @@ final class JournalTail {
   private ByteString stored = ByteString.EMPTY;
 
   /** The events not yet drained. They are bytes too, since they may stay for as long as a wait. */
-  private byte[] fresh = NO_BYTES;
+  private EventWriter fresh = new EventWriter();
 
-  private int freshBytes;
-  private int freshEvents;
   private boolean freshFinding;
   private final ArrayDeque<EventParts.Whole> toReplay;
   private long position;
@@ -99,7 +91,7 @@ final class JournalTail {
   JournalTail before(long event) {
     var events = new ArrayList<>(parse(stored));
     int drained = events.size();
-    events.addAll(parse(ByteString.copyFrom(fresh, 0, freshBytes)));
+    events.addAll(parse(fresh.toByteString()));
     int kept = (int) Math.min(event - checkpointAt, events.size());
     return new JournalTail(checkpointAt, events.subList(0, kept), Math.min(drained, kept));
   }
@@ -152,29 +144,40 @@ final class JournalTail {
     this.observer = observer;
   }
 
-  void record(Branch branch, Event.Builder builder) {
+  void record(Branch branch, Wait wait, Event details) {
+    record(branch, wait.verb(), wait.digest(), wait.subject(), details);
+  }
+
+  /**
+   * @param details has the event's other fields. For most events it is empty
+   */
+  void record(Branch branch, Event.Verb verb, int digest, String subject, Event details) {
     var expected = expected();
-    if (expected != null) {
-      builder.setRecordedWallMillis(expected.getRecordedWallMillis());
-    } else if (wallMillis != stampedMillis) {
-      builder.setRecordedWallMillis(wallMillis);
-      stampedMillis = wallMillis;
-    }
-    var event = builder.setBranch(branch.number()).build();
+    long millis = expected != null ? expected.getRecordedWallMillis() : newTime();
     if (observer != null) {
-      observer.accept(branch, event);
+      observer.accept(branch, whole(branch, verb, digest, subject, millis, details));
     }
     if (expected == null) {
-      Budget.EVENTS.check(length + 1, branch::location);
-      for (var part : EventParts.split(event)) {
-        addFresh(part);
-        position = ++length;
+      Budget.EVENTS.check(length + 1, branch);
+      int before = fresh.count();
+      if (EventParts.isTooLarge(details)) {
+        EventParts.split(whole(branch, verb, digest, subject, millis, details)).forEach(fresh::add);
+      } else {
+        fresh.add(branch.number(), verb, digest, subject, millis, details);
       }
-      effort += effortOf(event);
-    } else if (!expected.equals(event)) {
-      throw diverged(expected, describe(event, expected), branch.location());
-    } else {
+      freshFinding |= details.hasFinding();
+      length += fresh.count() - before;
+      position = length;
+      effort += effortOf(details);
+    } else if (expected.getBranch() == branch.number()
+        && expected.getVerb() == verb
+        && expected.getDigest() == digest
+        && expected.getSubject().equals(subject)
+        && hasDetails(expected, details)) {
       position += toReplay.remove().parts();
+    } else {
+      var asked = whole(branch, verb, digest, subject, millis, details);
+      throw diverged(expected, describe(asked, expected), branch.location());
     }
   }
 
@@ -187,37 +190,43 @@ final class JournalTail {
             .formatted(position(), describe(recorded), asked, where));
   }
 
-  /** Encodes the event as the next element of an {@link Events} message. */
+  /** Returns the time for a new event, or 0 if the event before has the same. */
+  private long newTime() {
+    long millis = wallMillis == stampedMillis ? 0 : wallMillis;
+    stampedMillis = wallMillis;
+    return millis;
+  }
+
+  private static boolean hasDetails(Event event, Event details) {
+    return event.hasFinding() == details.hasFinding()
+        && event.getFinding().equals(details.getFinding())
+        && event.getWallMillis() == details.getWallMillis()
+        && event.getName().equals(details.getName())
+        && event.getLost() == details.getLost();
+  }
+
+  private static Event whole(
+      Branch branch, Event.Verb verb, int digest, String subject, long millis, Event details) {
+    var event = details.toBuilder().setBranch(branch.number()).setVerb(verb).setDigest(digest);
+    return event.setSubject(subject).setRecordedWallMillis(millis).build();
+  }
+
   private void addFresh(Event event) {
-    int size = CodedOutputStream.computeMessageSize(Events.EVENTS_FIELD_NUMBER, event);
-    if (size > fresh.length - freshBytes) {
-      fresh =
-          Arrays.copyOf(
-              fresh, Math.max(INITIAL_BYTES, Math.max(2 * fresh.length, freshBytes + size)));
-    }
-    try {
-      CodedOutputStream.newInstance(fresh, freshBytes, size)
-          .writeMessage(Events.EVENTS_FIELD_NUMBER, event);
-    } catch (IOException e) {
-      throw new Invariants.Broken("an event is larger than it said: " + e.getMessage());
-    }
-    freshBytes += size;
-    freshEvents++;
+    fresh.add(event);
     freshFinding |= event.hasFinding() || !event.getPart().isEmpty();
   }
 
   void drainInto(Progress.Builder progress) {
-    var bytes = ByteString.copyFrom(fresh, 0, freshBytes);
+    var bytes = fresh.toByteString();
     progress
         .setSegment(
             Segment.newBuilder()
-                .setFrom(length - freshEvents)
-                .setCount(freshEvents)
+                .setFrom(length - fresh.count())
+                .setCount(fresh.count())
                 .setEvents(bytes))
         .setObserved(freshFinding);
     stored = stored.concat(bytes);
-    fresh = NO_BYTES;
-    freshBytes = freshEvents = 0;
+    fresh = new EventWriter();
     freshFinding = false;
   }
 
@@ -237,10 +246,12 @@ final class JournalTail {
     return "the program asks for " + describe(asked) + (looksAlike ? " with other values" : "");
   }
 
-  static String describe(EventOrBuilder event) {
-    return "%s(%s) in branch %d"
-        .formatted(
-            event.getVerb().name().toLowerCase(Locale.ROOT), event.getSubject(), event.getBranch());
+  private static String describe(Event event) {
+    return describe(event.getVerb(), event.getSubject(), event.getBranch());
+  }
+
+  static String describe(Event.Verb verb, String subject, int branch) {
+    return "%s(%s) in branch %d".formatted(verb.name().toLowerCase(Locale.ROOT), subject, branch);
   }
 
   private static ByteString bytesOf(List<Event> events) {

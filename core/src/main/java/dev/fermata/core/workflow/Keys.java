@@ -1,11 +1,8 @@
 package dev.fermata.core.workflow;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.tuple.Digests;
-import java.nio.ByteBuffer;
+import dev.fermata.core.schema.IntentOrBuilder;
 
 /**
  * Derives call keys, ids and random numbers from a workflow's secret. They depend on the branch's
@@ -19,24 +16,52 @@ final class Keys {
 
   /** Returns the key for this branch's next occurrence of this request. */
   static ByteString next(ByteString secret, Branch branch, String purpose, ByteString request) {
-    var first = derive(secret, branch.path, purpose, request);
+    return next(secret, branch, derive(secret, branch.path, purpose, request));
+  }
+
+  /** The same for a call. Its operation follows the purpose. */
+  static ByteString next(ByteString secret, Branch branch, String purpose, IntentOrBuilder call) {
+    return next(secret, branch, hash(secret, branch.path, purpose, call).first(KEY_BYTES));
+  }
+
+  private static ByteString next(ByteString secret, Branch branch, ByteString first) {
     int occurrence = branch.occurrenceOf(number(first));
     // Later keys need the secret too, since a service sees the first key in its reply token.
     return occurrence == 0 ? first : derive(secret, occurrence, "again", first);
   }
 
   static ByteString derive(ByteString secret, long number, String purpose, ByteString request) {
-    var name = purpose.getBytes(UTF_8);
-    var text = ByteBuffer.allocate(secret.size() + 12 + name.length + request.size());
-    secret.copyTo(text);
-    text.putLong(number).putInt(name.length).put(name);
-    request.copyTo(text);
-    return ByteString.copyFrom(Digests.sha256().digest(text.array()), 0, KEY_BYTES);
+    var text = Scratch.empty().add(secret).addLong(number);
+    int name = text.beginPart();
+    return text.add(purpose).endPart(name).add(request).hash().first(KEY_BYTES);
   }
 
   /** Hashes a call's operation and request, whichever branch makes it. */
   static long request(ByteString secret, Intent call) {
-    return number(derive(secret, 0, Requests.signature(call), call.getRequest()));
+    return hash(secret, 0, "", call).firstLong();
+  }
+
+  static long hash(ByteString bytes) {
+    return Scratch.empty().add(bytes).hash().firstLong();
+  }
+
+  /** Services and journals remember keys, so these bytes must never change. */
+  private static Scratch hash(
+      ByteString secret, long number, String purpose, IntentOrBuilder call) {
+    var text = Scratch.empty().add(secret).addLong(number);
+    int name = text.beginPart();
+    if (!purpose.isEmpty()) {
+      text.add(purpose).addAscii(' ');
+    }
+    text.add(call.getService()).addAscii(' ').add(call.getOperation());
+    var http = call.getHttp();
+    if (!http.getTarget().isEmpty()) {
+      text.addAscii('\n').add(http.getMethod()).addAscii(' ').add(http.getTarget());
+      for (var header : http.getHeadersList()) {
+        text.addAscii('\n').add(header.getName()).add(": ").add(header.getValue());
+      }
+    }
+    return text.endPart(name).add(call.getRequest()).hash();
   }
 
   static long number(ByteString key) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that one run has taken in place of the usual ones, which follow from positions. Each
@@ -28,7 +29,7 @@ final class Names {
 
   /** Returns the usual key, or its first successor that this run has not given to another. */
   ByteString untaken(ByteString key) {
-    return untaken(key, this::successor);
+    return taken.isEmpty() ? key : untaken(key, this::successor);
   }
 
   ByteString successor(ByteString key) {
@@ -37,14 +38,14 @@ final class Names {
 
   /** Records that the branch uses another name in place of the usual one. */
   void rename(Branch branch, ByteString usual, ByteString name) {
-    var event = Event.newBuilder().setVerb(Event.Verb.RENAME).setDigest(usual.hashCode());
-    journal.record(branch, event.setName(name));
+    var details = Event.newBuilder().setName(name).build();
+    journal.record(branch, Event.Verb.RENAME, usual.hashCode(), "", details);
     taken.add(Keys.number(name));
   }
 
   /** Settles a branch's path, before its first step. */
   void starting(Branch branch) {
-    if (branch.parent != null) {
+    if (branch.parent != null && (!taken.isEmpty() || nextRenaming() != null)) {
       var usual = untaken(nameOf(branch.path), Names::nextPath);
       branch.path = Keys.number(asJournaled(branch, usual));
     }
@@ -65,9 +66,8 @@ final class Names {
 
   /** Journals of format 8 also rename forks and draws. */
   private ByteString asJournaled(Branch branch, ByteString usual) {
-    var recorded = journal.expected();
+    var recorded = nextRenaming();
     if (recorded == null
-        || recorded.getVerb() != Event.Verb.RENAME
         || recorded.getBranch() != branch.number()
         || recorded.getDigest() != usual.hashCode()) {
       return usual;
@@ -76,9 +76,14 @@ final class Names {
     return recorded.getName();
   }
 
+  private @Nullable Event nextRenaming() {
+    var recorded = journal.expected();
+    return recorded != null && recorded.getVerb() == Event.Verb.RENAME ? recorded : null;
+  }
+
   private ByteString untaken(ByteString first, UnaryOperator<ByteString> next) {
     var name = first;
-    while (!taken.isEmpty() && taken.contains(Keys.number(name))) {
+    while (taken.contains(Keys.number(name))) {
       name = next.apply(name);
     }
     return name;

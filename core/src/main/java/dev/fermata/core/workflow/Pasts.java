@@ -6,7 +6,6 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
-import dev.fermata.core.tuple.Digests;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +35,9 @@ final class Pasts {
     long outcome = Keys.mix(answer.getKindValue(), answer.getTimeoutMillis());
     if (call.getQuestion()) {
       // It may have been forgotten, and asked anew under the same key.
-      outcome =
-          Keys.mix(outcome + answer.getStatus(), Keys.number(Digests.sha256(answer.getBody())));
+      outcome = Keys.mix(outcome + answer.getStatus(), Keys.hash(answer.getBody()));
       for (var header : answer.getHeadersList()) {
-        outcome = Keys.mix(outcome, Keys.number(Digests.sha256(header.toByteString())));
+        outcome = Keys.mix(outcome, Keys.hash(header.toByteString()));
       }
     }
     if (call.getKind() != Intent.Kind.TIMER) {
@@ -55,7 +53,7 @@ final class Pasts {
     boolean givesTuples =
         matching.form() != Wait.Form.COUNT && matching.form() != Wait.Form.WHETHER;
     for (var pick : givesTuples ? finding.getPicksList() : List.<SeenCopies>of()) {
-      long tuple = Keys.number(Digests.sha256(pick.getTuple()));
+      long tuple = Keys.hash(pick.getTuple());
       result = Keys.mix(Keys.mix(result + pick.getWant(), tuple), pick.getCopies());
     }
     branch.past = branch.past.with(result);
@@ -74,7 +72,7 @@ final class Pasts {
   }
 
   void changed(ChannelId channel, Branch by) {
-    if (by.parentNumber == Branch.NO_PARENT && by.children().isEmpty()) {
+    if (by.isAlone()) {
       return; // It is the only branch, so all later ones inherit its past.
     }
     var before = channels.getOrDefault(channel, Past.NONE);

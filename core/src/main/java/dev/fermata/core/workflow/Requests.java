@@ -1,7 +1,6 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.api.Channel;
 import dev.fermata.api.Is;
 import dev.fermata.api.Match;
 import dev.fermata.api.Operation;
@@ -9,7 +8,6 @@ import dev.fermata.api.Retry;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.schema.IntentOrBuilder;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.RetryPolicy;
@@ -37,10 +35,6 @@ final class Requests {
 
   private Requests() {}
 
-  static ChannelId channel(Channel<?> channel) {
-    return Limits.channel(channel.name(), channel.key());
-  }
-
   static ByteString tuple(Record tuple) {
     return Limits.tuple(Encoder.encodeTuple(tuple));
   }
@@ -59,9 +53,9 @@ final class Requests {
     return count == 0 ? 0 : Limits.copies(count);
   }
 
-  static Want want(int alternative, Want.Verb verb, Match.Want<?> asked) {
+  static Want want(int alternative, Want.Verb verb, Match.Want<?> asked, ChannelId channel) {
     boolean shared = asked.pattern().channel().shared();
-    var literal = literal(asked.pattern());
+    var literal = literal(asked.pattern(), channel);
     var want = new Want(alternative, verb, literal, shared, copies(asked.copies()));
     return want.translated(typed(asked.pattern(), literal));
   }
@@ -77,7 +71,8 @@ final class Requests {
             .setOperation(operation.name())
             .setQuestion(operation.isQuestion())
             .setRequest(message(sent.body()))
-            .setTimeoutMillis(millis(operation.timeout()));
+            .setTimeoutMillis(millis(operation.timeout()))
+            .setKeepsTimeout(operation.timeout().isPositive());
     if (sent.http().getSerializedSize() > 0) {
       intent.setHttp(sent.http());
     }
@@ -113,18 +108,6 @@ final class Requests {
     return IdempotencyKeys.of(ByteString.copyFromUtf8(scope + " ").concat(json.canonical()));
   }
 
-  /** Returns what identifies a call besides its body. Keys hash this, so it must never change. */
-  static String signature(IntentOrBuilder call) {
-    var text = new StringBuilder(call.getService()).append(' ').append(call.getOperation());
-    var http = call.getHttp();
-    if (!http.getTarget().isEmpty()) {
-      text.append('\n').append(http.getMethod()).append(' ').append(http.getTarget());
-      http.getHeadersList()
-          .forEach(it -> text.append('\n').append(it.getName()).append(": ").append(it.getValue()));
-    }
-    return text.toString();
-  }
-
   private static RetryPolicy.Builder policy(Retry retry) {
     var policy =
         RetryPolicy.newBuilder().setAttempts(retry.attempts()).addAllStatuses(retry.statuses());
@@ -142,8 +125,10 @@ final class Requests {
     if (!duration.isPositive()) {
       return 0;
     }
-    return (duration.compareTo(MAX_DURATION) > 0 ? MAX_DURATION : duration.plusNanos(999_999))
-        .toMillis();
+    if (duration.compareTo(MAX_DURATION) > 0) {
+      return MAX_DURATION.toMillis();
+    }
+    return 1_000 * duration.toSeconds() + Math.ceilDiv(duration.toNanosPart(), 1_000_000);
   }
 
   /** Checks the name of a service or an operation, which becomes part of a URL. */
@@ -179,8 +164,7 @@ final class Requests {
   /**
    * Returns the pattern exactly as written. Journals hold its digest, so this must never change.
    */
-  private static Pattern literal(dev.fermata.api.Pattern<?> asked) {
-    var channel = channel(asked.channel());
+  private static Pattern literal(dev.fermata.api.Pattern<?> asked, ChannelId channel) {
     if (asked instanceof dev.fermata.api.Pattern.Exactly<?> exactly) {
       return Patterns.exactly(channel, tuple(exactly.tuple()));
     }

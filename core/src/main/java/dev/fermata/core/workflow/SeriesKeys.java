@@ -21,12 +21,16 @@ import javax.crypto.spec.SecretKeySpec;
 final class SeriesKeys {
   private SeriesKeys() {}
 
-  /** Like {@link Keys#next} with the workflow's secret, which it is for all but a consumer's. */
-  static ByteString next(Start start, Branch branch, String purpose, ByteString request) {
-    var series = start.getRun().getSeriesBytes();
-    return series.isEmpty()
-        ? Keys.next(start.getSecret(), branch, purpose, request)
-        : crypt(Cipher.ENCRYPT_MODE, start, Keys.next(series, branch, purpose, request));
+  /** What keys are derived from: the workflow's secret, for all but a consumer's. */
+  static ByteString seed(Start start) {
+    return start.getRun().getSeries().isEmpty()
+        ? start.getSecret()
+        : start.getRun().getSeriesBytes();
+  }
+
+  /** Turns a key that was derived from the {@link #seed} into this workflow's own. */
+  static ByteString own(Start start, ByteString key) {
+    return start.getRun().getSeries().isEmpty() ? key : crypt(Cipher.ENCRYPT_MODE, start, key);
   }
 
   static void addTo(Progress.Builder progress, Start start) {

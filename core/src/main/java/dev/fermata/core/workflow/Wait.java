@@ -37,7 +37,7 @@ sealed interface Wait {
       implements Wait {
 
     boolean involvesSpace() {
-      return firstShared() != null;
+      return Want.firstShared(wants) != null;
     }
 
     /** Returns the non-blocking form. After a timeout, one last read decides the result. */
@@ -52,48 +52,13 @@ sealed interface Wait {
     boolean hasExpired() {
       return !blocking && timer != null;
     }
-
-    @Override
-    public Event.Builder event() {
-      int digest = 0;
-      for (var want : wants) {
-        digest = 31 * digest + want.digest();
-      }
-      var shared = firstShared();
-      var subject = shared == null ? "" : shared.channel().getName();
-      return Event.newBuilder().setVerb(Event.Verb.MATCH).setDigest(digest).setSubject(subject);
-    }
-
-    private @Nullable Want firstShared() {
-      for (var want : wants) {
-        if (want.shared()) {
-          return want;
-        }
-      }
-      return null;
-    }
   }
 
-  record Calling(Intent intent, Class<?> answerType) implements Wait {
-    @Override
-    public Event.Builder event() {
-      return keyed(Event.Verb.CALL, intent.getCall()).setSubject(intent.getOperation());
-    }
-  }
+  record Calling(Intent intent, Class<?> answerType) implements Wait {}
 
-  record Sleeping(Intent timer) implements Wait {
-    @Override
-    public Event.Builder event() {
-      return keyed(Event.Verb.SLEEP, timer.getCall());
-    }
-  }
+  record Sleeping(Intent timer) implements Wait {}
 
-  record ReadingClock(ByteString memo) implements Wait {
-    @Override
-    public Event.Builder event() {
-      return keyed(Event.Verb.NOW, memo);
-    }
-  }
+  record ReadingClock(ByteString memo) implements Wait {}
 
   /**
    * @param members the sibling branches to join
@@ -105,24 +70,49 @@ sealed interface Wait {
       ALL,
       FIRST
     }
-
-    @Override
-    public Event.Builder event() {
-      int digest = members.isEmpty() ? 0 : members.getFirst().number();
-      return Event.newBuilder().setVerb(Event.Verb.JOIN).setDigest(31 * digest + enough);
-    }
   }
 
   /** The branch has returned, but has children that are not joined yet. */
-  record Closing(Reply.Value result) implements Wait {
-    @Override
-    public Event.Builder event() {
-      return Event.newBuilder().setVerb(Event.Verb.JOIN);
-    }
+  record Closing(Reply.Value result) implements Wait {}
+
+  /** The verb of the event that records this request. */
+  default Event.Verb verb() {
+    return switch (this) {
+      case Calling _ -> Event.Verb.CALL;
+      case Matching _ -> Event.Verb.MATCH;
+      case Sleeping _ -> Event.Verb.SLEEP;
+      case ReadingClock _ -> Event.Verb.NOW;
+      case Joining _, Closing _ -> Event.Verb.JOIN;
+    };
   }
 
-  /** Returns the journal event that records this request. */
-  Event.Builder event();
+  /** A hash of the request. Journals hold it, so it must never change. */
+  default int digest() {
+    return switch (this) {
+      case Calling calling -> calling.intent().getCall().hashCode();
+      case Matching matching -> {
+        int digest = 0;
+        for (int i = 0; i < matching.wants().size(); i++) {
+          digest = 31 * digest + matching.wants().get(i).digest();
+        }
+        yield digest;
+      }
+      case Sleeping(var timer) -> timer.getCall().hashCode();
+      case ReadingClock(var memo) -> memo.hashCode();
+      case Joining(var members, _, int enough) ->
+          31 * (members.isEmpty() ? 0 : members.getFirst().number()) + enough;
+      case Closing _ -> 0;
+    };
+  }
+
+  /** The operation or the shared channel, for people. */
+  default String subject() {
+    if (this instanceof Calling calling) {
+      return calling.intent().getOperation();
+    }
+    var shared = this instanceof Matching matching ? Want.firstShared(matching.wants()) : null;
+    return shared == null ? "" : shared.channel().getName();
+  }
 
   /** Returns the call or timer whose answer ends this wait or times it out, or null. */
   default @Nullable Intent awaitedCall() {
@@ -143,9 +133,5 @@ sealed interface Wait {
       case Matching it -> new Matching(it.wants(), it.asked(), it.form(), it.blocking(), intent);
       case ReadingClock _, Joining _, Closing _ -> this;
     };
-  }
-
-  private static Event.Builder keyed(Event.Verb verb, ByteString key) {
-    return Event.newBuilder().setVerb(verb).setDigest(key.hashCode());
   }
 }

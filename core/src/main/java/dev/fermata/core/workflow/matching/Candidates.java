@@ -40,7 +40,7 @@ final class Candidates {
   }
 
   long malformedTotal() {
-    return malformed.values().stream().reduce(0L, Math::addExact);
+    return malformed.isEmpty() ? 0 : malformed.values().stream().reduce(0L, Math::addExact);
   }
 
   long total() {

@@ -5,18 +5,20 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.Contents;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.ObjLongConsumer;
-import java.util.function.ToLongFunction;
 
 /** Net changes to the counts of tuples. Those of private channels start from nothing. */
 final class Deltas {
-  // Puts and takes are kept apart, so that a search among puts never scans the takes.
-  private final Map<ChannelId, Bag> added = new LinkedHashMap<>(2);
-  private final Map<ChannelId, Bag> removed = new LinkedHashMap<>(2);
+  // Puts and takes are kept apart, so that a search among puts never scans the takes. Most deltas
+  // stay empty, so the first change makes the maps.
+  private Map<ChannelId, Bag> added = Collections.emptyMap();
+  private Map<ChannelId, Bag> removed = Collections.emptyMap();
+  private boolean hasMaps;
   private final SizeEstimate sizeEstimate;
 
   Deltas(SizeEstimate sizeEstimate) {
@@ -24,6 +26,11 @@ final class Deltas {
   }
 
   void change(ChannelId channel, ByteString tuple, long change) {
+    if (!hasMaps) {
+      hasMaps = true;
+      added = new LinkedHashMap<>(4);
+      removed = new LinkedHashMap<>(4);
+    }
     long before = of(channel, tuple);
     long after = before + change;
     adjust(added, channel, tuple, Math.max(after, 0) - Math.max(before, 0));
@@ -31,11 +38,14 @@ final class Deltas {
   }
 
   long of(ChannelId channel, ByteString tuple) {
-    return net(channel, bag -> bag.count(tuple));
+    var more = added.get(channel);
+    var fewer = removed.get(channel);
+    return (more == null ? 0 : more.count(tuple)) - (fewer == null ? 0 : fewer.count(tuple));
   }
 
   long of(Pattern pattern) {
-    return net(pattern.getChannel(), bag -> bag.count(pattern));
+    var more = added.get(pattern.getChannel());
+    return (more == null ? 0 : more.count(pattern)) - removedOf(pattern);
   }
 
   /** How many copies of the tuples that match have been taken, and not put back. */
@@ -96,13 +106,6 @@ final class Deltas {
         change(contents.getChannel(), contents.getTuples(i), contents.getCounts(i));
       }
     }
-  }
-
-  private long net(ChannelId channel, ToLongFunction<Bag> count) {
-    var more = added.get(channel);
-    var fewer = removed.get(channel);
-    return (more == null ? 0 : count.applyAsLong(more))
-        - (fewer == null ? 0 : count.applyAsLong(fewer));
   }
 
   private static Contents save(ChannelId channel, Bag bag, int sign) {

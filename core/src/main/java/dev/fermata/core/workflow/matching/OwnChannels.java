@@ -154,7 +154,7 @@ public final class OwnChannels {
               : finding.toBuilder().setOverlooks(true).build();
     }
     pageCache.matchEnded();
-    if (!isReadOnly() || wants.stream().noneMatch(Want::shared)) {
+    if (!isReadOnly() || Want.firstShared(wants) == null) {
       return finding;
     }
     // A match that its private channels decided may come before the first read of the space.
@@ -164,11 +164,10 @@ public final class OwnChannels {
 
   /** Adds the claims that a finding depends on, and then takes the tuples that it picked. */
   public void apply(Finding finding, List<Want> wants, Observer observer, long event) {
-    var margins = marginsOf(observer);
     if (finding.hasSnapshot()) {
       pageCache.readAt(finding.getSnapshot());
-    } else {
-      claimsBehind(finding, wants, margins).forEach(claim -> claims.add(claim, event));
+    } else if (Want.firstShared(wants) != null) {
+      claimsBehind(finding, wants, marginsOf(observer)).forEach(claim -> claims.add(claim, event));
     }
     for (var pick : finding.getPicksList()) {
       var want = wants.get(pick.getWant());

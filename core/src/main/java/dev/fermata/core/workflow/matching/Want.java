@@ -3,6 +3,8 @@ package dev.fermata.core.workflow.matching;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.tuple.Patterns;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One part of a match. A match is a list of wants, ordered by alternative. A want for all copies,
@@ -29,13 +31,24 @@ public record Want(
     EXISTS
   }
 
+  public static @Nullable Want firstShared(List<Want> wants) {
+    for (int i = 0; i < wants.size(); i++) {
+      if (wants.get(i).shared()) {
+        return wants.get(i);
+      }
+    }
+    return null;
+  }
+
   public ChannelId channel() {
     return pattern.getChannel();
   }
 
   /** Returns the same want with another pattern and an unchanged digest. */
   public Want translated(Pattern other) {
-    return new Want(alternative, verb, other, shared, copies, digest);
+    return other.equals(pattern)
+        ? this
+        : new Want(alternative, verb, other, shared, copies, digest);
   }
 
   /** Returns this count as one that claims only whether it is zero. The digest is unchanged. */

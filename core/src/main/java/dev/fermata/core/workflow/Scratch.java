@@ -1,0 +1,91 @@
+package dev.fermata.core.workflow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.tuple.Digests;
+import java.nio.ByteBuffer;
+import java.security.DigestException;
+
+/**
+ * A thread's buffer, in which labels and the inputs of hashes are put together without garbage.
+ * Finish with it before calling anything that may also use it.
+ */
+final class Scratch {
+  private static final int USUAL_BYTES = 8 << 10;
+  private static final int DIGEST_BYTES = 32;
+  private static final ThreadLocal<Scratch> CURRENT = ThreadLocal.withInitial(Scratch::new);
+
+  private final ByteBuffer usual = ByteBuffer.allocate(USUAL_BYTES);
+  private ByteBuffer buffer = usual;
+
+  private Scratch() {}
+
+  static Scratch empty() {
+    var scratch = CURRENT.get();
+    scratch.buffer = scratch.usual.clear();
+    return scratch;
+  }
+
+  Scratch add(ByteString bytes) {
+    bytes.copyTo(withRoomFor(bytes.size()));
+    return this;
+  }
+
+  Scratch add(String text) {
+    var bytes = text.getBytes(UTF_8);
+    withRoomFor(bytes.length).put(bytes);
+    return this;
+  }
+
+  Scratch addAscii(char character) {
+    withRoomFor(1).put((byte) character);
+    return this;
+  }
+
+  Scratch addLong(long number) {
+    withRoomFor(Long.BYTES).putLong(number);
+    return this;
+  }
+
+  /** Leaves room for the length of what follows, and returns the place for {@link #endPart}. */
+  int beginPart() {
+    return withRoomFor(Integer.BYTES).putInt(0).position();
+  }
+
+  Scratch endPart(int begin) {
+    buffer.putInt(begin - Integer.BYTES, buffer.position() - begin);
+    return this;
+  }
+
+  /** Replaces the contents by their SHA-256. */
+  Scratch hash() {
+    var digest = Digests.sha256();
+    digest.update(buffer.flip());
+    buffer = usual.clear().position(DIGEST_BYTES);
+    try {
+      digest.digest(buffer.array(), buffer.arrayOffset(), DIGEST_BYTES);
+    } catch (DigestException e) {
+      throw new IllegalStateException(e);
+    }
+    return this;
+  }
+
+  ByteString first(int mostBytes) {
+    int bytes = Math.min(mostBytes, buffer.position());
+    var first = ByteString.copyFrom(buffer.array(), buffer.arrayOffset(), bytes);
+    buffer = usual;
+    return first;
+  }
+
+  long firstLong() {
+    return buffer.getLong(0);
+  }
+
+  private ByteBuffer withRoomFor(int bytes) {
+    if (buffer.remaining() < bytes) {
+      buffer = ByteBuffer.allocate(buffer.position() + bytes + USUAL_BYTES).put(buffer.flip());
+    }
+    return buffer;
+  }
+}
