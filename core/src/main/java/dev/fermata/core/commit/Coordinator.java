@@ -16,18 +16,15 @@ import dev.fermata.core.schema.Decisions;
 import dev.fermata.core.schema.Forget;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Inquiry;
-import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator of two-phase commit, run by a home's leader for one term. Its decisions are in
@@ -40,47 +37,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a shard is told to commit only after the home's log has applied that decision.
  */
 public final class Coordinator {
-  /** One attempt, until every shard has settled it. */
-  private static final class OpenCommit {
-    final Attempt attempt;
-    final long beganAtMillis;
-
-    /** Its memory, with the ending that the workflow holds meanwhile if this leader has seen it. */
-    final long bytes;
-
-    /** The shards that it waits for, or else all of its own. They share its charge equally. */
-    List<Integer> chargedTo = List.of();
-
-    @Nullable PreparePhase prepare;
-    @Nullable Decision decision;
-    int unsettledShards;
-
-    OpenCommit(Attempt attempt, int endingBytes, long beganAtMillis) {
-      this.bytes =
-          endingBytes + attempt.getPartsList().stream().mapToLong(Coordinator::bytesOf).sum();
-      this.attempt = attempt;
-      this.beganAtMillis = beganAtMillis;
-      this.unsettledShards = attempt.getPartsCount();
-    }
-
-    List<Integer> shards() {
-      return attempt.getPartsList().stream().map(Part::getShard).toList();
-    }
-  }
-
   /** Bounds the work of a tick, since attempts pile up behind a shard that has no majority. */
   private static final int MAX_PREPARES_IN_A_TICK = 4_096;
-
-  /** The approximate memory of an open attempt's part, besides its message. */
-  private static final int PART_BYTES = 2 << 10;
-
-  /** The same for each claim or delta. Parsed, a small one takes several times its bytes. */
-  private static final int ENTRY_BYTES = 256;
 
   private static final int MAX_ABORTS_IN_A_TICK = 256;
 
   private final MemoryBudget.Account memory;
-  private final Map<Integer, Long> bytesByShard = new HashMap<>();
+
   private final int home;
   private final long term;
   private final Attempts attempts;
@@ -192,7 +155,7 @@ public final class Coordinator {
    * against the shards that hold them up, so those that a dead shard keeps open stop no others.
    */
   public boolean hasRoomAt(int shard) {
-    return !memory.isSpent() || bytesByShard.getOrDefault(shard, 0L) < memory.reserve();
+    return !memory.isSpent() || senderOf(shard).chargedBytes < memory.reserve();
   }
 
   /** How long the last attempt took from its beginning until its decision could be proposed. */
@@ -286,40 +249,20 @@ public final class Coordinator {
   }
 
   private OpenCommit track(Attempt attempt, int endingBytes) {
-    var open = new OpenCommit(attempt, endingBytes, loop.millis());
+    var open = new OpenCommit(attempt, endingBytes, loop.millis(), this::senderOf);
     memory.add(open.bytes);
-    chargeTo(open, open.shards());
+    open.charge();
     var earlier = openCommits.put(attempt.getId(), open);
     invariant(earlier == null, "attempt %s was begun twice", attempt.getId());
     workflows.merge(attempt.getContender().getWorkflow(), 1, Integer::sum);
-    attempt.getPartsList().forEach(part -> senderOf(part.getShard()).expect(attempt.getId()));
+    for (var participant : open.participants) {
+      participant.sender.expect(attempt.getId());
+    }
     return open;
   }
 
-  private static long bytesOf(Part part) {
-    long entries = (long) part.getClaimsCount() + part.getDeltasCount();
-    return PART_BYTES + ENTRY_BYTES * entries + part.getSerializedSize();
-  }
-
-  private void chargeTo(OpenCommit open, List<Integer> shards) {
-    for (int shard : open.chargedTo) {
-      bytesByShard.merge(shard, -open.bytes / open.chargedTo.size(), Long::sum);
-    }
-    open.chargedTo = shards;
-    for (int shard : shards) {
-      bytesByShard.merge(shard, open.bytes / shards.size(), Long::sum);
-    }
-  }
-
   private void startPreparing(OpenCommit open, boolean inherited) {
-    open.prepare =
-        new PreparePhase(
-            open.attempt,
-            inherited,
-            router,
-            positions,
-            awaited -> chargeTo(open, awaited.isEmpty() ? open.shards() : awaited),
-            it -> decide(open, it));
+    open.prepare = new PreparePhase(open, inherited, router, positions, it -> decide(open, it));
     ticking.add(open);
     open.prepare.prepare();
   }
@@ -337,17 +280,20 @@ public final class Coordinator {
     invariant(open.decision == null, "an attempt was decided twice, lastly as %s", decision);
     stopPreparing(open);
     open.decision = decision;
-    chargeTo(open, open.shards());
-    open.attempt
-        .getPartsList()
-        .forEach(part -> senderOf(part.getShard()).send(decision, part.getDeltasCount()));
+    for (var participant : open.participants) {
+      participant.awaited = true;
+      participant.sender.send(participant);
+    }
+    open.charge();
   }
 
-  private void onSettled(AttemptId id, int shard) {
-    var open = Objects.requireNonNull(openCommits.get(id));
-    invariant(open.decision != null, "attempt %s was settled before its decision", id);
-    chargeTo(open, open.chargedTo.stream().filter(other -> other != shard).toList());
-    if (--open.unsettledShards == 0) {
+  private void onSettled(OpenCommit.Participant participant) {
+    var open = participant.commit();
+    participant.awaited = false;
+    open.unsettledShards--;
+    open.charge();
+    if (open.unsettledShards == 0) {
+      var id = open.attempt.getId();
       openCommits.remove(id);
       memory.add(-open.bytes);
       workflows.computeIfPresent(
@@ -357,8 +303,12 @@ public final class Coordinator {
   }
 
   private DecisionSender senderOf(int shard) {
-    return senders.computeIfAbsent(
-        shard, _ -> new DecisionSender(shard, router, id -> onSettled(id, shard)));
+    var sender = senders.get(shard);
+    if (sender == null) {
+      sender = new DecisionSender(shard, router, this::onSettled);
+      senders.put(shard, sender);
+    }
+    return sender;
   }
 
   private static void stopPreparing(OpenCommit open) {

@@ -2,15 +2,16 @@ package dev.fermata.core.commit;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
+import dev.fermata.core.commit.OpenCommit.Participant;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.AttemptId;
-import dev.fermata.core.schema.Decision;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.tuple.AttemptIds;
 import java.util.ArrayDeque;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,22 +29,24 @@ final class DecisionSender {
   /** A shard applies a batch in one task, so a batch is closed once it changes this many tuples. */
   private static final int MAX_BATCH_CHANGES = 256;
 
-  private record Unsent(Decision decision, int changes) {}
+  /** The memory of the open attempts that counts against this shard. */
+  long chargedBytes;
 
   private final int shard;
   private final Router router;
-  private final Consumer<AttemptId> settled;
+  private final Consumer<Participant> settled;
 
   /** The attempts whose decision has not been sent yet. The first is the next low-water mark. */
   private final NavigableSet<AttemptId> unsettled = new TreeSet<>(AttemptIds.ORDER);
 
-  private final Queue<Unsent> unsent = new ArrayDeque<>();
+  private final Queue<Participant> unsent = new ArrayDeque<>();
+  private final Queue<Participant> inFlight = new ArrayDeque<>();
   private @Nullable PendingRequest sending;
 
   /** The last low-water mark sent. The shard drops every hold below it. */
   private AttemptId lowWater = AttemptId.getDefaultInstance();
 
-  DecisionSender(int shard, Router router, Consumer<AttemptId> settled) {
+  DecisionSender(int shard, Router router, Consumer<Participant> settled) {
     this.shard = shard;
     this.router = router;
     this.settled = settled;
@@ -62,11 +65,9 @@ final class DecisionSender {
     unsettled.add(attempt);
   }
 
-  /**
-   * @param changes how many tuples the attempt changes on this shard, as far as that is still known
-   */
-  void send(Decision decision, int changes) {
-    unsent.add(new Unsent(decision, Math.max(1, changes)));
+  /** Sends the decision of an attempt that has one. */
+  void send(Participant participant) {
+    unsent.add(participant);
     sendNext();
   }
 
@@ -83,16 +84,16 @@ final class DecisionSender {
     lowWater = unsettled.getFirst();
     var batch = Settle.newBuilder().setLowWater(lowWater);
     for (int changes = 0; !unsent.isEmpty() && changes < MAX_BATCH_CHANGES; ) {
-      changes += unsent.element().changes();
-      var decision = unsent.remove().decision();
+      var participant = unsent.remove();
+      inFlight.add(participant);
+      changes += Math.max(1, participant.changes);
+      var decision = Objects.requireNonNull(participant.commit().decision);
       batch.addDecisions(decision);
       boolean expected = unsettled.remove(decision.getAttempt());
       invariant(expected, "a shard would be told %s twice, or without a prepare", decision);
     }
     addRanges(batch);
-    var settle = batch.build();
-    var request = SpaceRequest.newBuilder().setSettle(settle);
-    sending = router.askSpace(shard, request, 0, _ -> onSent(settle));
+    sending = router.askSpace(shard, SpaceRequest.newBuilder().setSettle(batch), 0, _ -> onSent());
   }
 
   /**
@@ -101,6 +102,9 @@ final class DecisionSender {
    * remember every later attempt separately.
    */
   private void addRanges(Settle.Builder batch) {
+    if (unsettled.isEmpty()) {
+      return;
+    }
     var lastAfterOpen = new TreeMap<AttemptId, AttemptId>(AttemptIds.ORDER);
     for (var decision : batch.getDecisionsList()) {
       var open = unsettled.lower(decision.getAttempt());
@@ -112,11 +116,11 @@ final class DecisionSender {
         (open, last) -> batch.addRangesBuilder().setFirst(AttemptIds.next(open)).setLast(last));
   }
 
-  private void onSent(Settle settle) {
-    sending = null;
-    for (var decision : settle.getDecisionsList()) {
-      settled.accept(decision.getAttempt());
+  private void onSent() {
+    while (!inFlight.isEmpty()) {
+      settled.accept(inFlight.remove());
     }
+    sending = null;
     sendNext();
   }
 }

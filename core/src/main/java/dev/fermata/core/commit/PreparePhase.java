@@ -10,17 +10,12 @@ import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Decide;
 import dev.fermata.core.schema.Decision;
-import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.tuple.SerialOrder;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +27,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class PreparePhase {
 
+  private final OpenCommit open;
   private final Attempt attempt;
   private final Router router;
   private final Sequencer positions;
-  private final Consumer<List<Integer>> onAwaiting;
+
   private final Consumer<Decide> onDecision;
-  private final Map<Integer, PendingRequest> asked = new LinkedHashMap<>();
-  private final List<Part> unasked;
+
+  /** The prepare of each part, once it has been sent. */
+  private final @Nullable PendingRequest[] requests;
+
+  private int unasked;
+  private int votesDue;
 
   /** The position that was fetched in parallel with the prepares, once it has arrived. */
   private @Nullable Position early;
@@ -57,22 +57,22 @@ final class PreparePhase {
 
   /**
    * @param inherited whether an earlier leader began the attempt, so that it may already have holds
-   * @param onAwaiting is told the shards whose votes are due, whenever those change
    */
   PreparePhase(
-      Attempt attempt,
+      OpenCommit open,
       boolean inherited,
       Router router,
       Sequencer positions,
-      Consumer<List<Integer>> onAwaiting,
       Consumer<Decide> onDecision) {
-    this.attempt = attempt;
+    this.open = open;
+    this.attempt = open.attempt;
     this.mayHold = inherited;
     this.router = router;
     this.positions = positions;
-    this.onAwaiting = onAwaiting;
+
     this.onDecision = onDecision;
-    this.unasked = new ArrayList<>(attempt.getPartsList());
+    this.unasked = attempt.getPartsCount();
+    this.requests = new PendingRequest[unasked];
   }
 
   /**
@@ -80,26 +80,39 @@ final class PreparePhase {
    * shards would block readers meanwhile.
    */
   void prepare() {
-    var leaderless = unasked.stream().filter(part -> isLeaderless(part.getShard())).toList();
-    var parts = leaderless.isEmpty() ? List.copyOf(unasked) : leaderless;
-    unasked.removeIf(part -> leaderless.isEmpty() || isLeaderless(part.getShard()));
-    for (var part : parts) {
-      var prepare =
-          Prepare.newBuilder()
-              .setAttempt(attempt.getId())
-              .setContender(attempt.getContender())
-              .setPart(part);
-      var request = SpaceRequest.newBuilder().setPrepare(prepare);
-      int shard = part.getShard();
-      asked.put(shard, router.askSpace(shard, request, 0, response -> onVote(shard, response)));
+    askAll(/* onlyLeaderless= */ true);
+    if (votesDue == 0) {
+      askAll(/* onlyLeaderless= */ false);
     }
-    onAwaiting.accept(List.copyOf(asked.keySet()));
+    open.charge();
     // Skip the early fetch while the control group has no leader, since requests for positions
     // cannot be cancelled and would pile up.
-    if (unasked.isEmpty() && !router.isLeaderless(Groups.CONTROL)) {
+    if (unasked == 0 && !router.isLeaderless(Groups.CONTROL)) {
       fetchesEarly = true;
       positions.nextBatched(this::onEarly);
     }
+  }
+
+  private void askAll(boolean onlyLeaderless) {
+    for (int i = 0; i < requests.length; i++) {
+      if (requests[i] == null && (!onlyLeaderless || isLeaderless(i))) {
+        ask(i);
+      }
+    }
+  }
+
+  private void ask(int index) {
+    var part = attempt.getParts(index);
+    var prepare =
+        Prepare.newBuilder()
+            .setAttempt(attempt.getId())
+            .setContender(attempt.getContender())
+            .setPart(part);
+    var request = SpaceRequest.newBuilder().setPrepare(prepare);
+    requests[index] = router.askSpace(part.getShard(), request, 0, vote -> onVote(index, vote));
+    open.participants[index].awaited = true;
+    unasked--;
+    votesDue++;
   }
 
   /**
@@ -113,42 +126,53 @@ final class PreparePhase {
       holdingSince = now;
     }
     if (now - holdingSince >= router.timings().commit().prepareTimeoutMillis) {
-      asked.keySet().stream()
-          .filter(this::isLeaderless)
-          .findFirst()
-          .ifPresent(shard -> abort(shard, Verdict.UNREACHABLE));
+      for (int i = 0; i < requests.length && !over; i++) {
+        if (open.participants[i].awaited && isLeaderless(i)) {
+          abort(i, Verdict.UNREACHABLE);
+        }
+      }
     }
   }
 
   void stop() {
     over = true;
-    asked.values().forEach(PendingRequest::cancel);
-    asked.clear();
+    for (int i = 0; i < requests.length && votesDue > 0; i++) {
+      var request = requests[i];
+      if (request != null && open.participants[i].awaited) {
+        request.cancel();
+        votesDue--;
+      }
+    }
   }
 
-  private void onVote(int shard, SpaceResponse vote) {
-    var request = asked.remove(shard);
-    invariant(request != null, "attempt %s got a vote that it did not wait for", attempt.getId());
+  private void onVote(int index, SpaceResponse vote) {
+    var participant = open.participants[index];
+    invariant(
+        participant.awaited && !over,
+        "attempt %s got a vote that it did not wait for",
+        attempt.getId());
+    participant.awaited = false;
+    votesDue--;
     if (vote.getVerdict() != Verdict.GRANTED) {
-      abort(shard, vote.getVerdict());
+      abort(index, vote.getVerdict());
       return;
     }
     mayHold = true;
-    onAwaiting.accept(List.copyOf(asked.keySet()));
+    open.charge();
     latestAccess =
         latestAccess != null && vote.hasLatestAccess()
             ? SerialOrder.later(latestAccess, vote.getLatestAccess())
             : null;
-    if (asked.isEmpty() && !unasked.isEmpty()) {
+    if (votesDue == 0 && unasked > 0) {
       prepare();
-    } else if (asked.isEmpty() && (early != null || !fetchesEarly)) {
+    } else if (votesDue == 0 && (early != null || !fetchesEarly)) {
       takePosition();
     }
   }
 
   private void onEarly(Position position) {
     early = position;
-    if (asked.isEmpty() && !over) {
+    if (votesDue == 0 && !over) {
       takePosition();
     }
   }
@@ -169,7 +193,7 @@ final class PreparePhase {
   private void commit(Position position) {
     if (!over) {
       invariant(
-          asked.isEmpty() && unasked.isEmpty(),
+          votesDue == 0 && unasked == 0,
           "attempt %s commits without all of its holds",
           attempt.getId());
       stop();
@@ -177,10 +201,11 @@ final class PreparePhase {
     }
   }
 
-  private void abort(int shard, Verdict verdict) {
+  private void abort(int index, Verdict verdict) {
     invariant(!over, "attempt %s aborts after its conclusion", attempt.getId());
     stop();
-    var conflict = Conflict.newBuilder().setShard(shard).setVerdict(verdict);
+    var conflict =
+        Conflict.newBuilder().setShard(attempt.getParts(index).getShard()).setVerdict(verdict);
     onDecision.accept(Decide.newBuilder().setDecision(decision()).setConflict(conflict).build());
   }
 
@@ -188,7 +213,7 @@ final class PreparePhase {
     return Decision.newBuilder().setAttempt(attempt.getId());
   }
 
-  private boolean isLeaderless(int shard) {
-    return router.isLeaderless(Groups.ofShard(shard));
+  private boolean isLeaderless(int index) {
+    return router.isLeaderless(Groups.ofShard(attempt.getParts(index).getShard()));
   }
 }

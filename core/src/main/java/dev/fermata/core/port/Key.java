@@ -43,19 +43,23 @@ public final class Key {
     for (byte b : part) {
       zeros += b == 0 ? 1 : 0;
     }
-    var out = ByteBuffer.allocate(bytes.length + part.length + zeros + 2).put(bytes);
+    var out = Arrays.copyOf(bytes, bytes.length + part.length + zeros + 2);
+    int at = bytes.length;
     for (byte b : part) {
-      out.put(b);
+      out[at++] = b;
       if (b == 0) {
-        out.put(ESCAPE);
+        out[at++] = ESCAPE;
       }
     }
-    return new Key(out.put((byte) 0).put(CLOSE).array());
+    out[at + 1] = CLOSE;
+    return new Key(out);
   }
 
   /** Adds bytes as they are: for the last part, or one of a fixed length. */
   public Key andRaw(byte[] part) {
-    return new Key(ByteBuffer.allocate(bytes.length + part.length).put(bytes).put(part).array());
+    var out = Arrays.copyOf(bytes, bytes.length + part.length);
+    System.arraycopy(part, 0, out, bytes.length, part.length);
+    return new Key(out);
   }
 
   /** The key itself, which the caller must not change. */

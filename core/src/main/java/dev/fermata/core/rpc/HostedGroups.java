@@ -105,10 +105,28 @@ final class HostedGroups {
       }
       return;
     }
-    var leader = leaders.followedHere(packet.getGroup());
-    var redirect = Redirect.newBuilder().setLeader(leader == null ? "" : leader);
+
     var reply = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());
-    post.accept(node, reply.setRedirect(redirect).build());
+    post.accept(node, reply.setRedirect(redirectFor(packet.getGroup())).build());
+  }
+
+  /** Serves a request of this lane's own. */
+  void serve(int group, HostedServer.Asker asker, Request request) {
+    var server = hosted.get(group);
+    if (server == null) {
+      asker.redirect(redirectFor(group));
+      return;
+    }
+    try {
+      server.serve(asker, request);
+    } catch (DamagedStoreException damage) {
+      damage.stopMachine();
+    }
+  }
+
+  private Redirect redirectFor(int group) {
+    var leader = leaders.followedHere(group);
+    return Redirect.newBuilder().setLeader(leader == null ? "" : leader).build();
   }
 
   void onSeek(String node, Packet packet) {

@@ -4,11 +4,13 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Redirect;
+import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A server on this lane, and the requests that it has yet to answer. */
 final class HostedServer {
@@ -23,30 +25,71 @@ final class HostedServer {
   private final Loop loop;
   private final BiConsumer<String, Packet.Builder> send;
   private final Map<Asker, Open> open = new LinkedHashMap<>();
-
   private int served;
   private int advisedDelayMillis;
 
-  private record Asker(String node, int lane, long id) {}
+  /** Where a request's answer goes. Those of a request and of its repeats are equal. */
+  interface Asker {
+    void answer(Response response);
 
-  private final class Open implements Consumer<Response> {
-    private final Asker asker;
+    void redirect(Redirect redirect);
+  }
+
+  /** An asker on another lane or node. */
+  private final class Sender implements Asker {
+    private final String node;
+    private final int lane;
+    private final long id;
     private final boolean batched;
     private final int delayMillis;
-    private final long cameAt = loop.millis();
 
-    Open(Asker asker, Packet request) {
-      this.asker = asker;
+    Sender(String node, Packet request) {
+      this.node = node;
+      this.lane = request.getReplyLane();
+      this.id = request.getId();
       this.batched = request.getBatched();
       this.delayMillis =
           Math.clamp(request.getDelayMillis(), 0, RpcTimings.MAX_ADVISED_DELAY_MILLIS);
     }
 
     @Override
+    public void answer(Response response) {
+      var body = Packet.newBuilder().setResponse(response).setBatched(batched);
+      send(body.setDelayMillis(delayMillis).setAdvisedDelayMillis(advisedDelayMillis));
+    }
+
+    @Override
+    public void redirect(Redirect redirect) {
+      send(Packet.newBuilder().setRedirect(redirect));
+    }
+
+    private void send(Packet.Builder body) {
+      send.accept(node, body.setLane(lane).setId(id));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Sender it && id == it.id && lane == it.lane && node.equals(it.node);
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(id);
+    }
+  }
+
+  private final class Open implements Consumer<Response> {
+    private final Asker asker;
+    private final long cameAt = loop.millis();
+
+    Open(Asker asker) {
+      this.asker = asker;
+    }
+
+    @Override
     public void accept(Response response) {
       if (open.remove(asker, this)) {
-        var body = Packet.newBuilder().setResponse(dated(response)).setBatched(batched);
-        answer(body.setDelayMillis(delayMillis).setAdvisedDelayMillis(advisedDelayMillis));
+        asker.answer(dated(response));
       }
     }
 
@@ -57,10 +100,6 @@ final class HostedServer {
       return held > loop.timings().workflow().freshGrantMillis / 4
           ? response.toBuilder().setHome(home.toBuilder().setHeldMillis(held)).build()
           : response;
-    }
-
-    void answer(Packet.Builder body) {
-      send.accept(asker.node, body.setLane(asker.lane).setId(asker.id));
     }
   }
 
@@ -74,11 +113,14 @@ final class HostedServer {
    * Serves a request. Drops a retry of one that is still open, so that slowness does not add load.
    */
   void serve(String node, Packet packet) {
-    var asker = new Asker(node, packet.getReplyLane(), packet.getId());
-    var reply = new Open(asker, packet);
+    serve(new Sender(node, packet), packet.getRequest());
+  }
+
+  void serve(Asker asker, Request request) {
+    var reply = new Open(asker);
     if (open.putIfAbsent(asker, reply) == null) {
       served++;
-      server.serve(packet.getRequest(), reply);
+      server.serve(request, reply);
     }
   }
 
@@ -99,7 +141,7 @@ final class HostedServer {
   /** Redirects all unanswered requests, so that their senders look for the next leader. */
   void close() {
     var deposed = Redirect.newBuilder().setDeposed(true).build();
-    open.values().forEach(reply -> reply.answer(Packet.newBuilder().setRedirect(deposed)));
+    open.keySet().forEach(asker -> asker.redirect(deposed));
     open.clear();
   }
 }

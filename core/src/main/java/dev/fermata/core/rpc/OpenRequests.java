@@ -5,6 +5,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Elected;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Redirect;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client's side of a {@link Router}: the requests that this lane has made, until each is
@@ -81,9 +83,61 @@ final class OpenRequests {
   PendingRequest ask(int group, Request request, long holdMillis, Consumer<Response> answered) {
     var ask = new PendingRequest(this, nextId++, group, request, holdMillis, answered);
     ask.askedAt = loop.millis();
-    asking.put(ask.id, ask);
-    dispatch(ask);
+    if (hosted.leads(group) && !isLeaderless(group)) {
+      loop.soon(new OwnRequest(ask));
+    } else {
+      asking.put(ask.id, ask);
+      dispatch(ask);
+    }
     return ask;
+  }
+
+  /**
+   * A request to a group that this lane leads. It cannot be lost, so it needs no packet, and is not
+   * listed unless it must go elsewhere.
+   */
+  private final class OwnRequest implements HostedServer.Asker, Runnable {
+    private final PendingRequest ask;
+
+    OwnRequest(PendingRequest ask) {
+      this.ask = ask;
+    }
+
+    @Override
+    public void run() {
+      hosted.serve(ask.group, this, ask.request);
+    }
+
+    @Override
+    public void answer(Response response) {
+      loop.soon(
+          () -> {
+            if (!ask.cancelled) {
+              deliver(ask, response);
+            }
+          });
+    }
+
+    @Override
+    public void redirect(Redirect redirect) {
+      loop.soon(
+          () -> {
+            if (!ask.cancelled) {
+              asking.put(ask.id, ask);
+              follow(ask, self.getNode(), redirect);
+            }
+          });
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof OwnRequest it && ask.id == it.ask.id;
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(ask.id);
+    }
   }
 
   ShardMap shardMap() {
@@ -154,7 +208,8 @@ final class OpenRequests {
 
   private void transmit(PendingRequest ask, String node) {
     ask.node = node;
-    outAt.computeIfAbsent(node, _ -> new InFlightCounts()).count(ask, 1);
+    ask.out = outAt.computeIfAbsent(node, _ -> new InFlightCounts());
+    ask.out.count(ask, 1);
     ask.resendAt = Long.MAX_VALUE;
     if (node.equals(self.getNode())) {
       sendRequest(ask, node);
@@ -184,7 +239,7 @@ final class OpenRequests {
   }
 
   private void recall(PendingRequest ask) {
-    var out = outAt.get(ask.node);
+    var out = ask.out;
     if (out != null && ask.node != null) {
       out.count(ask, -1);
       if (!ask.node.equals(self.getNode())) {
@@ -221,11 +276,15 @@ final class OpenRequests {
     cancel(ask);
     leaders.learn(ask.group, node);
     leaders.noteAdvice(ask.group, packet.getAdvisedDelayMillis());
-    if (packet.getResponse().getShards() > 0 && followsSplit(ask, packet.getResponse())) {
+    deliver(ask, packet.getResponse());
+  }
+
+  private void deliver(PendingRequest ask, Response response) {
+    if (response.getShards() > 0 && followsSplit(ask, response)) {
       return;
     }
     try {
-      ask.answered.accept(packet.getResponse());
+      ask.answered.accept(response);
     } catch (DamagedStoreException damage) {
       damage.stopMachine();
     }
@@ -258,8 +317,12 @@ final class OpenRequests {
       return;
     }
     recall(ask);
-    ask.uncertain |= packet.getRedirect().getDeposed();
-    var leader = packet.getRedirect().getLeader();
+    follow(ask, node, packet.getRedirect());
+  }
+
+  private void follow(PendingRequest ask, String node, Redirect redirect) {
+    ask.uncertain |= redirect.getDeposed();
+    var leader = redirect.getLeader();
     if (leader.isEmpty() || leader.equals(node) || ++ask.redirects > PROMPT_REDIRECTS) {
       strand(ask);
     } else {

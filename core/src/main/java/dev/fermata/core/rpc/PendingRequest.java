@@ -20,6 +20,7 @@ public final class PendingRequest {
   /** The node to which it was last sent, or null while it waits for a leader. */
   @Nullable String node;
 
+  @Nullable InFlightCounts out;
   @Nullable Runnable cutOff;
   long askedAt;
   long strandedAtTick;
@@ -27,6 +28,7 @@ public final class PendingRequest {
   int redirects;
   int timeouts;
   boolean uncertain;
+  boolean cancelled;
 
   PendingRequest(
       OpenRequests requests,
@@ -65,6 +67,7 @@ public final class PendingRequest {
 
   /** Stops retrying. The request may still take effect. */
   public void cancel() {
+    cancelled = true;
     requests.cancel(this);
   }
 

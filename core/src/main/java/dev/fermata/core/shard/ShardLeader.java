@@ -92,25 +92,29 @@ final class ShardLeader implements Server {
   }
 
   private void dispatch(Request request, Consumer<Response> reply) {
-    var response = Response.newBuilder();
     switch (request.getKindCase()) {
       case SPACE ->
           space.serve(
               request.getSpace(),
               request.getTimeoutMillis(),
-              r -> reply.accept(response.setSpace(r).build()));
+              r -> reply.accept(Response.newBuilder().setSpace(r).build()));
       case HOME ->
-          programs.serve(request.getHome(), r -> reply.accept(response.setHome(r).build()));
+          programs.serve(
+              request.getHome(), r -> reply.accept(Response.newBuilder().setHome(r).build()));
       case PROGRAM ->
-          servePrograms(request.getProgram(), r -> reply.accept(response.setProgram(r).build()));
+          servePrograms(
+              request.getProgram(), r -> reply.accept(Response.newBuilder().setProgram(r).build()));
       case INQUIRY ->
-          reply.accept(response.setDecisions(home.answer(request.getInquiry())).build());
+          reply.accept(
+              Response.newBuilder().setDecisions(home.answer(request.getInquiry())).build());
       case INSPECT ->
-          home.inspect(request.getInspect(), r -> reply.accept(response.setInspect(r).build()));
+          home.inspect(
+              request.getInspect(), r -> reply.accept(Response.newBuilder().setInspect(r).build()));
       case BACKUP ->
-          backup.serve(request.getBackup(), r -> reply.accept(response.setBackup(r).build()));
-      case CENSUS -> reply.accept(response.setCensus(census()).build());
-      case CONTROL, COPY, KIND_NOT_SET -> reply.accept(response.build());
+          backup.serve(
+              request.getBackup(), r -> reply.accept(Response.newBuilder().setBackup(r).build()));
+      case CENSUS -> reply.accept(Response.newBuilder().setCensus(census()).build());
+      case CONTROL, COPY, KIND_NOT_SET -> reply.accept(Response.getDefaultInstance());
     }
   }
 

@@ -109,14 +109,15 @@ public final class Snapshots {
    */
   public Runnable verify(List<Claim> claims, Consumer<List<Claim>> stale, Runnable tooCostly) {
     var shards = new ShardRequests(router, loop);
+    int shard = onlyShardOf(claims);
     Runnable atPosition = () -> check(shards, claims, (_, found) -> stale.accept(found), tooCostly);
-    if (claims.stream().map(claim -> shards.of(claim.getPattern())).distinct().count() != 1) {
+    if (shard < 0) {
       atPosition.run();
       return shards::cancelAll;
     }
     shards.track(
         router.askSpace(
-            shards.of(claims.getFirst().getPattern()),
+            shard,
             SpaceRequest.newBuilder().setCheck(Check.newBuilder().addAllClaims(claims)),
             0,
             response -> {
@@ -125,11 +126,26 @@ public final class Snapshots {
                 tooCostly.run();
               } else if (checked.getHeldUp()) {
                 atPosition.run();
+              } else if (checked.getStaleCount() == 0) {
+                stale.accept(List.of());
               } else {
                 stale.accept(checked.getStaleList().stream().map(claims::get).toList());
               }
             }));
     return shards::cancelAll;
+  }
+
+  /** The shard of all these claims, or -1 if they have none or several. */
+  private int onlyShardOf(List<Claim> claims) {
+    int only = -1;
+    for (var claim : claims) {
+      int shard = router.shardOf(claim.getPattern().getChannel().getKey());
+      if (only >= 0 && shard != only) {
+        return -1;
+      }
+      only = shard;
+    }
+    return only;
   }
 
   /**

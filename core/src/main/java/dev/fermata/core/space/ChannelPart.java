@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -28,8 +27,8 @@ public final class ChannelPart {
   private static final long TOO_MANY = Bounds.MAX / 2;
 
   private final ChannelId channel;
-  private final Map<Pattern, Bounds> claims = new LinkedHashMap<>(4);
-  private final SequencedMap<ByteString, Change> changes = new LinkedHashMap<>(4);
+  private Map<Pattern, Bounds> claims = Map.of();
+  private Map<ByteString, Change> changes = Map.of();
   private long gains;
   private boolean takes;
   private boolean hasFloor;
@@ -40,7 +39,7 @@ public final class ChannelPart {
   }
 
   public static List<ChannelPart> of(Part part) {
-    var channelParts = new LinkedHashMap<ChannelId, ChannelPart>();
+    var channelParts = new LinkedHashMap<ChannelId, ChannelPart>(4);
     for (var claim : part.getClaimsList()) {
       var pattern = claim.getPattern();
       channelParts
@@ -71,12 +70,14 @@ public final class ChannelPart {
     return claims.isEmpty() && !changes.isEmpty();
   }
 
-  /** Moves the first puts of an unconditional part to a new part. */
+  /** Moves the first puts of an unconditional part, and never all, to a new part. */
   ChannelPart splitOff(int puts) {
     var first = new ChannelPart(channel);
+    var rest = changes.values().iterator();
     while (first.changes.size() < puts) {
-      var put = changes.pollFirstEntry();
-      first.changes.put(put.getKey(), put.getValue());
+      var put = rest.next();
+      rest.remove();
+      first.changes = SmallMaps.with(first.changes, put.tuple(), put);
     }
     first.complete();
     gains -= first.gains;
@@ -155,7 +156,8 @@ public final class ChannelPart {
   }
 
   private void claim(Pattern pattern, Bounds bounds) {
-    claims.merge(pattern, bounds, Bounds::and);
+    var earlier = claims.get(pattern);
+    claims = SmallMaps.with(claims, pattern, earlier == null ? bounds : earlier.and(bounds));
     hasFloor |= bounds.hasFloor();
     hasCeiling |= bounds.hasCeiling();
   }
@@ -163,7 +165,8 @@ public final class ChannelPart {
   private void add(Delta delta) {
     var earlier = changes.get(delta.getTuple());
     long amount = limited(delta.getChange()) + (earlier == null ? 0 : earlier.amount());
-    changes.put(delta.getTuple(), new Change(delta.getTuple(), limited(amount)));
+    changes =
+        SmallMaps.with(changes, delta.getTuple(), new Change(delta.getTuple(), limited(amount)));
   }
 
   private static long limited(long amount) {
@@ -175,7 +178,11 @@ public final class ChannelPart {
    * whatever the worker has claimed.
    */
   private void complete() {
-    changes.values().removeIf(change -> change.amount() == 0);
+    if (changes.size() > 1) {
+      changes.values().removeIf(change -> change.amount() == 0);
+    } else if (net(Change::amount) == 0) {
+      changes = Map.of();
+    }
     for (var change : changes.values()) {
       if (change.amount() < 0) {
         takes = true;

@@ -24,7 +24,8 @@ import java.util.function.Consumer;
  * <p>There is a {@link PatternSums} for each pattern that is claimed and each tuple that is
  * changed, so a grant costs the same however many holds there are. Only the first claim of a
  * pattern with conditions examines every hold. The puts of a bulk part get no sums until another
- * hold claims their tuples.
+ * hold claims their tuples. Nor has a channel any until somebody asks for one, so blind puts cost
+ * little.
  */
 public final class Escrow {
   /** A part with more changes than this is a bulk part. */
@@ -44,6 +45,10 @@ public final class Escrow {
   private long netLoss;
   private long netGain;
   private int changers;
+  private boolean keepsSums;
+
+  /** Until then, how many puts are held. That bounds the work of catching up. */
+  private int blindPuts;
 
   Escrow(ChannelId channel, Channels channels) {
     this.channel = channel;
@@ -63,10 +68,12 @@ public final class Escrow {
     return isChanging()
         && (!Patterns.isExact(pattern)
             || !bulkParts.isEmpty()
+            || !keepsSums
             || sumsByPattern.get(pattern) != null);
   }
 
   public PatternSums sums(Pattern pattern) {
+    keepSums();
     var sums = sumsByPattern.get(pattern);
     return sums != null ? sums : newSums(pattern);
   }
@@ -98,18 +105,38 @@ public final class Escrow {
   }
 
   void add(long number, ChannelPart channelPart) {
+    if (!channelPart.claims().isEmpty()
+        || channelPart.changes().size() + blindPuts > BULK_CHANGES) {
+      keepSums();
+    }
+    if (keepsSums) {
+      addSums(channelPart);
+    } else {
+      blindPuts += channelPart.changes().size();
+    }
+    channelParts.put(number, channelPart);
+    countTotals(channelPart, 1);
+  }
+
+  private void keepSums() {
+    if (!keepsSums) {
+      keepsSums = true;
+      if (blindPuts > 0) {
+        channelParts.values().forEach(this::addSums);
+      }
+    }
+  }
+
+  private void addSums(ChannelPart channelPart) {
     boolean bulk = channelPart.changes().size() > BULK_CHANGES;
     forEachPattern(channelPart, bulk, this::retain);
-    channelParts.put(number, channelPart);
     if (bulk) {
       bulkParts.add(channelPart);
     }
     count(channelPart, sumsByPattern.nets(channelPart), 1);
   }
 
-  void remove(long number, ChannelPart channelPart, boolean committed) {
-    var held = channelParts.remove(number);
-    invariant(held != null, "a hold is released from %s, where it has no part", channel);
+  private void removeSums(ChannelPart channelPart, boolean committed) {
     boolean bulk = bulkParts.remove(channelPart);
     var nets = sumsByPattern.nets(channelPart);
     count(channelPart, nets, -1);
@@ -118,6 +145,17 @@ public final class Escrow {
       nets.forEach(PatternSums::committed);
     }
     forEachPattern(channelPart, bulk, this::release);
+  }
+
+  void remove(long number, ChannelPart channelPart, boolean committed) {
+    var held = channelParts.remove(number);
+    invariant(held != null, "a hold is released from %s, where it has no part", channel);
+    countTotals(channelPart, -1);
+    if (keepsSums) {
+      removeSums(channelPart, committed);
+    } else {
+      blindPuts -= channelPart.changes().size();
+    }
     invariant(
         !channelParts.isEmpty() || (gains == 0 && netLoss == 0 && netGain == 0 && changers == 0),
         "the sums of %s outlive its holds",
@@ -130,6 +168,7 @@ public final class Escrow {
    * none.
    */
   ChannelPart commitFirst(ChannelPart held, int puts) {
+    keepSums();
     var first = held.splitOff(puts);
     sumsByPattern
         .nets(first)
@@ -195,6 +234,9 @@ public final class Escrow {
       var sums = sums(claim.getKey());
       sums.claim(claim.getValue(), nets.getOrDefault(sums, 0L), sign);
     }
+  }
+
+  private void countTotals(ChannelPart channelPart, int sign) {
     long net = channelPart.net(Change::amount);
     netLoss += sign * Math.min(net, 0);
     netGain += sign * Math.max(net, 0);

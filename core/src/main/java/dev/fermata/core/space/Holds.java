@@ -21,10 +21,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -39,17 +41,21 @@ public final class Holds {
   /** The approximate memory of a hold for each claim or delta, besides its message. */
   private static final int ENTRY_BYTES = 512;
 
+  private static final class OfHome {
+    final NavigableMap<AttemptId, Hold> holds = new TreeMap<>(AttemptIds.ORDER);
+    long bytes;
+  }
+
   private final Store store;
   private final Channels channels;
-  private final NavigableMap<AttemptId, Hold> byAttempt = new TreeMap<>(AttemptIds.ORDER);
-  private final NavigableMap<Long, Hold> byNumber = new TreeMap<>();
+  private final Map<Integer, OfHome> byHome = new HashMap<>();
+  private final SequencedMap<Long, Hold> byNumber = new LinkedHashMap<>();
   private final Map<ChannelId, Escrow> escrows = new HashMap<>();
 
   /** The holds that have committed, and are being applied a slice at a time. */
   private final NavigableMap<AttemptId, CommitProgress> committing =
       new TreeMap<>(AttemptIds.ORDER);
 
-  private final Map<Integer, Long> bytesByHome = new HashMap<>();
   private long bytes;
   private long lastNumber;
   private long lastSaved;
@@ -89,14 +95,18 @@ public final class Holds {
 
   /** The same for those of one home's attempts. */
   public long bytesOf(int home) {
-    return bytesByHome.getOrDefault(home, 0L);
+    return of(home).bytes;
+  }
+
+  private OfHome of(int home) {
+    return byHome.computeIfAbsent(home, _ -> new OfHome());
   }
 
   private void weigh(Prepare prepare, int sign) {
     long entries = (long) prepare.getPart().getClaimsCount() + prepare.getPart().getDeltasCount();
     long more = sign * (ENTRY_BYTES * entries + prepare.getSerializedSize());
     bytes += more;
-    bytesByHome.merge(prepare.getAttempt().getHome(), more, Long::sum);
+    of(prepare.getAttempt().getHome()).bytes += more;
   }
 
   public int size() {
@@ -112,18 +122,20 @@ public final class Holds {
   }
 
   public @Nullable Hold get(AttemptId attempt) {
-    return byAttempt.get(attempt);
+    return of(attempt.getHome()).holds.get(attempt);
   }
 
   /** The holds up to a mark, oldest first. */
   public Collection<Hold> upTo(long mark) {
-    return byNumber.headMap(mark, true).values();
+    return byNumber.values().stream().takeWhile(hold -> hold.number() <= mark).toList();
   }
 
   /** The holds of the same home whose attempts precede this one. */
   List<Hold> before(AttemptId attempt) {
-    var first = AttemptId.newBuilder().setHome(attempt.getHome()).build();
-    return List.copyOf(byAttempt.subMap(first, attempt).values());
+    var holds = of(attempt.getHome()).holds;
+    return holds.lowerKey(attempt) == null
+        ? List.of()
+        : List.copyOf(holds.headMap(attempt).values());
   }
 
   /**
@@ -145,12 +157,22 @@ public final class Holds {
 
   /** The range of counts that the pattern can have, depending on which holds commit. */
   public Bounds possible(Pattern pattern) {
-    return on(pattern.getChannel()).sums(pattern).possible(channels);
+    var escrow = escrows.get(pattern.getChannel());
+    return escrow == null
+        ? Bounds.exactly(channels.count(pattern))
+        : escrow.sums(pattern).possible(channels);
+  }
+
+  public boolean isHeld(ChannelId channel) {
+    return escrows.containsKey(channel);
   }
 
   /** The number of the youngest hold up to the mark that changes what a query matches, or 0. */
   public long youngestOverlapping(Query query, long mark) {
     var pattern = query.getPattern();
+    if (!query.getEveryKey() && !isHeld(pattern.getChannel())) {
+      return 0;
+    }
     var selector = ChannelPart.selector(pattern);
     Predicate<ChannelPart> overlaps =
         channelPart ->
@@ -160,12 +182,14 @@ public final class Holds {
       return youngest(byNumber, mark, hold -> hold.channelParts().stream().anyMatch(overlaps));
     }
     var escrow = on(pattern.getChannel());
-    return escrow.mayChange(pattern) ? youngest(escrow.channelParts(), mark, overlaps) : 0;
+    return escrow.mayChange(pattern)
+        ? youngest(escrow.channelParts().headMap(mark, true), mark, overlaps)
+        : 0;
   }
 
   void add(Prepare prepare, List<ChannelPart> channelParts) {
     var hold = new Hold(++lastNumber, prepare, channelParts);
-    var earlier = byAttempt.put(hold.attempt(), hold);
+    var earlier = of(hold.attempt().getHome()).holds.put(hold.attempt(), hold);
     invariant(earlier == null, "attempt %s holds twice", hold.attempt());
     byNumber.put(hold.number(), hold);
     weigh(prepare, 1);
@@ -178,7 +202,7 @@ public final class Holds {
 
   /** Drops a hold, and applies its changes if it has committed. */
   void release(Hold hold, boolean committed) {
-    var held = byAttempt.remove(hold.attempt());
+    var held = of(hold.attempt().getHome()).holds.remove(hold.attempt());
     invariant(held != null, "the hold of attempt %s is released twice", hold.attempt());
     byNumber.remove(hold.number());
     weigh(hold.prepare(), -1);
@@ -277,15 +301,18 @@ public final class Holds {
   }
 
   void save() {
-    for (var hold : byNumber.tailMap(lastSaved, false).values()) {
+    for (var hold : byNumber.sequencedValues().reversed()) {
+      if (hold.number() <= lastSaved) {
+        break;
+      }
       store.put(keyOf(Tables.HOLDS, hold.attempt()), hold.prepare().toByteArray());
     }
     lastSaved = lastNumber;
   }
 
-  private static <T> long youngest(NavigableMap<Long, T> held, long mark, Predicate<T> wanted) {
-    for (var entry : held.headMap(mark, true).descendingMap().entrySet()) {
-      if (wanted.test(entry.getValue())) {
+  private static <T> long youngest(SequencedMap<Long, T> held, long mark, Predicate<T> wanted) {
+    for (var entry : held.reversed().entrySet()) {
+      if (entry.getKey() <= mark && wanted.test(entry.getValue())) {
         return entry.getKey();
       }
     }

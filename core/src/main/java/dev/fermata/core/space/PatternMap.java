@@ -87,22 +87,18 @@ public final class PatternMap<V> {
    * tests.
    */
   public @Nullable Map<V, Long> nets(ChannelPart channelPart, long maxSteps) {
-    var nets = new LinkedHashMap<V, Long>(4);
-    if (others.isEmpty() && exact.size() < channelPart.changes().size()) {
-      exact.forEach(
-          (tuple, value) -> {
-            long amount = channelPart.amountOf(tuple);
-            if (amount != 0) {
-              nets.merge(value, amount, Long::sum);
-            }
-          });
+    Map<V, Long> nets = Map.of();
+    if (others.isEmpty() && exact.size() <= channelPart.changes().size()) {
+      for (var own : exact.entrySet()) {
+        nets = plus(nets, own.getValue(), channelPart.amountOf(own.getKey()));
+      }
       return nets;
     }
     long steps = 0;
     for (var change : channelPart.changes()) {
       var own = exact.get(change.tuple());
       if (own != null) {
-        nets.merge(own, change.amount(), Long::sum);
+        nets = plus(nets, own, change.amount());
       }
       for (var filing : others.entrySet()) {
         var alike = filing.getValue().getOrDefault(values(change, filing.getKey()), Map.of());
@@ -111,14 +107,15 @@ public final class PatternMap<V> {
           return null;
         }
         for (var filed : alike.values()) {
-          long weight = filed.weight().applyAsLong(change);
-          if (weight != 0) {
-            nets.merge(filed.value(), weight, Long::sum);
-          }
+          nets = plus(nets, filed.value(), filed.weight().applyAsLong(change));
         }
       }
     }
     return nets;
+  }
+
+  private static <V> Map<V, Long> plus(Map<V, Long> nets, V value, long change) {
+    return change == 0 ? nets : SmallMaps.with(nets, value, nets.getOrDefault(value, 0L) + change);
   }
 
   public void forEach(Consumer<V> action) {

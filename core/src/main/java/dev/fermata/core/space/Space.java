@@ -102,7 +102,7 @@ public final class Space {
    * cluster has its own attempts and snapshots.
    */
   public void dropAttempts() {
-    for (var hold : List.copyOf(holds.upTo(Long.MAX_VALUE))) {
+    for (var hold : holds.upTo(Long.MAX_VALUE)) {
       release(hold, holds.progressOf(hold.attempt()) != null);
     }
     settled.clear();

@@ -55,6 +55,7 @@ public final class Channels {
   private final LinkedHashMap<ChannelId, Channel> cached = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Channel> changed = new LinkedHashSet<>();
   private @Nullable Channel lastUsed;
+  private @Nullable ChannelId lastId;
   private long heapBytes;
   private long lastAge;
   private long savedAge;
@@ -250,12 +251,17 @@ public final class Channels {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // One request uses one id several times in a row.
   private Channel channel(ChannelId id) {
+    if (id == lastId && lastUsed != null) {
+      return lastUsed;
+    }
     var channel = cached.get(id);
     if (channel == null) {
       channel = load(id);
       cached.put(id, channel);
     }
+    lastId = id;
     if (channel != lastUsed) {
       // Even a read can make a channel grow, so each is weighed after its use.
       if (lastUsed != null) {

@@ -52,10 +52,13 @@ public final class Counters {
 
   private final SequencedMap<List<Condition>, Counter> byConditions = new LinkedHashMap<>(2);
 
+  private long heapBytes;
+
   Counters(List<StoredCounter> records) {
     records.stream()
         .filter(StoredCounter::hasHash)
         .forEach(record -> byConditions.put(record.getConditionsList(), new Counter(record)));
+    heapBytes = HEAP_BYTES_PER_BYTE * bytes();
   }
 
   List<StoredCounter> records() {
@@ -102,12 +105,13 @@ public final class Counters {
     while (byConditions.size() > MAX_COUNTERS || (byConditions.size() > 1 && bytes() > MAX_BYTES)) {
       byConditions.pollFirstEntry();
     }
+    heapBytes = HEAP_BYTES_PER_BYTE * bytes();
     return counter;
   }
 
   /** Estimates the heap that the patterns take, which are kept both as they came and parsed. */
   long heapBytes() {
-    return byConditions.isEmpty() ? 0 : HEAP_BYTES_PER_BYTE * bytes();
+    return heapBytes;
   }
 
   private long bytes() {

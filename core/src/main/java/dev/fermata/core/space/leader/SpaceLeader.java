@@ -5,7 +5,6 @@ import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
-import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
@@ -115,7 +114,7 @@ public final class SpaceLeader {
       host.confirm(serve);
       return;
     }
-    if (request.hasFind() && isHeld(request.getFind().getPattern().getChannel())) {
+    if (request.hasFind() && space.holds.isHeld(request.getFind().getPattern().getChannel())) {
       // The settle of such a hold may still be in the batch window.
       host.afterBatch(serve);
       return;
@@ -151,48 +150,54 @@ public final class SpaceLeader {
   }
 
   private void answer(SpaceRequest request, long timeoutMillis, Consumer<SpaceResponse> reply) {
-    var response = SpaceResponse.newBuilder();
     switch (request.getKindCase()) {
       case FIND -> find(request, reply);
       case CHECK ->
           host.confirm(
               () ->
                   snapshotReader.check(
-                      request.getCheck(), it -> reply.accept(response.setChecked(it).build())));
+                      request.getCheck(),
+                      it -> reply.accept(SpaceResponse.newBuilder().setChecked(it).build())));
       case READ ->
           host.confirm(
               () ->
                   snapshotReader.read(
                       request.getRead(),
                       timeoutMillis,
-                      it -> reply.accept(response.setPage(it).build())));
+                      it -> reply.accept(SpaceResponse.newBuilder().setPage(it).build())));
       case READ_CHANGES ->
           host.confirm(
               () ->
                   snapshotReader.readChanges(
                       request.getReadChanges(),
                       timeoutMillis,
-                      it -> reply.accept(response.setChanges(it).build())));
+                      it -> reply.accept(SpaceResponse.newBuilder().setChanges(it).build())));
       case AWAIT_CHANGE ->
           changeWaiters.await(
-              request.getAwaitChange(), it -> reply.accept(response.setChanged(it).build()));
+              request.getAwaitChange(),
+              it -> reply.accept(SpaceResponse.newBuilder().setChanged(it).build()));
       case SUBSCRIBE -> {
         var state = subscribers.update(request.getSubscribe());
         watchers.wakeUnlessDue();
-        reply.accept(response.setSubscription(state).build());
+        reply.accept(SpaceResponse.newBuilder().setSubscription(state).build());
       }
       case AWAIT_FIRED ->
           subscribers.poll(
-              request.getAwaitFired(), it -> reply.accept(response.setSubscription(it).build()));
+              request.getAwaitFired(),
+              it -> reply.accept(SpaceResponse.newBuilder().setSubscription(it).build()));
       case LIST_CHANGED ->
           reply.accept(
-              response.setChangedChannels(space.recent.changed(request.getListChanged())).build());
+              SpaceResponse.newBuilder()
+                  .setChangedChannels(space.recent.changed(request.getListChanged()))
+                  .build());
       case RESERVATION ->
           conflictQueue.request(
-              request.getReservation(), it -> reply.accept(response.setReservation(it).build()));
+              request.getReservation(),
+              it -> reply.accept(SpaceResponse.newBuilder().setReservation(it).build()));
       case PREPARE -> prepareInTurn(request, it -> reply.accept(vote(request.getPrepare(), it)));
-      case SETTLE -> settle(request.getSettle(), () -> reply.accept(response.build()));
-      case KIND_NOT_SET -> reply.accept(response.build());
+      case SETTLE ->
+          settle(request.getSettle(), () -> reply.accept(SpaceResponse.getDefaultInstance()));
+      case KIND_NOT_SET -> reply.accept(SpaceResponse.getDefaultInstance());
     }
   }
 
@@ -205,7 +210,9 @@ public final class SpaceLeader {
     var find = request.getFind();
     Consumer<Found> answer = it -> reply.accept(SpaceResponse.newBuilder().setFound(it).build());
     var channel = find.getPattern().getChannel();
-    if (!find.getAfter().isEmpty() || !isHeld(channel) || inDoubtResolver.isStuck(channel)) {
+    if (!find.getAfter().isEmpty()
+        || !space.holds.isHeld(channel)
+        || inDoubtResolver.isStuck(channel)) {
       answer.accept(finder.find(find));
       return;
     }
@@ -238,10 +245,6 @@ public final class SpaceLeader {
       response.getCheckedBuilder().setTooCostly(true).setHeldUp(true);
     }
     return response.build();
-  }
-
-  private boolean isHeld(ChannelId channel) {
-    return !space.holds.on(channel).channelParts().isEmpty();
   }
 
   /**
