@@ -1,5 +1,6 @@
 package dev.fermata.cli;
 
+import dev.fermata.node.security.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -43,12 +44,10 @@ final class ErrorReporter {
 
   private static @Nullable String explanationOf(Exception failure) {
     return switch (failure) {
-      case NoSuchFileException e -> "There is no file or folder " + e.getFile() + ".";
-      case AccessDeniedException e -> "This user has no right to " + e.getFile() + ".";
+      case IOException e -> TextFiles.explain(e);
       case IllegalStateException _,
           IllegalArgumentException _,
           TypeConversionException _,
-          IOException _,
           UncheckedIOException _ ->
           failure.getMessage();
       default -> null;

@@ -1,5 +1,8 @@
 package dev.fermata.client;
 
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +44,9 @@ public record Credentials(@Nullable Path authority, @Nullable String token) {
   }
 
   static SSLContext trusting(Path authority) {
-    try (var pem = Files.newInputStream(authority)) {
+    try {
+      var text = Files.readString(authority).replace("\uFEFF", "");
+      var pem = new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
       var store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
       for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
@@ -52,6 +57,8 @@ public record Credentials(@Nullable Path authority, @Nullable String token) {
       var context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
       return context;
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(authority + " is not text in UTF-8. Save it again as that.", e);
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException(
           "Cannot read an authority from " + authority + ": " + e, e);

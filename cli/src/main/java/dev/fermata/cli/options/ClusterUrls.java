@@ -1,5 +1,6 @@
 package dev.fermata.cli.options;
 
+import picocli.CommandLine.Help.Visibility;
 import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import dev.fermata.node.security.TextFiles;
@@ -14,12 +15,17 @@ import picocli.CommandLine.Option;
 
 /** The options of the commands that talk to a cluster. */
 public final class ClusterUrls {
+  private static final String LOCAL = "http://127.0.0.1:7100";
+
   @Option(
       names = "--cluster",
       split = ",",
       paramLabel = "URL",
-      description = "The HTTP address of a node, or of several to try in turn.")
-  private List<String> urls = new ArrayList<>(List.of("http://127.0.0.1:7100"));
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "The HTTP address of a node, or of several to try in turn. Default: $FERMATA_CLUSTER, or "
+              + LOCAL + ".")
+  private List<String> urls = new ArrayList<>();
 
   @Option(
       names = "--patience",
@@ -40,7 +46,9 @@ public final class ClusterUrls {
   private @Nullable Path tokenFile;
 
   public Client connect() {
-    return connectTo(urls);
+    var inherited = System.getenv().getOrDefault("FERMATA_CLUSTER", "").strip();
+    var usual = inherited.isEmpty() ? LOCAL : inherited;
+    return connectTo(urls.isEmpty() ? List.of(usual.split("\\s*,\\s*", 0)) : urls);
   }
 
   public Client connectTo(List<String> urls) {
@@ -52,12 +60,20 @@ public final class ClusterUrls {
   /** No option takes the token itself, since any user of a machine can see a command line. */
   private Credentials credentials() {
     var inherited = Credentials.fromEnvironment();
+    return new Credentials(
+        authority == null ? inherited.authority() : authority,
+        tokenFile == null ? inherited.token() : tokenIn(tokenFile));
+  }
+
+  private static String tokenIn(Path file) {
     try {
-      return new Credentials(
-          authority == null ? inherited.authority() : authority,
-          tokenFile == null ? inherited.token() : TextFiles.read(tokenFile).strip());
+      var token = String.join(" ", TextFiles.uncommentedLines(file)).strip();
+      if (!token.matches("[!-~]+")) {
+        throw new IOException(file + " should hold one token, as 'fermata token' prints it.");
+      }
+      return token;
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read a token from " + tokenFile + ".", e);
+      throw new UncheckedIOException(TextFiles.explain(e), e);
     }
   }
 }

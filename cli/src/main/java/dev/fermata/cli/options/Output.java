@@ -1,5 +1,9 @@
 package dev.fermata.cli.options;
 
+import dev.fermata.node.security.TextFiles;
+import java.nio.file.Path;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -24,6 +28,9 @@ public final class Output {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  private static final ObjectReader COMMENTED =
+      JSON.reader().withFeatures(JsonReadFeature.ALLOW_JAVA_COMMENTS.mappedFeature(), JsonReadFeature.ALLOW_YAML_COMMENTS.mappedFeature());
+
   @Option(names = "--json", description = "Prints JSON in place of text.")
   private boolean json;
 
@@ -46,12 +53,22 @@ public final class Output {
     }
   }
 
-  /** Reads a file's bytes, which may begin with a byte order mark. */
-  public static JsonNode parse(byte[] bytes) throws IOException {
+  /** Reads a file's one document, which may have comments. */
+  public static JsonNode read(Path file) throws IOException {
+    var json = parseCommented(TextFiles.read(file), file, 1);
+    if (json.isMissingNode()) {
+      throw new IOException(file + " is empty. It should hold JSON.");
+    }
+    return json;
+  }
+
+  /** Reads a part of a file. Returns a missing node if that has only spaces and comments. */
+  public static JsonNode parseCommented(String text, Path file, long firstLine) throws IOException {
     try {
-      return JSON.readValue(bytes, JsonNode.class);
+      return COMMENTED.readTree(text);
     } catch (JsonProcessingException e) {
-      throw new TypeConversionException("it is not JSON: " + e.getOriginalMessage());
+      long line = firstLine + (e.getLocation() == null ? 0 : e.getLocation().getLineNr() - 1);
+      throw new IOException("Line %d of %s is not JSON: %s".formatted(line, file, e.getOriginalMessage()), e);
     }
   }
 }

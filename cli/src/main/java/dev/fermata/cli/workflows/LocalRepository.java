@@ -1,5 +1,9 @@
 package dev.fermata.cli.workflows;
 
+import java.io.CharConversionException;
+import org.xml.sax.SAXException;
+import javax.xml.parsers.ParserConfigurationException;
+import javax.xml.parsers.DocumentBuilderFactory;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.File;
@@ -31,19 +35,26 @@ record LocalRepository(Path root) {
           "fermata-continuations");
 
   private static final String PARENT = "fermata";
-  private static final Pattern SETTING =
-      Pattern.compile("<localRepository>\\s*(.+?)\\s*</localRepository>");
 
   /** Returns the repository that the user's {@code settings.xml} names, or else Maven's default. */
   static LocalRepository ofUser() throws IOException {
     var home = System.getProperty("user.home");
     var file = Path.of(home, ".m2", "settings.xml");
-    var settings = Files.exists(file) ? Files.readString(file) : "";
-    var setting = SETTING.matcher(settings.replaceAll("(?s)<!--.*?-->", ""));
+    var setting = Files.exists(file) ? settingIn(file) : "";
     return new LocalRepository(
-        setting.find()
-            ? Path.of(setting.group(1).replace("${user.home}", home))
-            : Path.of(home, ".m2", "repository"));
+        setting.isEmpty()
+            ? Path.of(home, ".m2", "repository")
+            : Path.of(setting.replace("${user.home}", home)));
+  }
+
+  private static String settingIn(Path file) throws IOException {
+    try (var xml = Files.newInputStream(file)) {
+      var settings = DocumentBuilderFactory.newDefaultInstance().newDocumentBuilder().parse(xml);
+      var setting = settings.getElementsByTagName("localRepository").item(0);
+      return setting == null ? "" : setting.getTextContent().strip();
+    } catch (SAXException | ParserConfigurationException | CharConversionException e) {
+      throw new IOException(file + " is not XML: " + e.getMessage(), e);
+    }
   }
 
   /** Installs the artifacts and their parent POM, and returns their version. */

@@ -48,7 +48,7 @@ public final class StartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var json = inputFile == null ? input : Output.parse(Files.readAllBytes(inputFile));
+    var json = inputFile == null ? input : Output.read(inputFile);
     try (var client = cluster.connect()) {
       var status = id.begin(chosen -> client.start(chosen, type, json));
       if (await && status.running()) {

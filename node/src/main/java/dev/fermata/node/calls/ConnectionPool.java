@@ -21,7 +21,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private static final int FIRST_CONNECTING = 4;
   private static final int MAX_CONNECTING = 32;
 
-  private final Target target;
+  private final Endpoint endpoint;
   private final Connector connector;
   private final LaneLoop loop;
   private final IntSupplier spareSockets;
@@ -45,13 +45,13 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private boolean dispatchIsDue;
 
   ConnectionPool(
-      Target target,
+      Endpoint endpoint,
       Connector connector,
       LaneLoop loop,
       IntSupplier spareSockets,
       StreamLimit streamLimit) {
     this.streamLimit = streamLimit;
-    this.target = target;
+    this.endpoint = endpoint;
     this.connector = connector;
     this.loop = loop;
     this.spareSockets = spareSockets;
@@ -67,7 +67,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
 
   void send(PendingCall pendingCall) {
     if (backlog() >= MAX_WAITING) {
-      pendingCall.fail("too many calls wait for a connection to " + target.host());
+      pendingCall.fail("too many calls wait for a connection to " + endpoint.origin().host());
       return;
     }
     (pendingCall.repeat ? repeats : waiting).add(pendingCall);
@@ -90,7 +90,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     // A pool takes no more sockets than remain free, so a service that hangs cannot starve others.
     for (; wanted > 0 && sockets() < spareSockets.getAsInt(); wanted--) {
       dialling++;
-      connector.dial(target, this);
+      connector.dial(endpoint, this);
     }
   }
 
@@ -100,7 +100,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
    * pool at most doubles.
    */
   private int mayConnectAtOnce() {
-    return target.multiplexed()
+    return endpoint.origin().multiplexed()
         ? 1
         : Math.clamp(connections.size(), FIRST_CONNECTING, MAX_CONNECTING);
   }
@@ -164,8 +164,9 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     var pendingCall = (waiting.isEmpty() ? repeats : waiting).poll();
     if (pendingCall != null) {
       // Netty's message begins with the system call and its error number, which are left out.
+      var way = endpoint.proxy() == null ? "" : " through the proxy " + endpoint.proxy();
       pendingCall.fail(
-          "could not connect: " + why.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""));
+          "could not connect" + way + ": " + why.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""));
     }
     dispatchSoon();
   }
@@ -206,12 +207,12 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   }
 
   /** Fails overdue calls and closes idle connections. Returns true if the pool is now empty. */
-  boolean sweep() {
-    long now = loop.millis();
+  boolean sweep(long now) {
     waiting.removeIf(pendingCall -> pendingCall.expire(now));
     repeats.removeIf(pendingCall -> pendingCall.expire(now));
     for (var connection : List.copyOf(connections)) {
       connection.expire(now);
+      connection.retireIfOld(now);
       if (connection.isDone(now)) {
         hangUp(connection);
       }

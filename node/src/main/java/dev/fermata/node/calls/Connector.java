@@ -1,5 +1,11 @@
 package dev.fermata.node.calls;
 
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.proxy.ProxyHandler;
+import io.netty.util.concurrent.Future;
+import java.util.function.Consumer;
+import static java.net.InetSocketAddress.createUnresolved;
+import static java.util.Objects.requireNonNullElse;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
 
@@ -88,9 +94,9 @@ final class Connector {
     }
   }
 
-  void dial(Target target, Listener listener) {
-    if (!target.secure()) {
-      connect(target, null, listener);
+  void dial(Endpoint endpoint, Listener listener) {
+    if (!endpoint.origin().secure()) {
+      new Attempt(endpoint, null, listener).resolve();
       return;
     }
     var _ =
@@ -100,64 +106,97 @@ final class Connector {
                   if (failure != null) {
                     listener.refused(String.valueOf(failure.getMessage()));
                   } else {
-                    var tls = target.multiplexed() ? loaded.multiplexed() : loaded.serial();
-                    connect(target, tls, listener);
+                    var tls = endpoint.origin().multiplexed() ? loaded.multiplexed() : loaded.serial();
+                    new Attempt(endpoint, tls, listener).resolve();
                   }
                 },
                 loop);
   }
 
-  private void connect(Target target, @Nullable SslContext tls, Listener listener) {
-    var lookup =
-        resolver.resolveAll(InetSocketAddress.createUnresolved(target.host(), target.port()));
+  /** The steps of one connection: its address, TCP, a proxy's tunnel, and TLS. */
+  private final class Attempt {
+    private final Endpoint endpoint;
+    private final Target origin;
+    private final @Nullable SslContext tls;
+    private final Listener listener;
+
+    Attempt(Endpoint endpoint, @Nullable SslContext tls, Listener listener) {
+      this.endpoint = endpoint;
+      this.origin = endpoint.origin();
+      this.tls = tls;
+      this.listener = listener;
+    }
+
+    void resolve() {
+      var proxy = endpoint.proxy();
+      var name = proxy == null ? service() : createUnresolved(proxy.host(), proxy.port());
+      var lookup = resolver.resolveAll(name);
+      after(lookup, () -> connect(lookup.getNow()), this::refuse);
+    }
+
+    private InetSocketAddress service() {
+      return createUnresolved(origin.host(), origin.port());
+    }
+
+    /** Tries the addresses in turn. */
+    private void connect(List<InetSocketAddress> addresses) {
+      var others = addresses.subList(1, addresses.size());
+      Consumer<Throwable> failed = others.isEmpty() ? this::refuse : _ -> connect(others);
+      var proxy = endpoint.proxy();
+      if (proxy == null || endpoint.forwarder() != null) {
+        var tcp = bootstrap.connect(addresses.getFirst());
+        after(tcp, () -> secure(tcp.channel()), failed);
+      } else {
+        connectThrough(proxy.tunnel(addresses.getFirst()), failed);
+      }
+    }
+
+    /** The proxy resolves the service's name, which may be known only there. */
+    private void connectThrough(ProxyHandler tunnel, Consumer<Throwable> unreachable) {
+      var handlers =
+          new ChannelInitializer<Channel>() {
+            @Override
+            protected void initChannel(Channel channel) {
+              channel.pipeline().addLast(tunnel, new CloseOnFailure());
+            }
+          };
+      var tcp = bootstrap.clone().disableResolver().handler(handlers).connect(service());
+      after(
+          tcp,
+          () -> after(tunnel.connectFuture(), () -> secure(tcp.channel()), this::refuse),
+          unreachable);
+    }
+
+    private void secure(Channel channel) {
+      if (tls == null || !channel.isActive()) {
+        handOver(channel, origin.multiplexed(), listener);
+        return;
+      }
+      var handler = tls.newHandler(channel.alloc(), origin.host(), origin.port());
+      var pipeline = channel.pipeline();
+      pipeline.addBefore(pipeline.context(CloseOnFailure.class).name(), null, handler);
+      after(
+          handler.handshakeFuture(),
+          () -> handOver(channel, HTTP_2.equals(handler.applicationProtocol()), listener),
+          this::refuse);
+    }
+
+    private void refuse(Throwable cause) {
+      listener.refused(requireNonNullElse(cause.getMessage(), "the connection was closed"));
+    }
+  }
+
+  private void after(Future<?> step, Runnable next, Consumer<Throwable> failed) {
     var _ =
-        lookup.addListener(
+        step.addListener(
             done -> {
               if (done.isSuccess()) {
-                connect(lookup.getNow(), target, tls, listener);
+                loop.run(next);
               } else {
-                loop.execute(() -> listener.refused(String.valueOf(done.cause().getMessage())));
+                // A failure to create a socket is reported on another thread.
+                loop.execute(() -> failed.accept(done.cause()));
               }
             });
-  }
-
-  /** Tries the addresses of the service's name in turn. */
-  private void connect(
-      List<InetSocketAddress> addresses,
-      Target target,
-      @Nullable SslContext tls,
-      Listener listener) {
-    var attempt = bootstrap.connect(addresses.getFirst());
-    var _ =
-        attempt.addListener(
-            done -> {
-              // A failure to create the socket is reported on another thread.
-              if (!done.isSuccess() && addresses.size() > 1) {
-                var others = addresses.subList(1, addresses.size());
-                loop.execute(() -> connect(others, target, tls, listener));
-              } else if (!done.isSuccess()) {
-                loop.execute(() -> listener.refused(String.valueOf(done.cause().getMessage())));
-              } else if (tls == null) {
-                loop.run(() -> handOver(attempt.channel(), target.multiplexed(), listener));
-              } else {
-                loop.run(() -> startTls(attempt.channel(), target, tls, listener));
-              }
-            });
-  }
-
-  private void startTls(Channel channel, Target target, SslContext tls, Listener listener) {
-    var handler = tls.newHandler(channel.alloc(), target.host(), target.port());
-    channel.pipeline().addFirst(handler);
-    var handshake = handler.handshakeFuture();
-    Runnable tell =
-        () -> {
-          if (handshake.isSuccess()) {
-            handOver(channel, HTTP_2.equals(handler.applicationProtocol()), listener);
-          } else {
-            listener.refused(String.valueOf(handshake.cause().getMessage()));
-          }
-        };
-    var _ = handshake.addListener(_ -> loop.run(tell));
   }
 
   private static void handOver(Channel channel, boolean multiplexed, Listener listener) {

@@ -100,7 +100,7 @@ final class Http1Connection extends ServiceConnection {
 
   @Override
   boolean isSpent() {
-    return spent || !writeBuffer.isOpen();
+    return spent || isRetired() || !writeBuffer.isOpen();
   }
 
   @Override

@@ -19,8 +19,8 @@ public final class HttpCallTransport implements CallTransport {
 
   private record Service(String name, String baseUrl) {}
 
-  /** A pool's key: the origin, and the service's name, which is empty for a shared pool. */
-  private record Owner(Target origin, String service) {}
+  /** A pool's key: the endpoint, and the service's name, which is empty for a shared pool. */
+  private record Owner(Endpoint endpoint, String service) {}
 
   private record Route(
       RequestHeaders requestHeaders, ConnectionPool pool, @Nullable OAuthClient client) {}
@@ -28,6 +28,7 @@ public final class HttpCallTransport implements CallTransport {
   private final Connector connector;
   private final LaneLoop loop;
   private final ServiceHeaders headers;
+  private final Proxies proxies;
   private final int maxSockets;
   private final AnswerGate gate;
   private final Map<Service, Route> routes = new HashMap<>();
@@ -42,7 +43,7 @@ public final class HttpCallTransport implements CallTransport {
     this(
         loop,
         headers,
-        maxSockets,
+ Proxies.NONE, maxSockets,
         new MemoryBudget(Long.MAX_VALUE),
         new Spool(Path.of(""), () -> Long.MAX_VALUE));
   }
@@ -53,11 +54,12 @@ public final class HttpCallTransport implements CallTransport {
    * @param maxSockets for all services together; calls beyond that wait for a connection
    */
   public HttpCallTransport(
-      LaneLoop loop, ServiceHeaders headers, int maxSockets, MemoryBudget memory, Spool spool) {
+      LaneLoop loop, ServiceHeaders headers, Proxies proxies, int maxSockets, MemoryBudget memory, Spool spool) {
     this.gate = new AnswerGate(loop, memory, spool);
     this.connector = new Connector(loop);
     this.loop = loop;
     this.headers = headers;
+    this.proxies = proxies;
     this.maxSockets = maxSockets;
   }
 
@@ -117,28 +119,34 @@ public final class HttpCallTransport implements CallTransport {
 
   private void askForToken(Post post, Consumer<Result> then) {
     var target = Target.parse(post.baseUrl());
-    var pool = pools.computeIfAbsent(new Owner(target.origin(), ""), this::open);
+    var endpoint = endpointOf(target);
+    var pool = pools.computeIfAbsent(new Owner(endpoint, ""), this::open);
     pool.send(
         new PendingCall(
-            post, false, loop.millis(), new RequestHeaders(target, List.of()), loop, gate, then));
+            post, false, loop.millis(), new RequestHeaders(target, List.of(), endpoint.forwarder()), loop, gate, then));
   }
 
   private Route routeTo(Service service) {
     var target = Target.parse(service.baseUrl());
-    var owner = new Owner(target.origin(), target.multiplexed() ? "" : service.name());
+    var endpoint = endpointOf(target);
+    var owner = new Owner(endpoint, target.multiplexed() ? "" : service.name());
     var pool = pools.computeIfAbsent(owner, this::open);
     return new Route(
-        new RequestHeaders(target, headers.of(target)), pool, headers.clientOf(target));
+        new RequestHeaders(target, headers.of(target), endpoint.forwarder()), pool, headers.clientOf(target));
+  }
+
+  private Endpoint endpointOf(Target target) {
+    return new Endpoint(target.origin(), proxies.of(target));
   }
 
   private ConnectionPool open(Owner owner) {
     var pool =
         new ConnectionPool(
-            owner.origin(),
+owner.endpoint(),
             connector,
             loop,
             this::spareSockets,
-            streamLimits.computeIfAbsent(owner.origin(), _ -> new StreamLimit()));
+            streamLimits.computeIfAbsent(owner.endpoint().origin(), _ -> new StreamLimit()));
     sweepLater(owner, pool);
     return pool;
   }
@@ -147,7 +155,7 @@ public final class HttpCallTransport implements CallTransport {
     loop.after(
         SWEEP_MILLIS,
         () -> {
-          if (pool.sweep()) {
+          if (pool.sweep(loop.millis())) {
             pools.remove(owner);
             routes.values().removeIf(route -> route.pool() == pool);
           } else {

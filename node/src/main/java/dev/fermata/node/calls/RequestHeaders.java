@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import org.jspecify.annotations.Nullable;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -26,6 +27,8 @@ final class RequestHeaders {
     }
   }
 
+  static final String AGENT_NAME = "Fermata";
+
   private static final Name KEY = new Name("Idempotency-Key");
   private static final Name CALL = new Name("Fermata-Call");
   private static final Name WORKFLOW = new Name("Fermata-Workflow");
@@ -39,6 +42,7 @@ final class RequestHeaders {
   private static final Set<String> BODILESS = Set.of("GET", "HEAD", "DELETE");
 
   final Target target;
+  private final @Nullable Proxy forwarder;
   private final AsciiString scheme;
   private final AsciiString authority;
   private final List<ServiceHeaders.Header> credentials;
@@ -49,6 +53,11 @@ final class RequestHeaders {
   private AsciiString lastPath;
 
   RequestHeaders(Target target, List<ServiceHeaders.Header> credentials) {
+    this(target, credentials, null);
+  }
+
+  RequestHeaders(Target target, List<ServiceHeaders.Header> credentials, @Nullable Proxy forwarder) {
+    this.forwarder = forwarder;
     this.target = target;
     this.scheme = (target.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
     this.authority = AsciiString.of(target.authority());
@@ -70,9 +79,12 @@ final class RequestHeaders {
   /** Encodes the request line and headers for HTTP/1.1. */
   byte[] text(PendingCall pendingCall) {
     var text = new StringBuilder(320).append(methodOf(pendingCall.post)).append(' ');
-    text.append(pathOf(pendingCall.post).toString())
+    text.append(forwarder == null ? "" : "http://" + authority).append(pathOf(pendingCall.post).toString())
         .append(" HTTP/1.1\r\nHost: ")
         .append(authority.toString());
+    if (forwarder != null && forwarder.authorization() != null) {
+      text.append("\r\nProxy-Authorization: ").append(forwarder.authorization());
+    }
     forEachHeader(
         pendingCall,
         (name, value) -> text.append("\r\n").append(name.spelled).append(": ").append(value));
@@ -113,7 +125,7 @@ final class RequestHeaders {
     }
     // Firewalls refuse a request that names no agent, and without the second any coding is allowed.
     if (!isGiven(AGENT, pendingCall)) {
-      add.accept(AGENT, "Fermata");
+      add.accept(AGENT, AGENT_NAME);
     }
     if (!isGiven(CODINGS, pendingCall)) {
       add.accept(CODINGS, "identity");

@@ -17,6 +17,12 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
 
   static final long MAX_IDLE_MILLIS = 30_000;
 
+  /**
+   * The least age at which a connection takes no more calls, so that they follow a change of DNS.
+   * Up to half as much is added at random, so that a pool's connections do not all end together.
+   */
+  static final long RETIREMENT_MILLIS = 30_000;
+
   /** The pool that assigns calls to connections. */
   interface Owner {
     /** Signals that the connection may have room for a call, or may be ready to close. */
@@ -31,12 +37,23 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   final Owner owner;
   final LaneLoop loop;
   private long idleDeadlineMillis;
+  private final long retiresAtMillis;
+  private boolean retired;
   private boolean closeNotified;
 
   ServiceConnection(LaneLoop loop, Owner owner) {
     this.loop = loop;
     this.owner = owner;
     this.idleDeadlineMillis = loop.millis() + Connector.CONNECT_MILLIS;
+    this.retiresAtMillis = loop.millis() + RETIREMENT_MILLIS + loop.random().nextLong(RETIREMENT_MILLIS / 2);
+  }
+
+  final void retireIfOld(long nowMillis) {
+    retired |= nowMillis >= retiresAtMillis;
+  }
+
+  final boolean isRetired() {
+    return retired;
   }
 
   abstract boolean hasRoom();

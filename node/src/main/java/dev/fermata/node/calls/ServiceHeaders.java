@@ -50,13 +50,13 @@ public final class ServiceHeaders {
     if (!Files.isReadable(file)) {
       throw new IOException("Cannot read " + file + ". Check --service-headers.");
     }
-    var lines = TextFiles.read(file).lines().toList();
+    var lines = TextFiles.uncommentedLines(file);
     var headers = new ArrayList<Header>();
     var clients = new ArrayList<OAuthClient>();
     for (int i = 0; i < lines.size(); i++) {
-      var line = lines.get(i).strip();
+      var line = lines.get(i);
       var where = "Line %d of %s".formatted(i + 1, file);
-      if (line.isEmpty() || line.startsWith("#")) {
+      if (line.isEmpty()) {
         continue;
       }
       var oauth = OAUTH.matcher(line);

@@ -1,5 +1,7 @@
 package dev.fermata.node.calls;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -24,6 +26,10 @@ public record Target(
    */
   private static final String BELIEVED = "believe-refusals";
 
+  /** {@link URI} knows no host with an underscore, which RFC 3986 allows. */
+  private static final Pattern AUTHORITY =
+      Pattern.compile("(\\w[\\w-]*(?:\\.[\\w-]+)*\\.?|\\[[^]]+])(?::([0-9]{1,5})?)?");
+
   /**
    * Reads a base URL. {@code h2c} and {@code h2} are {@code http} and {@code https} over HTTP/2.
    */
@@ -31,18 +37,18 @@ public record Target(
     try {
       var url = new URI(baseUrl);
       var scheme = String.valueOf(url.getScheme()).toLowerCase(Locale.ROOT);
-      boolean plain = url.getQuery() == null && url.getUserInfo() == null;
-      if (!scheme.matches("https?|h2c?")
-          || url.getHost() == null
-          || !plain
-          || url.getPort() > 65_535) {
+      var authority = AUTHORITY.matcher(requireNonNullElse(url.getRawAuthority(), ""));
+      if (!scheme.matches("https?|h2c?") || !authority.matches() || url.getQuery() != null) {
         throw new URISyntaxException(baseUrl, "unusable");
       }
       boolean secure = scheme.equals("https") || scheme.equals("h2");
-      int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
+      int port = Integer.parseInt(requireNonNullElse(authority.group(2), secure ? "443" : "80"));
+      if (port > 65_535) {
+        throw new URISyntaxException(baseUrl, "no port");
+      }
       var path = printable(url.getRawPath().replaceAll("/+$", ""));
       return new Target(
-          url.getHost(),
+          authority.group(1),
           port,
           secure,
           scheme.startsWith("h2"),

@@ -1,5 +1,6 @@
 package dev.fermata.node.process;
 
+import dev.fermata.node.calls.Proxies;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -183,6 +184,7 @@ final class Node {
               new HttpCallTransport(
                   loop,
                   serviceHeaders,
+ Proxies.ofThisProcess(),
                   shareOfSockets(),
                   nodeState.memory(),
                   new Spool(options.data, threads.loops().size()));

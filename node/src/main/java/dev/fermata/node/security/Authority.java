@@ -82,7 +82,7 @@ public final class Authority {
 
   public void revokeCertificate(Path file) {
     try {
-      var certificate = Pem.certificates(Files.readString(file)).getFirst();
+      var certificate = Pem.certificates(TextFiles.read(file)).getFirst();
       if (certificate.getBasicConstraints() >= 0) {
         throw new GeneralSecurityException("it is an authority's");
       }

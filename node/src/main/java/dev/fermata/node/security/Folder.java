@@ -27,8 +27,7 @@ record Folder(Path path) {
       return TextFiles.read(path.resolve(name));
     } catch (IOException e) {
       throw new UncheckedIOException(
-          "Cannot read %s (%s). 'fermata certify' makes it."
-              .formatted(path.resolve(name), e.getClass().getSimpleName()),
+          TextFiles.explain(e) + (has(name) ? "" : " 'fermata certify' makes it."),
           e);
     }
   }

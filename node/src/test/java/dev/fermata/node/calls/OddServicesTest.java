@@ -482,7 +482,7 @@ class OddServicesTest {
         };
 
     var connector = new Connector(loop, names.asAddressResolver());
-    loop.execute(() -> connector.dial(Target.parse(url), listener));
+    loop.execute(() -> connector.dial(new Endpoint(Target.parse(url)), listener));
     assertThat(outcome.join()).isEqualTo("connected");
   }
 

@@ -288,7 +288,7 @@ class SilentServicesTest {
             connected.completeExceptionally(new IOException(why));
           }
         };
-    loop.execute(() -> new Connector(loop).dial(target, listener));
+    loop.execute(() -> new Connector(loop).dial(new Endpoint(target), listener));
     return connected.join();
   }
 
@@ -298,7 +298,7 @@ class SilentServicesTest {
 
   /** A pool that has only this connection, and dials no other. */
   private ConnectionPool poolOf(Target target, Channel channel) {
-    var pool = new ConnectionPool(target, new Connector(loop), loop, () -> -1, new StreamLimit());
+    var pool = new ConnectionPool(new Endpoint(target), new Connector(loop), loop, () -> -1, new StreamLimit());
     loop.execute(() -> pool.connected(channel, false));
     return pool;
   }
