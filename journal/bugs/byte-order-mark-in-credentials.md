@@ -15,7 +15,7 @@ The mark was read as part of the first line.
 
 ## Test
 
-`ServiceHeadersTest` and `ReloadTest.aListMayBeginWithAByteOrderMark`, which failed before the fix.
+`ServiceCredentialsTest` and `ReloadTest.aListMayBeginWithAByteOrderMark`, which failed before the fix.
 
 ## Cost
 

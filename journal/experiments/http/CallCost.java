@@ -19,7 +19,7 @@ public class CallCost {
           if (request.path().equals("/echo")) request.body().onSuccess(request.response()::end);
         }).listen(0, "127.0.0.1").await().actualPort();
     var loop = new Threads(1, Throwable::printStackTrace).loops().getFirst();
-    var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 1000);
+    var transport = new HttpCallTransport(loop, ServiceCredentials.NONE, 1000);
     var url = "h2c://127.0.0.1:" + port;
     var body = ByteString.copyFromUtf8("x".repeat(150));
     for (int i = Integer.parseInt(args[0]); i > 0; i--) {

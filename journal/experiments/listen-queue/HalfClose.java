@@ -6,7 +6,7 @@ import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.calls.HttpCallTransport;
-import dev.fermata.node.calls.ServiceHeaders;
+import dev.fermata.node.calls.ServiceCredentials;
 import dev.fermata.node.loop.Threads;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,7 +34,7 @@ class HalfClose {
     Thread.ofPlatform().daemon().start(() -> accept(listener));
     try (var threads = new Threads(1, Throwable::printStackTrace)) {
       var loop = threads.loops().getFirst();
-      var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 100);
+      var transport = new HttpCallTransport(loop, ServiceCredentials.NONE, 100);
       var url = "http://127.0.0.1:" + listener.getLocalPort();
       var body = ByteString.copyFromUtf8("{}");
       int calls = Integer.parseInt(arguments[0]);

@@ -37,7 +37,7 @@ public class Overflow {
       }
     });
     var loop = new Threads(1, Throwable::printStackTrace).loops().getFirst();
-    var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 1000);
+    var transport = new HttpCallTransport(loop, ServiceCredentials.NONE, 1000);
     var outcomes = new LinkedBlockingQueue<String>();
     for (int i = 0; i < calls; i++) {
       var post = new Post("desk", "http://127.0.0.1:" + listener.getLocalPort(), "op" + i, "w", "k", "t", "",

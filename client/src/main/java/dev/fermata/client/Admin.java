@@ -53,9 +53,25 @@ public final class Admin {
       Map<String, Integer> limits,
       Set<String> changeShared,
       Set<String> replace) {
+    return deploy(jar, services, limits, Map.of(), changeShared, replace);
+  }
+
+  /**
+   * Also sets how often the whole cluster may call services.
+   *
+   * @param rates such as {@code 10/s}, {@code 500/15m} or {@code 100/h}; {@code 0} removes one
+   */
+  public Deployed deploy(
+      byte[] jar,
+      Map<String, String> services,
+      Map<String, Integer> limits,
+      Map<String, String> rates,
+      Set<String> changeShared,
+      Set<String> replace) {
     var query = new StringJoiner("&", "/v1/admin/programs?", "");
     services.forEach((name, url) -> query.add("service=" + encode(name + "=" + url)));
     limits.forEach((name, calls) -> query.add("limit=" + encode(name + "=" + calls)));
+    rates.forEach((name, rate) -> query.add("rate=" + encode(name + "=" + rate)));
     changeShared.forEach(name -> query.add("changeShared=" + encode(name)));
     replace.forEach(type -> query.add("replace=" + encode(type)));
     var path = query.toString();

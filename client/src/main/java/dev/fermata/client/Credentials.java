@@ -1,9 +1,9 @@
 package dev.fermata.client;
 
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -58,7 +58,8 @@ public record Credentials(@Nullable Path authority, @Nullable String token) {
       context.init(null, trust.getTrustManagers(), null);
       return context;
     } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException(authority + " is not text in UTF-8. Save it again as that.", e);
+      throw new IllegalArgumentException(
+          authority + " is not text in UTF-8. Save it again as that.", e);
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException(
           "Cannot read an authority from " + authority + ": " + e, e);

@@ -8,7 +8,7 @@ import dev.fermata.http.Request;
 import dev.fermata.http.Response;
 import dev.fermata.http.Server;
 import dev.fermata.node.calls.HttpCallTransport;
-import dev.fermata.node.calls.ServiceHeaders;
+import dev.fermata.node.calls.ServiceCredentials;
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
@@ -60,7 +60,7 @@ final class Relay implements Request.Handler {
     var purchases = new ConcurrentHashMap<String, Pending>();
     for (int i = 0; i < urls.size(); i++) {
       var loop = threads.loops().get(i);
-      var outside = new HttpCallTransport(loop, ServiceHeaders.NONE, MAX_SOCKETS);
+      var outside = new HttpCallTransport(loop, ServiceCredentials.NONE, MAX_SOCKETS);
       var server =
           new Server(
               loop,

@@ -1,6 +1,5 @@
 package dev.fermata.cli.options;
 
-import picocli.CommandLine.Help.Visibility;
 import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import dev.fermata.node.security.TextFiles;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that talk to a cluster. */
@@ -24,7 +24,8 @@ public final class ClusterUrls {
       showDefaultValue = Visibility.NEVER,
       description =
           "The HTTP address of a node, or of several to try in turn. Default: $FERMATA_CLUSTER, or "
-              + LOCAL + ".")
+              + LOCAL
+              + ".")
   private List<String> urls = new ArrayList<>();
 
   @Option(
@@ -67,7 +68,7 @@ public final class ClusterUrls {
 
   private static String tokenIn(Path file) {
     try {
-      var token = String.join(" ", TextFiles.uncommentedLines(file)).strip();
+      var token = String.join(" ", TextFiles.uncommentedLines(TextFiles.read(file))).strip();
       if (!token.matches("[!-~]+")) {
         throw new IOException(file + " should hold one token, as 'fermata token' prints it.");
       }

@@ -1,17 +1,17 @@
 package dev.fermata.cli.options;
 
-import dev.fermata.node.security.TextFiles;
-import java.nio.file.Path;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import dev.fermata.node.security.TextFiles;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -29,7 +29,10 @@ public final class Output {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private static final ObjectReader COMMENTED =
-      JSON.reader().withFeatures(JsonReadFeature.ALLOW_JAVA_COMMENTS.mappedFeature(), JsonReadFeature.ALLOW_YAML_COMMENTS.mappedFeature());
+      JSON.reader()
+          .withFeatures(
+              JsonReadFeature.ALLOW_JAVA_COMMENTS.mappedFeature(),
+              JsonReadFeature.ALLOW_YAML_COMMENTS.mappedFeature());
 
   @Option(names = "--json", description = "Prints JSON in place of text.")
   private boolean json;
@@ -68,7 +71,8 @@ public final class Output {
       return COMMENTED.readTree(text);
     } catch (JsonProcessingException e) {
       long line = firstLine + (e.getLocation() == null ? 0 : e.getLocation().getLineNr() - 1);
-      throw new IOException("Line %d of %s is not JSON: %s".formatted(line, file, e.getOriginalMessage()), e);
+      throw new IOException(
+          "Line %d of %s is not JSON: %s".formatted(line, file, e.getOriginalMessage()), e);
     }
   }
 }

@@ -48,6 +48,13 @@ public final class DeployCommand implements Callable<Integer> {
   private Map<String, Integer> limits = new LinkedHashMap<>();
 
   @Option(
+      names = "--rate",
+      paramLabel = "NAME=RATE",
+      showDefaultValue = Visibility.NEVER,
+      description = "How often the cluster may call a service: 10/s, 500/15m, 100/h. 0 removes it.")
+  private Map<String, String> rates = new LinkedHashMap<>();
+
+  @Option(
       names = "--change-shared",
       paramLabel = "NAME",
       showDefaultValue = Visibility.NEVER,
@@ -68,7 +75,9 @@ public final class DeployCommand implements Callable<Integer> {
     }
     try (var client = cluster.connect()) {
       var program =
-          client.admin().deploy(Files.readAllBytes(jar), services, limits, changeShared, replace);
+          client
+              .admin()
+              .deploy(Files.readAllBytes(jar), services, limits, rates, changeShared, replace);
       System.out.printf(
           "Deployed %s as %.12s: %s%n",
           jar.getFileName(), program.hash(), String.join(", ", program.types()));

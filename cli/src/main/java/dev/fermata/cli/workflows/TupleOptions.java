@@ -6,6 +6,7 @@ import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.WorkflowText;
 import dev.fermata.client.Transaction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,10 +23,11 @@ final class TupleOptions {
 
   @Parameters(
       index = "1",
+      arity = "0..1",
       paramLabel = "KEY",
       showDefaultValue = Visibility.NEVER,
       description = "The channel's key.")
-  String key = "";
+  @Nullable String key;
 
   @Parameters(
       index = "2",
@@ -37,17 +39,21 @@ final class TupleOptions {
   @Option(names = "--count", description = "How many copies.")
   long count = 1;
 
-  @Mixin private WorkflowId id = new WorkflowId();
+  @Mixin WorkflowId id = new WorkflowId();
 
-  @Mixin private ClusterUrls cluster = new ClusterUrls();
-  @Mixin private Output output = new Output();
+  @Mixin ClusterUrls cluster = new ClusterUrls();
+  @Mixin Output output = new Output();
 
-  /** Returns the exit code. */
-  int run(Transaction transaction) {
-    if (key.startsWith("{") && fields.isEmpty()) {
+  String requiredKey() {
+    if (key == null || (key.startsWith("{") && fields.isEmpty())) {
       throw new IllegalArgumentException(
           "The key is missing. Give the channel, the key and then the JSON, as in: stock i7 '{}'");
     }
+    return key;
+  }
+
+  /** Returns the exit code. */
+  int run(Transaction transaction) {
     try (var client = cluster.connect()) {
       var status = id.begin(chosen -> client.transact(chosen, transaction));
       output.print(status, WorkflowText::outcome);

@@ -4,6 +4,7 @@ import dev.fermata.client.Status;
 import dev.fermata.client.UnknownOutcomeException;
 import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -13,13 +14,14 @@ final class WorkflowId {
       names = "--id",
       showDefaultValue = Visibility.NEVER,
       description = "Makes it safe to repeat this command. Random if left out.")
-  private String id = UUID.randomUUID().toString();
+  @Nullable String given;
 
   /**
    * Sends the request. An unknown outcome reports the id, since a retry with a new id could act
    * twice.
    */
   Status begin(Function<String, Status> request) {
+    var id = given == null ? UUID.randomUUID().toString() : given;
     try {
       return request.apply(id);
     } catch (UnknownOutcomeException e) {

@@ -148,6 +148,7 @@ public final class Backups {
         .putAllTypes(view.getTypesMap())
         .putAllServices(view.getServicesMap())
         .putAllServiceLimits(view.getServiceLimitsMap())
+        .putAllServiceRates(view.getServiceRatesMap())
         .putAllServiceUsers(view.getServiceUsersMap());
   }
 
@@ -218,6 +219,7 @@ public final class Backups {
             .putAllTypes(manifest.getTypesMap())
             .putAllServices(manifest.getServicesMap())
             .putAllServiceLimits(manifest.getServiceLimitsMap())
+            .putAllServiceRates(manifest.getServiceRatesMap())
             .putAllServiceUsers(manifest.getServiceUsersMap());
     if (manifest.hasOffset()) {
       restored.setBackupOffset(manifest.getOffset());

@@ -10,7 +10,6 @@ import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.program.Takeovers;
 import dev.fermata.core.program.Upload;
-import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.schema.ControlRequest;
@@ -166,16 +165,15 @@ final class Deployment {
     if (job.hasEnded() || !passes(view, program)) {
       return;
     }
-    var warnings = new ArrayList<>(linter.warnings());
-    warnings.addAll(services.warnings(Groups.shardCount(view)));
     var types = program.types().stream().sorted().toList();
-    var deployed = new Admin.Deployed(Jars.name(program.hash()), types, warnings);
+    var deployed = new Admin.Deployed(Jars.name(program.hash()), types, linter.warnings());
     var deploy =
         Deploy.newBuilder()
             .setProgram(program.hash())
             .addAllTypes(types)
             .putAllServices(services.addresses())
             .putAllServiceLimits(services.limits())
+            .putAllServiceRates(services.rates())
             .putAllServiceUsers(services.users(view, program.types(), linter.called()))
             .setAfter(view.getVersion());
     var request = Stamps.on(ControlRequest.newBuilder().setDeploy(deploy), stamp);

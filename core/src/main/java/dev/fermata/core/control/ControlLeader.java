@@ -8,11 +8,14 @@ import dev.fermata.core.schema.ControlCommand;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Heartbeat;
+import dev.fermata.core.schema.PermitRequest;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.View;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -28,6 +31,8 @@ final class ControlLeader implements Server {
   private final Loop loop;
   private final ShardLoads loads = new ShardLoads();
   private final Loop.Timer ticker;
+  private final Map<String, PermitDesk> permitDesks = new HashMap<>();
+  private final long electedAtMillis;
   private View view;
   private List<OpenRequest> edits = new ArrayList<>();
   private long tickedAtMillis;
@@ -42,6 +47,7 @@ final class ControlLeader implements Server {
     this.heartbeats = new HeartbeatTable(view, rebuildAfterMillis, loop.timings().control());
     this.outliers = new OutlierDetector(view, loop.timings());
     this.loop = loop;
+    this.electedAtMillis = loop.millis();
     this.tickedAtMillis = loop.millis();
     this.judgedAtMillis = loop.millis();
     this.ticker = loop.every(ControlTimings.TICK_MILLIS, this::tick);
@@ -49,6 +55,7 @@ final class ControlLeader implements Server {
 
   void close() {
     ticker.cancel();
+    permitDesks.values().forEach(PermitDesk::close);
   }
 
   @Override
@@ -60,6 +67,7 @@ final class ControlLeader implements Server {
       case ENROL -> enrol(reply);
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
+      case PERMITS -> askForPermits(request.getPermits(), reply);
       case MOVED, CREATED, CLOSE_PROGRAMS -> edits.add(new OpenRequest(request, reply));
       case DEPLOY,
           DRAIN,
@@ -85,6 +93,15 @@ final class ControlLeader implements Server {
           long epoch = entry == null ? 0 : CounterReplica.epochOf(entry);
           reply.accept(ControlResponse.newBuilder().setEpoch(epoch).build());
         });
+  }
+
+  private void askForPermits(PermitRequest request, Consumer<ControlResponse> reply) {
+    permitDesks
+        .computeIfAbsent(
+            request.getService(), name -> new PermitDesk(name, () -> view, loop, electedAtMillis))
+        .ask(
+            request,
+            permits -> reply.accept(ControlResponse.newBuilder().setPermits(permits).build()));
   }
 
   private ControlResponse viewUnless(long known) {

@@ -109,9 +109,9 @@ public final class Stamps {
     }
     var deploy = request.getDeploy();
     var services =
-        Stream.concat(
-            deploy.getServicesMap().keySet().stream(),
-            deploy.getServiceLimitsMap().keySet().stream());
+        Stream.of(
+                deploy.getServicesMap(), deploy.getServiceLimitsMap(), deploy.getServiceRatesMap())
+            .flatMap(settings -> settings.keySet().stream());
     return Stream.concat(
             deploy.getTypesList().stream().map("type "::concat), services.map("service "::concat))
         .toList();

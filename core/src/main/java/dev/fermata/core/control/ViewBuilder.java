@@ -205,6 +205,9 @@ final class ViewBuilder {
             && next.getServiceUsersMap()
                 .entrySet()
                 .containsAll(deploy.getServiceUsersMap().entrySet())
+            && next.getServiceRatesMap()
+                .entrySet()
+                .containsAll(deploy.getServiceRatesMap().entrySet())
             && deploy.getServiceLimitsMap().entrySet().stream()
                 .allMatch(it -> next.getServiceLimitsOrDefault(it.getKey(), 0) == it.getValue());
     if (inForce) {
@@ -227,6 +230,7 @@ final class ViewBuilder {
     replaced.removeAll(next.getTypesMap().values());
     next.clearReplacedPrograms().addAllReplacedPrograms(replaced);
     next.putAllServiceLimits(deploy.getServiceLimitsMap());
+    next.putAllServiceRates(deploy.getServiceRatesMap());
     next.putAllServiceUsers(deploy.getServiceUsersMap());
     next.putAllServices(deploy.getServicesMap()).setDeployedIn(version);
     return null;
@@ -248,6 +252,7 @@ final class ViewBuilder {
       }
       next.putAllTypes(restored.getTypesMap()).putAllServices(restored.getServicesMap());
       next.putAllServiceLimits(restored.getServiceLimitsMap());
+      next.putAllServiceRates(restored.getServiceRatesMap());
       next.putAllServiceUsers(restored.getServiceUsersMap());
     }
     return next.hasOrigin() ? null : "this cluster was not restored from a backup";

@@ -1,7 +1,9 @@
 package dev.fermata.core.program;
 
+import dev.fermata.core.schema.CallRate;
 import dev.fermata.core.schema.ServiceUsers;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.service.ServiceLimits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,10 +20,20 @@ import java.util.TreeSet;
  *
  * @param addresses base URLs
  * @param limits the most calls at once; 0 removes a limit
+ * @param rates one of no calls removes a rate
  * @param shared the services that may be changed although other programs use them
  */
 public record ServiceSettings(
-    Map<String, String> addresses, Map<String, Integer> limits, Set<String> shared) {
+    Map<String, String> addresses,
+    Map<String, Integer> limits,
+    Map<String, CallRate> rates,
+    Set<String> shared) {
+
+  /** Leaves the rates as they are. */
+  public ServiceSettings(
+      Map<String, String> addresses, Map<String, Integer> limits, Set<String> shared) {
+    this(addresses, limits, Map.of(), shared);
+  }
 
   public static ServiceSettings of(Map<String, String> addresses) {
     return new ServiceSettings(addresses, Map.of(), Set.of());
@@ -67,24 +79,10 @@ public record ServiceSettings(
     return changed;
   }
 
-  /**
-   * Warns of limits below the number of shards. Each home gets a share of a limit, but at least one
-   * call.
-   */
-  public List<String> warnings(int shards) {
-    return new TreeMap<>(limits)
-        .entrySet().stream()
-            .filter(limit -> limit.getValue() > 0 && limit.getValue() < shards)
-            .map(
-                limit ->
-                    "'%s' may get %d calls at once, not %d, since each shard may send one."
-                        .formatted(limit.getKey(), shards, limit.getValue()))
-            .toList();
-  }
-
   private SortedSet<String> named() {
     var names = new TreeSet<>(addresses.keySet());
     names.addAll(limits.keySet());
+    names.addAll(rates.keySet());
     return names;
   }
 
@@ -95,9 +93,11 @@ public record ServiceSettings(
   private boolean changes(View view, String name) {
     var address = view.getServicesMap().get(name);
     int limit = view.getServiceLimitsOrDefault(name, 0);
+    var rate = ServiceLimits.rate(view, name);
     return address != null
         && (!addresses.getOrDefault(name, address).equals(address)
-            || limits.getOrDefault(name, limit) != limit);
+            || limits.getOrDefault(name, limit) != limit
+            || !rates.getOrDefault(name, rate).equals(rate));
   }
 
   /** The types that use a service. A service that predates these lists may be used by any type. */

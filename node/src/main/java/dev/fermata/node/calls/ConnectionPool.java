@@ -166,7 +166,10 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       // Netty's message begins with the system call and its error number, which are left out.
       var way = endpoint.proxy() == null ? "" : " through the proxy " + endpoint.proxy();
       pendingCall.fail(
-          "could not connect" + way + ": " + why.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""));
+          "could not connect"
+              + way
+              + ": "
+              + why.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""));
     }
     dispatchSoon();
   }

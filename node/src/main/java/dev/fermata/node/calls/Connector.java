@@ -1,13 +1,8 @@
 package dev.fermata.node.calls;
 
-import io.netty.channel.ChannelInitializer;
-import io.netty.handler.proxy.ProxyHandler;
-import io.netty.util.concurrent.Future;
-import java.util.function.Consumer;
+import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
 import static java.net.InetSocketAddress.createUnresolved;
 import static java.util.Objects.requireNonNullElse;
-import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
-import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
 
 import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
@@ -16,24 +11,21 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
-import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
-import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
+import io.netty.handler.proxy.ProxyHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.resolver.AddressResolver;
+import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Opens connections to services. TLS uses the JDK's default trust store. */
+/** Opens connections to services. */
 final class Connector {
   static final int CONNECT_MILLIS = 10_000;
 
@@ -57,8 +49,6 @@ final class Connector {
     void refused(String why);
   }
 
-  private record Trust(SslContext serial, SslContext multiplexed) {}
-
   /** The handler until the connection is established. It closes the channel on any failure. */
   @ChannelHandler.Sharable
   private static final class CloseOnFailure extends ChannelInboundHandlerAdapter {
@@ -71,7 +61,7 @@ final class Connector {
   private final LaneLoop loop;
   private final AddressResolver<InetSocketAddress> resolver;
   private final Bootstrap bootstrap;
-  private @Nullable CompletableFuture<Trust> trust;
+  private @Nullable CompletableFuture<ServiceTls> trust;
 
   Connector(LaneLoop loop) {
     this(loop, Netty.resolver(loop.thread()));
@@ -95,8 +85,8 @@ final class Connector {
   }
 
   void dial(Endpoint endpoint, Listener listener) {
-    if (!endpoint.origin().secure()) {
-      new Attempt(endpoint, null, listener).resolve();
+    if (!endpoint.origin().secure() || endpoint.tls() != null) {
+      new Attempt(endpoint, endpoint.tls(), listener).resolve();
       return;
     }
     var _ =
@@ -106,8 +96,7 @@ final class Connector {
                   if (failure != null) {
                     listener.refused(String.valueOf(failure.getMessage()));
                   } else {
-                    var tls = endpoint.origin().multiplexed() ? loaded.multiplexed() : loaded.serial();
-                    new Attempt(endpoint, tls, listener).resolve();
+                    new Attempt(endpoint, loaded, listener).resolve();
                   }
                 },
                 loop);
@@ -120,10 +109,10 @@ final class Connector {
     private final @Nullable SslContext tls;
     private final Listener listener;
 
-    Attempt(Endpoint endpoint, @Nullable SslContext tls, Listener listener) {
+    Attempt(Endpoint endpoint, @Nullable ServiceTls tls, Listener listener) {
       this.endpoint = endpoint;
       this.origin = endpoint.origin();
-      this.tls = tls;
+      this.tls = tls == null ? null : tls.towards(origin);
       this.listener = listener;
     }
 
@@ -218,29 +207,10 @@ final class Connector {
   }
 
   /** Loads the JDK's certificates on first use, off the lane, because that is slow. */
-  private CompletableFuture<Trust> trust() {
+  private CompletableFuture<ServiceTls> trust() {
     if (trust == null || trust.isCompletedExceptionally()) {
-      trust =
-          CompletableFuture.supplyAsync(
-              () -> new Trust(offering(List.of(HTTP_1_1)), offering(List.of(HTTP_2, HTTP_1_1))));
+      trust = CompletableFuture.supplyAsync(ServiceTls::usual);
     }
     return trust;
-  }
-
-  private static SslContext offering(List<String> protocols) {
-    try {
-      return SslContextBuilder.forClient()
-          .sslProvider(SslProvider.JDK)
-          .endpointIdentificationAlgorithm("HTTPS")
-          .applicationProtocolConfig(
-              new ApplicationProtocolConfig(
-                  Protocol.ALPN,
-                  SelectorFailureBehavior.NO_ADVERTISE,
-                  SelectedListenerFailureBehavior.ACCEPT,
-                  protocols))
-          .build();
-    } catch (SSLException e) {
-      throw new IllegalStateException("TLS cannot be set up: " + e.getMessage(), e);
-    }
   }
 }

@@ -124,7 +124,10 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
 
   @Override
   boolean isSpent() {
-    return session.isSpent() || silent || isRetired() || streamLimit.isUsedUpBy(session.requestCount());
+    return session.isSpent()
+        || silent
+        || isRetired()
+        || streamLimit.isUsedUpBy(session.requestCount());
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,8 @@ public final class HttpCallTransport implements CallTransport {
 
   private final Connector connector;
   private final LaneLoop loop;
-  private final ServiceHeaders headers;
+  private final Supplier<ServiceCredentials> latest;
+  private ServiceCredentials credentials;
   private final Proxies proxies;
   private final int maxSockets;
   private final AnswerGate gate;
@@ -39,11 +41,12 @@ public final class HttpCallTransport implements CallTransport {
   private final Map<Target, StreamLimit> streamLimits = new HashMap<>();
 
   /** For a transport that holds all answers on the heap. */
-  public HttpCallTransport(LaneLoop loop, ServiceHeaders headers, int maxSockets) {
+  public HttpCallTransport(LaneLoop loop, ServiceCredentials credentials, int maxSockets) {
     this(
         loop,
-        headers,
- Proxies.NONE, maxSockets,
+        () -> credentials,
+        Proxies.NONE,
+        maxSockets,
         new MemoryBudget(Long.MAX_VALUE),
         new Spool(Path.of(""), () -> Long.MAX_VALUE));
   }
@@ -54,11 +57,17 @@ public final class HttpCallTransport implements CallTransport {
    * @param maxSockets for all services together; calls beyond that wait for a connection
    */
   public HttpCallTransport(
-      LaneLoop loop, ServiceHeaders headers, Proxies proxies, int maxSockets, MemoryBudget memory, Spool spool) {
+      LaneLoop loop,
+      Supplier<ServiceCredentials> credentials,
+      Proxies proxies,
+      int maxSockets,
+      MemoryBudget memory,
+      Spool spool) {
     this.gate = new AnswerGate(loop, memory, spool);
     this.connector = new Connector(loop);
     this.loop = loop;
-    this.headers = headers;
+    this.latest = credentials;
+    this.credentials = credentials.get();
     this.proxies = proxies;
     this.maxSockets = maxSockets;
   }
@@ -114,6 +123,11 @@ public final class HttpCallTransport implements CallTransport {
   }
 
   private Route routeOf(Post post) {
+    if (credentials != latest.get()) {
+      credentials = latest.get();
+      routes.clear();
+      tokens.keySet().removeIf(client -> !credentials.has(client));
+    }
     return routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::routeTo);
   }
 
@@ -123,7 +137,13 @@ public final class HttpCallTransport implements CallTransport {
     var pool = pools.computeIfAbsent(new Owner(endpoint, ""), this::open);
     pool.send(
         new PendingCall(
-            post, false, loop.millis(), new RequestHeaders(target, List.of(), endpoint.forwarder()), loop, gate, then));
+            post,
+            false,
+            loop.millis(),
+            new RequestHeaders(target, List.of(), null, endpoint.forwarder()),
+            loop,
+            gate,
+            then));
   }
 
   private Route routeTo(Service service) {
@@ -132,17 +152,24 @@ public final class HttpCallTransport implements CallTransport {
     var owner = new Owner(endpoint, target.multiplexed() ? "" : service.name());
     var pool = pools.computeIfAbsent(owner, this::open);
     return new Route(
-        new RequestHeaders(target, headers.of(target), endpoint.forwarder()), pool, headers.clientOf(target));
+        new RequestHeaders(
+            target,
+            credentials.of(target),
+            credentials.closest(Signer.class, target),
+            endpoint.forwarder()),
+        pool,
+        credentials.closest(OAuthClient.class, target));
   }
 
   private Endpoint endpointOf(Target target) {
-    return new Endpoint(target.origin(), proxies.of(target));
+    return new Endpoint(
+        target.origin(), proxies.of(target), credentials.closest(ServiceTls.class, target));
   }
 
   private ConnectionPool open(Owner owner) {
     var pool =
         new ConnectionPool(
-owner.endpoint(),
+            owner.endpoint(),
             connector,
             loop,
             this::spareSockets,

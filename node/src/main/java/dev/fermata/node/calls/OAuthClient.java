@@ -14,10 +14,9 @@ import java.util.stream.Collectors;
 /**
  * A client for the OAuth 2.0 client credentials grant (RFC 6749, section 4.4).
  *
- * @param under the services that get its tokens
  * @param tokenRequest holds the secret
  */
-record OAuthClient(Target under, Post tokenRequest) {
+record OAuthClient(Post tokenRequest) implements ServiceCredentials.Credential {
   private static final long TIMEOUT_MILLIS = 10_000;
 
   /**
@@ -25,7 +24,7 @@ record OAuthClient(Target under, Post tokenRequest) {
    * with {@code auth=body}. All others, such as {@code scope}, go into the body, where a {@code +}
    * in them stands for a space.
    */
-  static OAuthClient parse(Target under, String tokenUrl, String words) {
+  static OAuthClient parse(String tokenUrl, String words) {
     var form = new LinkedHashMap<String, String>();
     form.put("grant_type", "client_credentials");
     for (var word : words.split("\\s+", -1)) {
@@ -58,7 +57,6 @@ record OAuthClient(Target under, Post tokenRequest) {
             .collect(Collectors.joining("&"));
     var origin = url.getScheme() + "://" + url.getRawAuthority();
     return new OAuthClient(
-        under,
         new Post(
             "",
             origin,

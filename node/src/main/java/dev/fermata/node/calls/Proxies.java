@@ -27,7 +27,8 @@ public final class Proxies {
 
   public static Proxies ofThisProcess() {
     var settings = new HashMap<>(System.getenv());
-    System.getProperties().forEach((name, value) -> settings.put(name.toString(), value.toString()));
+    System.getProperties()
+        .forEach((name, value) -> settings.put(name.toString(), value.toString()));
     return new Proxies(settings);
   }
 
@@ -51,7 +52,9 @@ public final class Proxies {
   }
 
   private String variable(String name) {
-    return settings.getOrDefault(name, settings.getOrDefault(name.toUpperCase(Locale.ROOT), "")).strip();
+    return settings
+        .getOrDefault(name, settings.getOrDefault(name.toUpperCase(Locale.ROOT), ""))
+        .strip();
   }
 
   private boolean isExempt(Target service) {
@@ -69,7 +72,8 @@ public final class Proxies {
 
   /** An entry is a star, a domain with all below it, an address or a subnet, and perhaps a port. */
   private static boolean matchesEntry(String host, int port, String entry) {
-    var hosts = NetUtil.isValidIpV6Address(entry) ? entry : entry.replaceFirst(":" + port + "$", "");
+    var hosts =
+        NetUtil.isValidIpV6Address(entry) ? entry : entry.replaceFirst(":" + port + "$", "");
     var address = NetUtil.createInetAddressFromIpAddressString(host);
     if (hosts.equals("*")) {
       return true;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param authorization the value of {@code Proxy-Authorization}
  */
 record Proxy(String host, int port, @Nullable String authorization) {
-  private static final Pattern URL = Pattern.compile("(?i)(?:http://)?(?!\\w+://)(?:(.*)@)?([^@/]+)/?");
+  private static final Pattern URL =
+      Pattern.compile("(?i)(?:http://)?(?!\\w+://)(?:(.*)@)?([^@/]+)/?");
 
   /** Reads {@code [http://][USER:PASSWORD@]HOST[:PORT]}. An error does not quote the password. */
   static Proxy parse(String url, String setting) {

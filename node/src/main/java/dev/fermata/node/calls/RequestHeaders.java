@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import org.jspecify.annotations.Nullable;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -12,11 +11,13 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the request line and headers for one service, for HTTP/1.1 and for HTTP/2. */
 final class RequestHeaders {
@@ -42,21 +43,27 @@ final class RequestHeaders {
   private static final Set<String> BODILESS = Set.of("GET", "HEAD", "DELETE");
 
   final Target target;
+  private final @Nullable Signer signer;
   private final @Nullable Proxy forwarder;
   private final AsciiString scheme;
   private final AsciiString authority;
-  private final List<ServiceHeaders.Header> credentials;
+  private final List<ServiceCredentials.Header> credentials;
 
   /** Caches the last path, since most services have only one operation. */
   private String lastTarget = "";
 
   private AsciiString lastPath;
 
-  RequestHeaders(Target target, List<ServiceHeaders.Header> credentials) {
-    this(target, credentials, null);
+  RequestHeaders(Target target, List<ServiceCredentials.Header> credentials) {
+    this(target, credentials, null, null);
   }
 
-  RequestHeaders(Target target, List<ServiceHeaders.Header> credentials, @Nullable Proxy forwarder) {
+  RequestHeaders(
+      Target target,
+      List<ServiceCredentials.Header> credentials,
+      @Nullable Signer signer,
+      @Nullable Proxy forwarder) {
+    this.signer = signer;
     this.forwarder = forwarder;
     this.target = target;
     this.scheme = (target.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
@@ -79,7 +86,8 @@ final class RequestHeaders {
   /** Encodes the request line and headers for HTTP/1.1. */
   byte[] text(PendingCall pendingCall) {
     var text = new StringBuilder(320).append(methodOf(pendingCall.post)).append(' ');
-    text.append(forwarder == null ? "" : "http://" + authority).append(pathOf(pendingCall.post).toString())
+    text.append(forwarder == null ? "" : "http://" + authority)
+        .append(pathOf(pendingCall.post).toString())
         .append(" HTTP/1.1\r\nHost: ")
         .append(authority.toString());
     if (forwarder != null && forwarder.authorization() != null) {
@@ -119,7 +127,9 @@ final class RequestHeaders {
         add.accept(new Name(header.getName()), header.getValue());
       }
     }
-    credentials.forEach(header -> add.accept(new Name(header.name()), header.value()));
+    var signed =
+        signer == null ? credentials : signer.fill(credentials, target, post, Instant.now());
+    signed.forEach(header -> add.accept(new Name(header.name()), header.value()));
     if (pendingCall.accessToken != null) {
       add.accept(AUTHORIZATION, "Bearer " + pendingCall.accessToken);
     }

@@ -45,7 +45,8 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
     this.loop = loop;
     this.owner = owner;
     this.idleDeadlineMillis = loop.millis() + Connector.CONNECT_MILLIS;
-    this.retiresAtMillis = loop.millis() + RETIREMENT_MILLIS + loop.random().nextLong(RETIREMENT_MILLIS / 2);
+    this.retiresAtMillis =
+        loop.millis() + RETIREMENT_MILLIS + loop.random().nextLong(RETIREMENT_MILLIS / 2);
   }
 
   final void retireIfOld(long nowMillis) {

@@ -1,13 +1,13 @@
 package dev.fermata.node.calls;
 
-import static java.util.Objects.requireNonNullElse;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * A service's parsed base URL.

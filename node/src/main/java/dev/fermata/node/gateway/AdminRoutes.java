@@ -16,7 +16,9 @@ import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.CallRate;
 import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.transport.Address;
 import java.util.LinkedHashMap;
@@ -131,8 +133,15 @@ final class AdminRoutes {
       var pair = limit.split("=", 2);
       limits.put(pair[0], Integer.parseInt(pair[1]));
     }
+    var rates = new LinkedHashMap<String, CallRate>();
+    for (var rate : exchange.parameters("rate")) {
+      int equals = rate.indexOf('=');
+      var parsed = ServiceLimits.parseRate(equals < 1 ? "" : rate.substring(equals + 1));
+      rates.put(rate.substring(0, equals), parsed);
+    }
     var settings =
-        new ServiceSettings(services, limits, Set.copyOf(exchange.parameters("changeShared")));
+        new ServiceSettings(
+            services, limits, rates, Set.copyOf(exchange.parameters("changeShared")));
     var replaced = Set.copyOf(exchange.parameters("replace"));
     admin.deploy(
         exchange.body(), settings, replaced, stamp, answering(exchange, AdminRoutes::deployed));

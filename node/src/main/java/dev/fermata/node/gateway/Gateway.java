@@ -13,9 +13,11 @@ import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.security.AuditLogs;
 import dev.fermata.node.security.Role;
 import dev.fermata.triggers.Triggers;
+import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP API on one lane. A connection stays on the lane that it was assigned to, so a request is
@@ -73,10 +75,21 @@ public final class Gateway implements Request.Handler {
 
   /** Creates this lane's server, which holds at most {@code maxSockets} connections. */
   public Server server(int maxSockets) {
-    var tls = accessMode instanceof AccessMode.Locked(var security) ? security.forClients() : null;
+    var tls = tls();
     int maxStrangers = tls == null ? 0 : memory.connectionsOfStrangers();
     return new Server(
         loop, this, tls, Server.Limits.of(maxSockets, memory.heldBytes(), maxStrangers));
+  }
+
+  /** Creates this lane's server for the {@link ReplyPort}. */
+  public Server replyServer(int maxSockets) {
+    var limits =
+        Server.Limits.of(maxSockets, memory.heldBytes() / 4, memory.connectionsOfStrangers());
+    return new Server(loop, new ReplyPort(routes, bodiesOfStrangers, meters), tls(), limits);
+  }
+
+  private @Nullable Supplier<SslHandler> tls() {
+    return accessMode instanceof AccessMode.Locked(var security) ? security.forClients() : null;
   }
 
   @Override
@@ -91,17 +104,20 @@ public final class Gateway implements Request.Handler {
     return Request.Body.IGNORED;
   }
 
-  private Request.Body begin(Request request, Route route) {
+  static Exchange exchangeOf(Request request, Route route, Meters meters) {
     long since = System.nanoTime();
-    var exchange =
-        new Exchange(
-            request,
-            status -> {
-              if (route.isReply() && status == 200) {
-                request.trust(); // A reply token is a credential too.
-              }
-              meters.answered(route, status, System.nanoTime() - since);
-            });
+    return new Exchange(
+        request,
+        status -> {
+          if (route.isReply() && status == 200) {
+            request.trust(); // A reply token is a credential too.
+          }
+          meters.answered(route, status, System.nanoTime() - since);
+        });
+  }
+
+  private Request.Body begin(Request request, Route route) {
+    var exchange = exchangeOf(request, route, meters);
     var refusalOf = RequestAuthorizer.refusalOf(accessMode, request, route.role());
     if (refusalOf != null) {
       audit.refused(request, route, refusalOf);

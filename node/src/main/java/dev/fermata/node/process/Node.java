@@ -1,6 +1,5 @@
 package dev.fermata.node.process;
 
-import dev.fermata.node.calls.Proxies;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,7 +12,8 @@ import dev.fermata.http.Port;
 import dev.fermata.http.Server;
 import dev.fermata.lane.Lane;
 import dev.fermata.node.calls.HttpCallTransport;
-import dev.fermata.node.calls.ServiceHeaders;
+import dev.fermata.node.calls.Proxies;
+import dev.fermata.node.calls.ServiceCredentials;
 import dev.fermata.node.calls.Spool;
 import dev.fermata.node.gateway.AccessMode;
 import dev.fermata.node.gateway.Gateway;
@@ -48,6 +48,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,11 +80,13 @@ final class Node {
    */
   private static final Duration MAX_WARM_UP = Duration.ofSeconds(25);
 
+  private static final Duration BETWEEN_FILE_POLLS = Duration.ofSeconds(1);
+
   private final Options options;
   private final AccessMode accessMode;
   private final AuditLogs auditLogs;
   private final @Nullable Tracing tracing;
-  private final ServiceHeaders serviceHeaders;
+  private final Supplier<ServiceCredentials> serviceCredentials;
   private final Directory directory;
   private final NodeState nodeState;
   private final Threads threads;
@@ -101,7 +104,7 @@ final class Node {
     NodeState.checkFormat(settings.self(), name -> Storage.peek(options.data, name));
     var own = options.ownAddress();
     accessMode = options.securityOptions.accessMode(own, options.host);
-    serviceHeaders = options.securityOptions.serviceHeaders();
+    serviceCredentials = options.securityOptions.serviceCredentials(Node::watchFiles);
     var batchWindow = new BatchWindow((double) options.cores() / options.lanes().count());
     // These three steps are independent and take some 100 ms each, so they run in parallel.
     var opening =
@@ -135,7 +138,7 @@ final class Node {
     }
     var security = accessMode instanceof AccessMode.Locked locked ? locked.security() : null;
     if (security != null) {
-      new SecurityWatcher(security, options.host, auditLogs.actions()).start();
+      watchFiles(new SecurityWatcher(security, options.host, auditLogs.actions())::poll);
       metrics.watch(security);
     }
     var transport = new Transport(threads, options.lanes(), directory, own, security);
@@ -156,6 +159,17 @@ final class Node {
     storage.scrub(options.scrubBytesPerSecond(), BETWEEN_SCRUBS);
     storage.compactAfter(Shard::lastSweep);
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
+  }
+
+  private static void watchFiles(Runnable poll) {
+    Runnable keepPolling =
+        () -> {
+          while (true) {
+            poll.run();
+            LockSupport.parkNanos(BETWEEN_FILE_POLLS.toNanos());
+          }
+        };
+    Thread.ofPlatform().daemon().name("file-watcher").start(keepPolling);
   }
 
   private String clusterId() {
@@ -183,8 +197,8 @@ final class Node {
           CallTransport http =
               new HttpCallTransport(
                   loop,
-                  serviceHeaders,
- Proxies.ofThisProcess(),
+                  serviceCredentials,
+                  Proxies.ofThisProcess(),
                   shareOfSockets(),
                   nodeState.memory(),
                   new Spool(options.data, threads.loops().size()));
@@ -209,6 +223,8 @@ final class Node {
 
   private void serve(InetAddress own, Meters meters) throws IOException {
     var servers = new ArrayList<Server>();
+    var replyServers = new ArrayList<Server>();
+    int replySockets = options.replyAddress == null ? 0 : shareOfSockets() / 2;
     var memory = new RequestMemory(nodeState.memory(), lanes.size());
     meters.watch(nodeState.memory());
     for (int index = 0; index < lanes.size(); index++) {
@@ -228,12 +244,23 @@ final class Node {
               meters,
               memory,
               containment.watchdog()::guard);
-      servers.add(gateway.server(shareOfSockets()));
+      servers.add(gateway.server(shareOfSockets() - replySockets));
+      if (replySockets > 0) {
+        replyServers.add(gateway.replyServer(replySockets));
+      }
     }
+    listen(own, options.port, servers);
+    if (options.replyAddress != null) {
+      var address = Address.parse(options.replyAddress);
+      listen(InetAddress.getByName(address.host()), address.port(), replyServers);
+    }
+  }
+
+  private void listen(InetAddress own, int port, List<Server> servers) throws IOException {
     try {
-      Port.open(threads.acceptor(), new InetSocketAddress(own, options.port), servers);
+      Port.open(threads.acceptor(), new InetSocketAddress(own, port), servers);
     } catch (IOException e) {
-      throw cannotListen(own, options.port, e);
+      throw cannotListen(own, port, e);
     }
   }
 

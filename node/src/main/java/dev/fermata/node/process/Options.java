@@ -62,6 +62,12 @@ final class Options {
   @Nullable Integer peerPort;
 
   @Option(
+      names = "--reply-address",
+      paramLabel = "HOST:PORT",
+      description = "Also listens here, for services' replies alone. This may face the internet.")
+  @Nullable String replyAddress;
+
+  @Option(
       names = "--bind",
       paramLabel = "ADDRESS",
       description = "Where to listen and connect from, such as 0.0.0.0. Default: --host.")

@@ -1,6 +1,7 @@
 package dev.fermata.node.process;
 
-import dev.fermata.node.calls.ServiceHeaders;
+import dev.fermata.node.calls.CredentialsWatcher;
+import dev.fermata.node.calls.ServiceCredentials;
 import dev.fermata.node.gateway.AccessMode;
 import dev.fermata.node.security.AuditLogs;
 import dev.fermata.node.security.Security;
@@ -9,6 +10,8 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -48,8 +51,7 @@ final class SecurityOptions {
       names = "--service-headers",
       paramLabel = "FILE",
       description =
-          "Credentials for outside services, as lines of 'BASE_URL NAME: VALUE' or 'BASE_URL oauth"
-              + " TOKEN_URL client_id=ID client_secret=SECRET'.")
+          "Credentials for outside services: lines of 'BASE_URL NAME: VALUE', or with oauth, tls or sign after the URL. Changes need no restart.")
   private @Nullable Path serviceHeaders;
 
   @Option(
@@ -83,8 +85,15 @@ final class SecurityOptions {
     return new AccessMode.Open(Stream.concat(Stream.of(host), allowedHosts.stream()).toList());
   }
 
-  ServiceHeaders serviceHeaders() throws IOException {
-    return serviceHeaders == null ? ServiceHeaders.NONE : ServiceHeaders.read(serviceHeaders);
+  /** Gives {@code everySecond} the task that follows the file's changes. */
+  Supplier<ServiceCredentials> serviceCredentials(Consumer<Runnable> everySecond)
+      throws IOException {
+    if (serviceHeaders == null) {
+      return () -> ServiceCredentials.NONE;
+    }
+    var watcher = new CredentialsWatcher(serviceHeaders);
+    everySecond.accept(watcher::poll);
+    return watcher;
   }
 
   private static Security load(Path folder, String host) {

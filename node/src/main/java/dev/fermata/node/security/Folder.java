@@ -27,8 +27,7 @@ record Folder(Path path) {
       return TextFiles.read(path.resolve(name));
     } catch (IOException e) {
       throw new UncheckedIOException(
-          TextFiles.explain(e) + (has(name) ? "" : " 'fermata certify' makes it."),
-          e);
+          TextFiles.explain(e) + (has(name) ? "" : " 'fermata certify' makes it."), e);
     }
   }
 

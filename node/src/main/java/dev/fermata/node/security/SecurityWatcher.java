@@ -15,7 +15,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class SecurityWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(SecurityWatcher.class);
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
   private static final Duration BETWEEN_NOTICES = Duration.ofDays(1);
 
@@ -32,22 +31,7 @@ public final class SecurityWatcher {
     this.audit = audit;
   }
 
-  public void start() {
-    Thread.ofPlatform().daemon().name("security-watcher").start(this::keepWatching);
-  }
-
-  private void keepWatching() {
-    try {
-      while (true) {
-        poll();
-        Thread.sleep(INTERVAL);
-      }
-    } catch (InterruptedException _) {
-      // This thread is interrupted only when the process ends.
-    }
-  }
-
-  void poll() {
+  public void poll() {
     var contents =
         Stream.of(
                 Folder.CERTIFICATE, Folder.KEY, Folder.AUTHORITY, Folder.TOKENS_KEY, Folder.REVOKED)

@@ -1,11 +1,11 @@
 package dev.fermata.node.security;
 
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -51,7 +51,7 @@ public final class TextFiles {
   }
 
   /** Returns every line, stripped. A comment begins at a {@code #} that begins a word. */
-  public static List<String> uncommentedLines(Path file) throws IOException {
-    return read(file).lines().map(line -> COMMENT.matcher(line).replaceFirst("").strip()).toList();
+  public static List<String> uncommentedLines(String text) {
+    return text.lines().map(line -> COMMENT.matcher(line).replaceFirst("").strip()).toList();
   }
 }

@@ -522,6 +522,10 @@ paths:
           in: query
           description: NAME=CALLS, the most calls that the cluster sends a service at once. 0 removes it.
           schema: { type: array, items: { type: string } }
+        - name: rate
+          in: query
+          description: NAME=10/s, NAME=500/15m or NAME=100/h, the most attempts that the cluster sends a service in any such time. NAME=0 removes it.
+          schema: { type: array, items: { type: string } }
         - name: replace
           in: query
           description: A workflow type that may be taken over although another Java package declares it now. Otherwise that is 409.

@@ -60,7 +60,8 @@ class AnswersWithoutMemoryTest {
       var loop = threads.loops().getFirst();
       var memory = new MemoryBudget(HEAP_BYTES);
       var transport =
-          new HttpCallTransport(loop, ServiceHeaders.NONE, Proxies.NONE, 8, memory, new Spool(folder, 1));
+          new HttpCallTransport(
+              loop, () -> ServiceCredentials.NONE, Proxies.NONE, 8, memory, new Spool(folder, 1));
       var url = "http://127.0.0.1:" + service.getAddress().getPort();
       var post = new Post("bank", url, "pay", "w", "key", "token", "", ByteString.EMPTY, 0);
 
@@ -129,7 +130,8 @@ class AnswersWithoutMemoryTest {
       var loop = threads.loops().getFirst();
       var memory = new MemoryBudget(heapBytes);
       var transport =
-          new HttpCallTransport(loop, ServiceHeaders.NONE, Proxies.NONE, 8, memory, new Spool(folder, 1));
+          new HttpCallTransport(
+              loop, () -> ServiceCredentials.NONE, Proxies.NONE, 8, memory, new Spool(folder, 1));
       var url = "http://127.0.0.1:" + listener.getLocalPort();
       var http = HttpOptions.getDefaultInstance();
       var post =

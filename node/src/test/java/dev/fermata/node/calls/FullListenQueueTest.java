@@ -23,7 +23,8 @@ class FullListenQueueTest {
       var loop = threads.loops().getFirst();
       var target = Target.parse("http://127.0.0.1:" + service.getLocalPort());
       var pool =
-          new ConnectionPool(new Endpoint(target), new Connector(loop), loop, () -> 100, new StreamLimit());
+          new ConnectionPool(
+              new Endpoint(target), new Connector(loop), loop, () -> 100, new StreamLimit());
       var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1));
       var headers = new RequestHeaders(target, List.of());
       var post = new Post("desk", "", "ask", "w", "key", "token", "", ByteString.EMPTY, 0);

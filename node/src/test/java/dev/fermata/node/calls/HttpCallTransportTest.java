@@ -59,7 +59,8 @@ class HttpCallTransportTest {
   private final AtomicLong diskBytes = new AtomicLong(Long.MAX_VALUE);
   private final Spool spool = new Spool(folder, diskBytes::get);
   private final HttpCallTransport outside =
-      new HttpCallTransport(loop, ServiceHeaders.NONE, Proxies.NONE, MAX_SOCKETS, memory, spool);
+      new HttpCallTransport(
+          loop, () -> ServiceCredentials.NONE, Proxies.NONE, MAX_SOCKETS, memory, spool);
 
   private final Vertx service = Vertx.vertx();
   private final List<HttpServerRequest> seen = new CopyOnWriteArrayList<>();
@@ -204,7 +205,9 @@ class HttpCallTransportTest {
   void answersThatFindNoMemoryWaitOnDisk(String scheme, String operation, boolean once)
       throws InterruptedException {
     var small = new MemoryBudget(1 << 20);
-    var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, Proxies.NONE, 1_000, small, spool);
+    var transport =
+        new HttpCallTransport(
+            loop, () -> ServiceCredentials.NONE, Proxies.NONE, 1_000, small, spool);
     var unlogged = small.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
     unlogged.add(1 << 20);
     var post = post(url(scheme), operation, BODY, once);
@@ -331,7 +334,8 @@ class HttpCallTransportTest {
   void aDiskThatFailsBreaksOnlyTheCallsThatNeedIt() {
     var gone = new Spool(folder.resolve("gone"), 1);
     var transport =
-        new HttpCallTransport(loop, ServiceHeaders.NONE, Proxies.NONE, 8, new MemoryBudget(4 << 20), gone);
+        new HttpCallTransport(
+            loop, () -> ServiceCredentials.NONE, Proxies.NONE, 8, new MemoryBudget(4 << 20), gone);
     var results =
         Stream.of("large", "medium")
             .map(it -> send(transport, post(url("h2c"), it, BODY, true)).join())
@@ -450,7 +454,7 @@ class HttpCallTransportTest {
   void servicesAtOneAddressShareAConnectionButNotTheirCredentials(@TempDir Path dir)
       throws IOException {
     var file = Files.writeString(dir.resolve("headers"), url("h2c") + " Api-Key: secret");
-    var guarded = new HttpCallTransport(loop, ServiceHeaders.read(file), MAX_SOCKETS);
+    var guarded = new HttpCallTransport(loop, ServiceCredentials.read(file), MAX_SOCKETS);
     var root = url("h2c").replace("/base/", "");
     for (var post :
         List.of(

@@ -24,7 +24,7 @@ class ImpatientServiceTest {
     try (var threads = new Threads(1, _ -> {});
         var busy = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
       var loop = threads.loops().getFirst();
-      var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 100);
+      var transport = new HttpCallTransport(loop, ServiceCredentials.NONE, 100);
       var url = "http://127.0.0.1:" + busy.getLocalPort();
       var http = HttpOptions.getDefaultInstance();
       var post =

@@ -50,7 +50,7 @@ class LateSendsTest {
   private final Threads threads = new Threads(1, Throwable::printStackTrace);
   private final LaneLoop loop = threads.loops().getFirst();
   private final HttpCallTransport overOneSocket =
-      new HttpCallTransport(loop, ServiceHeaders.NONE, 1);
+      new HttpCallTransport(loop, ServiceCredentials.NONE, 1);
   private final List<String> arrived = new CopyOnWriteArrayList<>();
 
   @AfterEach
@@ -117,7 +117,8 @@ class LateSendsTest {
     var url = serve(new Http2Settings(), LateSendsTest::answer).replace("127.0.0.1", "desk.test");
     var target = Target.parse(url);
     var connector = new Connector(loop, slow.asAddressResolver());
-    var pool = new ConnectionPool(new Endpoint(target), connector, loop, () -> 9, new StreamLimit());
+    var pool =
+        new ConnectionPool(new Endpoint(target), connector, loop, () -> 9, new StreamLimit());
     var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1));
     var headers = new RequestHeaders(target, List.of());
     var result = new CompletableFuture<Result>();

@@ -43,7 +43,8 @@ class MovedServiceTest {
     int port = serve("127.0.0.2", serve("127.0.0.1", 0));
     var target = Target.parse(scheme + "://order_service:" + port);
     var connector = new Connector(loop, new Names().asAddressResolver());
-    var pool = new ConnectionPool(new Endpoint(target), connector, loop, () -> 9, new StreamLimit());
+    var pool =
+        new ConnectionPool(new Endpoint(target), connector, loop, () -> 9, new StreamLimit());
     var first = call(pool, target);
     arrived.join();
 
@@ -70,7 +71,8 @@ class MovedServiceTest {
     var headers = new RequestHeaders(target, List.of());
     var post = new Post("desk", "", "ask", "w", "key", "token", "", ByteString.EMPTY, 0);
     var result = new CompletableFuture<Result>();
-    loop.execute(() -> pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete)));
+    loop.execute(
+        () -> pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete)));
     return result.thenApply(it -> ((Responded) it).body().toStringUtf8());
   }
 

@@ -73,7 +73,7 @@ class OddServicesTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Threads threads = new Threads(1, failures::add);
   private final LaneLoop loop = threads.loops().getFirst();
-  private final HttpCallTransport outside = new HttpCallTransport(loop, ServiceHeaders.NONE, 8);
+  private final HttpCallTransport outside = new HttpCallTransport(loop, ServiceCredentials.NONE, 8);
   private final List<Channel> accepted = new CopyOnWriteArrayList<>();
   private final Vertx service = Vertx.vertx();
 
@@ -611,7 +611,7 @@ class OddServicesTest {
                     .timer(request.path().equals("/token") ? 1_500 : 1)
                     .onSuccess(_ -> request.response().end("{\"access_token\": \"t\"}")));
     var line = "%s oauth %s/token client_id=a client_secret=b".formatted(url, url);
-    var credentials = ServiceHeaders.read(Files.writeString(dir.resolve("credentials"), line));
+    var credentials = ServiceCredentials.read(Files.writeString(dir.resolve("credentials"), line));
     var post = new Post("odd", url, "any", "po-1", "key", "token", "", BODY, 0);
     var result = new CompletableFuture<Result>();
     loop.execute(() -> new HttpCallTransport(loop, credentials, 8).repeat(post, result::complete));
@@ -633,7 +633,7 @@ class OddServicesTest {
                             ? "{\"access_token\": \"t" + issued.incrementAndGet() + "\"}"
                             : request.getHeader("authorization")));
     var line = "%s oauth %s/token client_id=a client_secret=b".formatted(url, url);
-    var credentials = ServiceHeaders.read(Files.writeString(dir.resolve("credentials"), line));
+    var credentials = ServiceCredentials.read(Files.writeString(dir.resolve("credentials"), line));
     var transport = new HttpCallTransport(loop, credentials, 8);
 
     var sent = new ArrayList<String>();

@@ -37,7 +37,8 @@ class ProxiesTest {
   void noProxyExempts(String url, String noProxy, boolean proxied) {
     var proxies = new Proxies(Map.of("HTTP_PROXY", "proxy.test:3128", "no_proxy", noProxy));
 
-    assertThat(proxies.of(Target.parse(url))).isEqualTo(proxied ? new Proxy("proxy.test", 3128, null) : null);
+    assertThat(proxies.of(Target.parse(url)))
+        .isEqualTo(proxied ? new Proxy("proxy.test", 3128, null) : null);
   }
 
   @Test

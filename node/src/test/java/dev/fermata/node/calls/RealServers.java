@@ -21,10 +21,13 @@ final class RealServers implements AutoCloseable {
 
   RealServers(Path folder) throws IOException {
     // Both give up root's rights.
-    this.folder = Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+    this.folder =
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
   }
 
-  /** Only it knows {@code bank.test}. It wants the user {@code ann} with the password {@code p@ss}. */
+  /**
+   * Only it knows {@code bank.test}. It wants the user {@code ann} with the password {@code p@ss}.
+   */
   int squid() throws IOException, InterruptedException {
     int port = freePort();
     Files.writeString(folder.resolve("hosts"), "127.0.0.1 bank.test\n");
@@ -83,7 +86,8 @@ final class RealServers implements AutoCloseable {
   private void start(int port, String... command) throws IOException, InterruptedException {
     assumeTrue(Files.isExecutable(Path.of(command[0])), command[0] + " is not installed");
     var log = folder.resolve(port + ".log");
-    var process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    var process =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
     processes.add(process);
     while (!isListening(port)) {
       assertThat(process.isAlive()).as(Files.readString(log)).isTrue();

@@ -11,11 +11,15 @@ import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,15 +37,52 @@ class RealServersTest {
   @AutoClose private final Threads threads = new Threads(1, Throwable::printStackTrace);
   private final LaneLoop loop = threads.loops().getFirst();
 
+  private final Path file = folder.resolve("credentials");
+  private final CredentialsWatcher credentials =
+      new CredentialsWatcher(Files.writeString(file, ""));
+
+  RealServersTest() throws IOException {}
+
   @BeforeAll
   static void start() throws Exception {
     servers = new RealServers(folder);
     squid = servers.squid();
-    var answer = "location / { return 200 '$request_uri$http_proxy_authorization$ssl_client_s_dn'; }";
+    var answer =
+        "location / { return 200 '$request_uri$http_proxy_authorization$ssl_client_s_dn'; }";
+    for (var authority : List.of("ca", "other")) {
+      RealServers.openssl(
+          folder,
+          "req -x509 -newkey ed25519 -nodes -subj /CN=%1$s -keyout %1$s.key -out %1$s.pem"
+              .formatted(authority));
+    }
+    RealServers.openssl(folder, "genrsa -traditional -out ann.key 2048");
+    RealServers.openssl(folder, "ecparam -genkey -name prime256v1 -out bob.key");
+    RealServers.openssl(folder, "ecparam -genkey -name prime256v1 -out bank.key");
+    for (var name : List.of("ann", "bob", "bank")) {
+      RealServers.openssl(
+          folder,
+          "req -CA ca.pem -CAkey ca.key -subj /CN=%1$s -key %1$s.key -out %1$s.pem".formatted(name)
+              + " -addext subjectAltName=DNS:bank.test,IP:127.0.0.1");
+    }
+    int secure =
+        servers.nginx(
+            """
+            listen ADDRESS ssl http2; ssl_protocols TLSv1.3;
+            ssl_certificate bank.pem; ssl_certificate_key bank.key;
+            ssl_verify_client on; ssl_client_certificate ca.pem;
+            """
+                + answer);
+    int plain = servers.nginx("listen ADDRESS;" + answer);
     ports =
         Map.of(
-            "http", servers.nginx("listen ADDRESS;" + answer),
-            "h2c", servers.nginx("listen ADDRESS http2;" + answer));
+            "http",
+            plain,
+            "h2c",
+            servers.nginx("listen ADDRESS http2;" + answer),
+            "https",
+            secure,
+            "h2",
+            secure);
   }
 
   @ParameterizedTest
@@ -62,18 +103,54 @@ class RealServersTest {
         .contains("status: " + status);
   }
 
+  @ParameterizedTest
+  @CsvSource({"https, bank.test", "h2, bank.test", "https, 127.0.0.1", "h2, 127.0.0.1"})
+  void anAuthorityAndAClientCertificateCountAsSoonAsTheyAreRead(String scheme, String host)
+      throws IOException {
+    var transport = through("ann:p%40ss");
+    var line = "https://%s:%d/v2 tls ".formatted(host, ports.get(scheme));
+    assertThat(call(transport, scheme, host)).startsWith("unsent").contains("PKIX");
+
+    save(line + "authority=ca.pem");
+    assertThat(call(transport, scheme, host)).contains("No required SSL certificate");
+    save(line + "authority=ca.pem certificate=ann.pem key=ann.key");
+    assertThat(call(transport, scheme, host)).isEqualTo("/v2/payCN=ann");
+    save(line + "authority=ca.pem certificate=bob.pem key=bank.key");
+    assertThat(call(transport, scheme, host)).as("after a mistake").isEqualTo("/v2/payCN=ann");
+    save(line + "authority=ca.pem certificate=bob.pem key=bob.key");
+    assertThat(call(transport, scheme, host)).isEqualTo("/v2/payCN=bob");
+    save(line + "authority=other.pem certificate=bob.pem key=bob.key");
+    assertThat(call(transport, scheme, host)).startsWith("unsent").contains("PKIX");
+  }
+
+  @Test
+  void aPrivateAuthoritysCertificateMustStillNameTheHost() throws IOException {
+    save("https://localhost:%d tls authority=ca.pem".formatted(ports.get("https")));
+
+    assertThat(call(through("ann:p%40ss"), "https", "localhost"))
+        .startsWith("unsent")
+        .contains("matching localhost");
+  }
+
+  private void save(String text) throws IOException {
+    Files.writeString(file, text);
+    credentials.poll();
+    credentials.poll();
+  }
+
   private HttpCallTransport through(String user) {
     var url = "http://%s@127.0.0.1:%d".formatted(user, squid);
     var proxies = new Proxies(Map.of("http_proxy", url, "https_proxy", url));
     return new HttpCallTransport(
-        loop, ServiceHeaders.NONE, proxies, 64, new MemoryBudget(Long.MAX_VALUE), new Spool(folder, 1));
+        loop, credentials, proxies, 64, new MemoryBudget(Long.MAX_VALUE), new Spool(folder, 1));
   }
 
   private String call(HttpCallTransport transport, String scheme, String host) {
     var url = "%s://%s:%d/v2".formatted(scheme, host, ports.get(scheme));
     var body = ByteString.copyFromUtf8("{}");
     var http = HttpOptions.getDefaultInstance();
-    var post = new Post("bank", url, "pay", "w", "key", "token", "", body, 20_000, http, false, true);
+    var post =
+        new Post("bank", url, "pay", "w", "key", "token", "", body, 20_000, http, false, true);
     var result = new CompletableFuture<Result>();
     loop.execute(() -> transport.send(post, result::complete));
     return switch (result.join()) {

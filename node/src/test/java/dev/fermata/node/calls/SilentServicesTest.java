@@ -298,7 +298,9 @@ class SilentServicesTest {
 
   /** A pool that has only this connection, and dials no other. */
   private ConnectionPool poolOf(Target target, Channel channel) {
-    var pool = new ConnectionPool(new Endpoint(target), new Connector(loop), loop, () -> -1, new StreamLimit());
+    var pool =
+        new ConnectionPool(
+            new Endpoint(target), new Connector(loop), loop, () -> -1, new StreamLimit());
     loop.execute(() -> pool.connected(channel, false));
     return pool;
   }

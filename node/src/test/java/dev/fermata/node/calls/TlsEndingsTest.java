@@ -115,7 +115,7 @@ class TlsEndingsTest {
     try (var threads = new Threads(1, Throwable::printStackTrace);
         var listener = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
       var loop = threads.loops().getFirst();
-      var transport = new HttpCallTransport(loop, ServiceHeaders.NONE, 8);
+      var transport = new HttpCallTransport(loop, ServiceCredentials.NONE, 8);
       var url = "https://127.0.0.1:" + listener.getLocalPort();
       var post = new Post("desk", url, "ask", "w", "key", "token", "", ByteString.EMPTY, 0);
       var result = new CompletableFuture<Result>();

@@ -7,6 +7,7 @@ import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
@@ -15,6 +16,7 @@ import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.service.ServiceLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -71,6 +73,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   private final class Service {
     final String name;
+    final Permits permits;
     final ServiceHealth health = new ServiceHealth(loop.timings().workflow(), loop.millis());
     final MostRetried mostRetried = new MostRetried();
     final Map<ByteString, Offer> offers = new HashMap<>();
@@ -104,6 +107,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
     Service(String name) {
       this.name = name;
+      this.permits = new Permits(name, shard, router, loop, CallDispatcher.this::dispatch);
     }
 
     long count(Section section) {
@@ -226,7 +230,9 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
    * <p>While the service is down, only the calls of an occasional append are sent, as a probe.
    */
   private boolean hasRoomForNewCall(Service service, Append append) {
-    if (service.health.isDown()) {
+    if (service.permits.areNeeded()) {
+      return false;
+    } else if (service.health.isDown()) {
       return service.room() > 0 && service.health.admitsProbe(append.getNonce(), loop.millis());
     }
     long unoffered = service.count(Section.HELD) - service.offered(Section.HELD);
@@ -289,6 +295,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   public void close() {
     closed = true;
     services.values().forEach(service -> service.memory.close());
+    services.values().forEach(service -> service.permits.close());
     queue.listen(CallQueue.Listener.NONE);
   }
 
@@ -415,7 +422,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   private void dispatchSoon(Service service) {
-    if (!dispatchIsDue && service.hasQueued()) {
+    if (!dispatchIsDue && (service.hasQueued() || service.permits.areNeeded())) {
       dispatchIsDue = true;
       loop.soon(
           () -> {
@@ -434,8 +441,38 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
       if (service.hasQueued() && hasAddress(service)) {
         offer(service, wakes);
       }
+      if (service.permits.areNeeded()) {
+        service.permits.update(
+            permitsWanted(service), (int) service.inFlight() + service.offers.size());
+      }
     }
     wakes.forEach((id, wake) -> workerPool.send(workerPool.workerFor(id), wake.setWorkflow(id)));
+  }
+
+  /** How many calls lack only a permit. None does while the log is behind, or they would bunch. */
+  private int permitsWanted(Service service) {
+    long lateIfBefore = loop.millis() - ControlTimings.RATE_SLACK_MILLIS / 2;
+    if (service.offers.values().stream().anyMatch(offer -> offer.madeAt < lateIfBefore)) {
+      return 0;
+    }
+    long due = dueIn(service, Section.HELD);
+    for (var section : ROUND_ROBIN) {
+      due += dueIn(service, section);
+    }
+    return Math.clamp(Math.min(due, roomIn(service, Section.HELD)), 0, MAX_OFFERS);
+  }
+
+  private long dueIn(Service service, Section section) {
+    long unoffered = service.count(section) - service.offered(section);
+    if (unoffered <= 0 || service.earliestDue[section.ordinal()] > homeLog.now()) {
+      return 0;
+    }
+    long allowed = service.health.allowance(isUrgent(section), loop.millis());
+    return Math.clamp(Math.min(roomIn(service, section), allowed), 0, unoffered);
+  }
+
+  private static boolean isUrgent(Section section) {
+    return section == Section.HELD || section == Section.EARLY_RETRY;
   }
 
   private boolean hasAddress(Service service) {
@@ -468,9 +505,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
         || service.count(section) <= service.offered(section)) {
       return;
     }
-    boolean urgent = section == Section.HELD || section == Section.EARLY_RETRY;
+    boolean urgent = isUrgent(section);
     long wanted =
         Math.min(roomIn(service, section), service.health.allowance(urgent, loop.millis()));
+    wanted = Math.min(wanted, service.permits.left());
     if (wanted > 0 && service.health.needsToken(urgent)) {
       wanted -= offerMostRetried(service, section, wanted, wakes);
     }
@@ -501,6 +539,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
           if (item.due() <= now
               && service.offers.putIfAbsent(item.call().getCall(), offer) == null) {
             wakes.computeIfAbsent(item.workflow(), _ -> Wake.newBuilder()).addDue(item.call());
+            service.permits.spend();
           }
           return item.due() <= now && service.offers.size() - before < wanted;
         });
@@ -518,6 +557,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
           && service.mostRetried.trySpend(turn)) {
         service.offers.put(retry.call().getCall(), new Offer(retry.section(), loop.millis()));
         wakes.computeIfAbsent(retry.workflow(), _ -> Wake.newBuilder()).addDue(retry.call());
+        service.permits.spend();
         offered++;
       }
     }
@@ -534,13 +574,18 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     return Math.min(room, MAX_DETACHED_IN_FLIGHT - sending);
   }
 
-  /** This home's share of the service's limit. The shares add up to it, but none is below 1. */
+  /**
+   * This home's share of the service's limit. One that is too low to share needs {@link Permits}.
+   */
   private int limitOf(String service) {
     int limit = router.view().getServiceLimitsOrDefault(service, 0);
+    if (limit <= 0) {
+      return MAX_IN_FLIGHT;
+    }
     int shards = Groups.shardCount(router.view());
-    return limit <= 0
-        ? MAX_IN_FLIGHT
-        : Math.max(1, limit / shards + (shard < limit % shards ? 1 : 0));
+    return ServiceLimits.isIndivisible(router.view(), service)
+        ? limit
+        : limit / shards + (shard < limit % shards ? 1 : 0);
   }
 
   private Service service(String name) {

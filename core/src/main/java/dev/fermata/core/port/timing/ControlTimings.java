@@ -17,6 +17,15 @@ public final class ControlTimings extends TimingGroup {
   /** The step in which the control leader and each group's reconciler count time. */
   public static final long TICK_MILLIS = 100;
 
+  /** A rate's period counts as this much longer, since calls take uneven times to arrive. */
+  public static final long RATE_SLACK_MILLIS = 100;
+
+  /** How often a home that wants permits, or has calls that count, says so again. */
+  public static final long PERMIT_RENEWAL_MILLIS = 2_000;
+
+  /** For how long that is believed. */
+  public static final long PERMIT_LEASE_MILLIS = 5_000;
+
   /** The step in which a node counts the control group's silence. */
   public static final long MEMBER_TICK_MILLIS = 250;
 

@@ -1,0 +1,190 @@
+package dev.fermata.node.calls;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fermata.node.calls.ServiceCredentials.Credential;
+import dev.fermata.node.calls.ServiceCredentials.Entry;
+import dev.fermata.node.calls.ServiceCredentials.Header;
+import dev.fermata.node.security.Pem;
+import dev.fermata.node.security.TextFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * One reading of the file of {@code --service-headers}, and of the files that it names. No error
+ * quotes a line, since that holds secrets.
+ */
+final class CredentialsFile {
+  private static final Pattern HEADER = Pattern.compile("([A-Za-z0-9_-]+):\\s*([!-~][ -~]*)");
+  private static final Pattern OAUTH = Pattern.compile("oauth\\s+(\\S+)\\s+(.+)");
+  private static final Pattern SIGN =
+      Pattern.compile("sign\\s+(\\S+)\\s+(secret|secret64|key)=(\\S+)\\s+(.+)");
+  private static final Pattern TLS_FILE = Pattern.compile("(authority|certificate|key)=(\\S+)");
+  private static final Pattern TLS = Pattern.compile("tls(\\s+" + TLS_FILE + ")+");
+  private static final Pattern OURS =
+      Pattern.compile(
+          "host|connection|transfer-encoding|content-(type|length)|idempotency-key|fermata-.*",
+          Pattern.CASE_INSENSITIVE);
+
+  private final Path file;
+  private final Map<Path, String> seen = new HashMap<>();
+
+  CredentialsFile(Path file) {
+    this.file = file;
+  }
+
+  /** What each file held when {@link #parse} read it, also if that then failed. */
+  Map<Path, String> seen() {
+    return seen;
+  }
+
+  /** What the same files hold now. */
+  Map<Path, String> lookAgain() {
+    var now = new HashMap<>(seen);
+    now.replaceAll(
+        (path, _) -> {
+          try {
+            return TextFiles.read(path);
+          } catch (IOException e) {
+            return TextFiles.explain(e);
+          }
+        });
+    return now;
+  }
+
+  private String read(Path path) throws IOException {
+    try {
+      var text = TextFiles.read(path);
+      seen.put(path, text);
+      return text;
+    } catch (IOException e) {
+      seen.put(path, TextFiles.explain(e));
+      throw path.equals(file) && !Files.isReadable(file)
+          ? new IOException("Cannot read " + file + ". Check --service-headers.", e)
+          : new IOException(TextFiles.explain(e), e);
+    }
+  }
+
+  ServiceCredentials parse() throws IOException {
+    var lines = TextFiles.uncommentedLines(read(file));
+    var entries = new LinkedHashMap<String, Entry>();
+    for (int i = 0; i < lines.size(); i++) {
+      var where = "Line %d of %s".formatted(i + 1, file);
+      if (!lines.get(i).isEmpty()) {
+        var parts = (lines.get(i) + " ").split("\\s+", 2);
+        entries.put(
+            where, new Entry(baseUrl(parts[0], where), credential(parts[1].strip(), where)));
+      }
+    }
+    var credentials = new ServiceCredentials(new ArrayList<>(entries.values()));
+    for (var line : entries.entrySet()) {
+      var under = line.getValue().under();
+      if (line.getValue().credential() instanceof ServiceTls && !under.secure()) {
+        throw new IOException(line.getKey() + " gives 'tls' to a URL that is not https or h2.");
+      }
+      boolean signs = credentials.closest(Signer.class, under) != null;
+      if (signs != credentials.of(under).stream().anyMatch(Signer::carriesSignature)) {
+        throw new IOException(
+            line.getKey()
+                + " needs both a 'sign' line and a header with {signature.hex} or {signature.base64} for its URL.");
+      }
+    }
+    return credentials;
+  }
+
+  private static Target baseUrl(String word, String where) throws IOException {
+    try {
+      return Target.parse(word);
+    } catch (IllegalArgumentException _) {
+      throw new IOException(where + " does not begin with a base URL.");
+    }
+  }
+
+  private Credential credential(String text, String where) throws IOException {
+    try {
+      return switch (text.split("\\s", 2)[0]) {
+        case "oauth" -> client(text);
+        case "sign" -> signer(text);
+        case "tls" -> tls(text);
+        default -> header(text);
+      };
+    } catch (IllegalArgumentException e) {
+      throw new IOException(where + " " + e.getMessage(), e);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IOException(where + " cannot be used: " + e.getMessage(), e);
+    }
+  }
+
+  private static Header header(String text) {
+    var parts = HEADER.matcher(text);
+    if (!parts.matches()) {
+      throw notOfTheForm("NAME: VALUE");
+    } else if (OURS.matcher(parts.group(1)).matches()) {
+      throw new IllegalArgumentException("names a header that Fermata sets itself.");
+    }
+    return new Header(parts.group(1), parts.group(2));
+  }
+
+  private static OAuthClient client(String text) {
+    var parts = OAUTH.matcher(text);
+    var malformed = notOfTheForm("oauth TOKEN_URL client_id=ID client_secret=SECRET");
+    if (!parts.matches()) {
+      throw malformed;
+    }
+    try {
+      return OAuthClient.parse(parts.group(1), parts.group(2));
+    } catch (IllegalArgumentException _) {
+      throw malformed;
+    }
+  }
+
+  private Signer signer(String text) throws IOException, GeneralSecurityException {
+    var parts = SIGN.matcher(text);
+    if (!parts.matches()) {
+      throw notOfTheForm("sign ALGORITHM secret=TEXT|secret64=BASE64|key=FILE TEMPLATE");
+    }
+    var algorithm = Signer.Algorithm.named(parts.group(1));
+    var key =
+        switch (parts.group(2)) {
+          case "secret" -> algorithm.keyOf(parts.group(3).getBytes(UTF_8));
+          case "secret64" -> algorithm.keyOf(decode(parts.group(3)));
+          default -> Pem.anyKey(read(file.resolveSibling(parts.group(3))));
+        };
+    return new Signer(algorithm, key, parts.group(4).replace("\\n", "\n"));
+  }
+
+  private static byte[] decode(String secret) {
+    try {
+      return Base64.getDecoder().decode(secret);
+    } catch (IllegalArgumentException _) {
+      throw new IllegalArgumentException("has a secret64 that is not in Base64.");
+    }
+  }
+
+  private ServiceTls tls(String text) throws IOException, GeneralSecurityException {
+    var malformed = notOfTheForm("tls [authority=FILE] [certificate=FILE key=FILE]");
+    if (!TLS.matcher(text).matches()) {
+      throw malformed;
+    }
+    var pems = new HashMap<String, String>();
+    for (var part : TLS_FILE.matcher(text).results().toList()) {
+      pems.put(part.group(1), read(file.resolveSibling(part.group(2))));
+    }
+    if (pems.containsKey("certificate") != pems.containsKey("key")) {
+      throw malformed;
+    }
+    return ServiceTls.of(pems.get("authority"), pems.get("certificate"), pems.get("key"));
+  }
+
+  private static IllegalArgumentException notOfTheForm(String form) {
+    return new IllegalArgumentException("is not of the form 'BASE_URL " + form + "'.");
+  }
+}
