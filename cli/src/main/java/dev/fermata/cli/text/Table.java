@@ -21,6 +21,17 @@ public final class Table {
     return this;
   }
 
+  /**
+   * Adds a row for each line of a text. Only the first has the name, so none passes for another.
+   */
+  public Table addLines(String name, String text) {
+    var lines = text.split("\\R", -1);
+    for (int i = 0; i < lines.length; i++) {
+      add(i == 0 ? name : "", lines[i]);
+    }
+    return this;
+  }
+
   /** Formats a cell: JSON as it is, a string without its quotes, and a dash for null. */
   public static String text(Object value) {
     var text =

@@ -65,7 +65,7 @@ public final class WorkflowText {
       facts.add("log", line.path("level").asText() + " " + line.path("text").asText());
     }
     if (workflow.has("paused")) {
-      facts.add("paused", workflow.at("/paused/detail"));
+      facts.addLines("paused", workflow.at("/paused/detail").asText());
       facts.add("", "It waits for 'fermata migrate', 'fermata resume' or 'fermata cancel'.");
     }
     if (workflow.has("failedBranches")) {

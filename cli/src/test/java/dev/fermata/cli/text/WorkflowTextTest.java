@@ -17,6 +17,14 @@ class WorkflowTextTest {
         .isEqualTo("w: running, paused (operator)\n");
   }
 
+  @Test
+  void aPausesDetailKeepsItsLines() {
+    var paused = new Status.Paused("conflict", "It owes a deed.\n- A cure.");
+
+    assertThat(WorkflowText.inspection(status("running", paused)))
+        .contains("\npaused  It owes a deed.\n        - A cure.\n");
+  }
+
   /** The commands print the client's record, which has a null where the HTTP body has no field. */
   private static JsonNode status(String state, Status.@Nullable Paused paused) {
     var status =

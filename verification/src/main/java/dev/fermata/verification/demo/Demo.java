@@ -90,7 +90,7 @@ public final class Demo {
     var victim =
         Collections.max(byWorker(waiting).entrySet(), Map.Entry.comparingByValue()).getKey();
     var orphans = waiting.stream().filter(status -> status.worker().equals(victim)).toList();
-    step("4. kill -9 %s, where %d of them are paused.".formatted(victim, orphans.size()));
+    step("4. kill -9 %s, where %d of them are waiting.".formatted(victim, orphans.size()));
     rig.processes().kill(victim);
 
     step("5. The approver is back, and answers them all.");
@@ -112,7 +112,7 @@ public final class Demo {
   /** Waits until each purchase has all answers but its approval, or has found its item sold out. */
   private List<Status> park(List<Status> submitted) {
     var outcomes = submitted.stream().map(status -> rig.driver().await(status.id())).toList();
-    progress("paused", submitted.size(), () -> rig.stubs().held() + done(outcomes));
+    progress("waiting", submitted.size(), () -> rig.stubs().held() + done(outcomes));
     long answered = rig.stubs().requestCounts().requests(Service.APPROVER) * (SUPPLIERS + 1);
     Await.require(
         "the quotes",
