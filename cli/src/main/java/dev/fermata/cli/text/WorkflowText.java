@@ -79,7 +79,7 @@ public final class WorkflowText {
                   others == 0 ? "" : " (and %,d more)".formatted(others),
                   failed.path("detail").asText()));
     }
-    if (workflow.has("starving")) {
+    if (workflow.hasNonNull("starving")) {
       var starving = workflow.path("starving");
       facts.add(
           "starving",

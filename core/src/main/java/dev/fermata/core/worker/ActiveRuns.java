@@ -46,7 +46,7 @@ final class ActiveRuns {
   private final MemoryBudget.Account memory;
 
   /** What each run is charged, oldest first. */
-  private final SequencedMap<Run, Long> charges = new LinkedHashMap<>();
+  private final RunList charges = new RunList();
 
   private final SequencedMap<String, Waiting> waiting = new LinkedHashMap<>();
 
@@ -55,14 +55,15 @@ final class ActiveRuns {
   }
 
   boolean contains(Run run) {
-    return charges.containsKey(run);
+    return run.asActive.isListed();
   }
 
   /** Charges a run what it holds now, and returns whether that has grown. */
   boolean charge(Run run) {
     long bytes = (1 + run.activeBytes() / UNIT_BYTES) * UNIT_BYTES;
-    var before = charges.put(run, bytes);
-    long more = bytes - (before == null ? 0 : before);
+    charges.add(run.asActive, 0);
+    long more = bytes - run.asActive.value;
+    run.asActive.value = bytes;
     if (more != 0) {
       memory.add(more);
     }
@@ -74,9 +75,8 @@ final class ActiveRuns {
   }
 
   void remove(Run run) {
-    var bytes = charges.remove(run);
-    if (bytes != null) {
-      memory.add(-bytes);
+    if (charges.remove(run.asActive)) {
+      memory.add(-run.asActive.value);
     }
   }
 
@@ -90,7 +90,7 @@ final class ActiveRuns {
 
   /** Whether the runs that were let in have grown so much that this one must give way at once. */
   boolean mustGiveWay(Run run) {
-    return memory.isOverdrawn() && charges.size() > 2 && charges.firstEntry().getKey() != run;
+    return memory.isOverdrawn() && charges.size() > 2 && charges.first().run != run;
   }
 
   /**
@@ -98,17 +98,17 @@ final class ActiveRuns {
    * would be let in again at once.
    */
   boolean leaveNoRoomFor(Run run) {
-    return mustGiveWay(run) && memory.isOverdrawnWithout(charges.getOrDefault(run, 0L));
+    return mustGiveWay(run) && memory.isOverdrawnWithout(contains(run) ? run.asActive.value : 0);
   }
 
   /** Whether the run is one of those {@link #thatMayGiveWay}. */
   boolean mayGiveWay(Run run) {
-    return contains(run) && charges.firstEntry().getKey() != run;
+    return contains(run) && charges.first().run != run;
   }
 
   /** All runs but the oldest, youngest first. */
   List<Run> thatMayGiveWay() {
-    return charges.sequencedKeySet().stream().skip(1).toList().reversed();
+    return charges.toList().stream().skip(1).toList().reversed();
   }
 
   /** Whether a workflow that has no run may have one now. */

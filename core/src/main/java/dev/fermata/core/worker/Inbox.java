@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox {
   private List<Answer> answers = new ArrayList<>();
+  private long answerBytes;
   private Wake newest = Wake.getDefaultInstance();
   private @Nullable Wake early;
   private boolean woken;
   private boolean readAgain;
 
   void add(Wake wake) {
-    answers.addAll(wake.getAnswersList());
+    for (int i = 0; i < wake.getAnswersCount(); i++) {
+      answers.add(wake.getAnswers(i));
+      answerBytes += wake.getAnswers(i).getBody().size();
+    }
     woken = true;
     readAgain |= wake.getReadAgain();
     if (wake.getStartNonce() != 0) {
@@ -39,11 +43,7 @@ final class Inbox {
 
   /** The bytes of the input and the answers that it holds. */
   long bytes() {
-    long bytes = first().getStart().getInput().size();
-    for (var answer : answers) {
-      bytes += answer.getBody().size();
-    }
-    return bytes;
+    return first().getStart().getInput().size() + answerBytes;
   }
 
   List<Answer> takeAnswers() {
@@ -51,6 +51,7 @@ final class Inbox {
       return List.of();
     }
     var taken = answers;
+    answerBytes = 0;
     answers = new ArrayList<>();
     return taken;
   }

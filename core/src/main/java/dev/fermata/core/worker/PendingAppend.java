@@ -8,10 +8,10 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.Setbacks;
 import dev.fermata.core.workflow.Conflicts;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.Set;
 
 /**
  * What a run's next append reports besides its progress: the answers seen, and the counts of
@@ -19,7 +19,7 @@ import java.util.Set;
  */
 final class PendingAppend {
   /** In the order of their arrival. Two answers to one call are both kept, and both checked. */
-  private final Set<Seen> seen = new LinkedHashSet<>();
+  private final List<Seen> seen = new ArrayList<>();
 
   private final SequencedSet<String> falseClaims = new LinkedHashSet<>(0);
   private int rewinds;

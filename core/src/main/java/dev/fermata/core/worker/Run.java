@@ -81,6 +81,9 @@ final class Run {
   final ClaimChecker checker;
   final ConflictRetry conflictRetry;
 
+  final RunList.Link asActive = new RunList.Link(this);
+  final RunList.Link asUnparked = new RunList.Link(this);
+  final RunList.Link asIdle = new RunList.Link(this);
   Scheduling scheduling = Scheduling.UNQUEUED;
 
   /** The worker asks it to append its progress as soon as every branch waits. */

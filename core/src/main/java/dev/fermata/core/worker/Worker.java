@@ -14,10 +14,8 @@ import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -60,10 +58,10 @@ public final class Worker {
    * The waiting runs that have progress to append, each with the time at which it began to wait.
    * Oldest first.
    */
-  private final SequencedMap<Run, Long> unparked = new LinkedHashMap<>();
+  private final RunList unparked = new RunList();
 
   /** The idle runs, whose progress is all at their home. They are only a cache. */
-  private final SequencedMap<Run, Long> idle = new LinkedHashMap<>();
+  private final RunList idle = new RunList();
 
   private final MemoryBudget.Account idleMemory;
 
@@ -257,18 +255,18 @@ public final class Worker {
       run.parkNow = true;
       schedule(run);
     } else {
-      unparked.putIfAbsent(run, loop.millis());
+      unparked.add(run.asUnparked, loop.millis());
     }
   }
 
   void appending(Run run) {
-    unparked.remove(run);
+    unparked.remove(run.asUnparked);
   }
 
   void markIdle(Run run) {
     leaveIdle(run);
     leaveActive(run);
-    idle.put(run, loop.millis());
+    idle.add(run.asIdle, loop.millis());
     run.memory.idleBytes = run.memory.heldBytes();
     idleMemory.add(run.memory.idleBytes);
     shrinkIdle();
@@ -289,7 +287,7 @@ public final class Worker {
   }
 
   private void leaveIdle(Run run) {
-    if (idle.remove(run) != null) {
+    if (idle.remove(run.asIdle)) {
       idleMemory.add(-run.memory.idleBytes);
     }
   }
@@ -300,13 +298,13 @@ public final class Worker {
     long room =
         memory.share(MemoryBudget.Use.IDLE_RUNS) - memory.used(MemoryBudget.Use.ACTIVE_RUNS);
     while (idle.size() > 1 && memory.used(MemoryBudget.Use.IDLE_RUNS) >= room) {
-      forget(idle.firstEntry().getKey());
+      forget(idle.first().run);
     }
   }
 
   void forget(Run run) {
     runs.remove(run.id, run);
-    unparked.remove(run);
+    unparked.remove(run.asUnparked);
     leaveIdle(run);
     leaveActive(run);
     run.stop();
@@ -330,23 +328,21 @@ public final class Worker {
     }
     admitSoon();
     while (isOlder(unparked, active.isSpent() ? 0 : loop.timings().workflow().parkAfterMillis)) {
-      var run = unparked.pollFirstEntry().getKey();
+      var run = unparked.first().run;
+      unparked.remove(run.asUnparked);
       run.parkNow = true;
       schedule(run);
     }
     if (supervisor.isHeapLow()) {
-      idle.keySet().stream()
-          .filter(run -> run.supervision.isLarge())
-          .toList()
-          .forEach(this::forget);
+      idle.toList().stream().filter(run -> run.supervision.isLarge()).forEach(this::forget);
     }
     shrinkIdle();
     while (idle.size() > MAX_IDLE || isOlder(idle, loop.timings().workflow().evictAfterMillis)) {
-      forget(idle.firstEntry().getKey());
+      forget(idle.first().run);
     }
   }
 
-  private boolean isOlder(SequencedMap<Run, Long> runsSince, long millis) {
-    return !runsSince.isEmpty() && runsSince.firstEntry().getValue() <= loop.millis() - millis;
+  private boolean isOlder(RunList runsSince, long millis) {
+    return runsSince.size() > 0 && runsSince.first().value <= loop.millis() - millis;
   }
 }

@@ -21,7 +21,7 @@ import java.util.Locale;
 import java.util.function.Function;
 
 /** Describes waits, events and claims in a few words, for people. */
-final class Descriptions {
+public final class Descriptions {
   private static final int MAX_BYTES = 400;
   private static final int MAX_PARTS = 8;
 
@@ -95,7 +95,7 @@ final class Descriptions {
   }
 
   /** Names a deed by its operation and the beginning of its request. */
-  static ByteString label(Intent call) {
+  public static ByteString label(Intent call) {
     var text = Scratch.empty();
     var http = call.getHttp();
     if (!http.getMethod().isEmpty()) {

@@ -7,12 +7,12 @@ import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.ChannelId;
-import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.FailedBranches;
 import dev.fermata.core.schema.Malformed;
 import dev.fermata.core.schema.Pulse;
 import dev.fermata.core.schema.Setbacks;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -76,7 +76,12 @@ final class HomeMetrics implements LeaderTask {
 
   void attempted(Append append) {
     for (var part : append.getPartsList()) {
-      part.getDeltasList().stream().map(Delta::getChannel).distinct().forEach(this::countAttempt);
+      var counted = HashSet.<ChannelId>newHashSet(2);
+      for (var delta : part.getDeltasList()) {
+        if (counted.add(delta.getChannel())) {
+          countAttempt(delta.getChannel());
+        }
+      }
     }
   }
 

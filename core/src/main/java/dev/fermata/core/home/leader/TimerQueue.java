@@ -38,8 +38,12 @@ final class TimerQueue implements LeaderTask {
   private final Slices slices;
   private final Consumer<WorkflowState> activate;
   private final Map<String, Due> byWorkflow = new HashMap<>();
+
+  /** Only the timers before {@link #orderedUntil}. Most are cleared long before they are due. */
   private final NavigableSet<Due> byDeadline =
       new TreeSet<>(Comparator.comparingLong(Due::time).thenComparing(Due::workflow));
+
+  private long orderedUntil;
 
   /** Deadlines before this time are kept in memory. */
   private long horizon;
@@ -81,8 +85,16 @@ final class TimerQueue implements LeaderTask {
   /** Advances the horizon. The first call also finds the workflows that are active. */
   @Override
   public void tick() {
-    if (!reading && homeLog.now() + loop.timings().workflow().timerLookaheadMillis / 2 >= horizon) {
-      horizon = homeLog.now() + loop.timings().workflow().timerLookaheadMillis;
+    long lookahead = loop.timings().workflow().timerLookaheadMillis;
+    if (homeLog.now() + lookahead / 2 >= orderedUntil) {
+      orderedUntil = homeLog.now() + lookahead;
+      byWorkflow.values().stream()
+          .filter(due -> due.time() < orderedUntil)
+          .forEach(byDeadline::add);
+      scheduleNext();
+    }
+    if (!reading && homeLog.now() + lookahead / 2 >= horizon) {
+      horizon = homeLog.now() + lookahead;
       workflows.unwritten().forEach(this::onChange);
       reading = true;
       readSlice();
@@ -143,13 +155,15 @@ final class TimerQueue implements LeaderTask {
     clear(workflow);
     var due = new Due(deadline, workflow);
     byWorkflow.put(workflow, due);
-    byDeadline.add(due);
-    scheduleBy(deadline);
+    if (deadline < orderedUntil) {
+      byDeadline.add(due);
+      scheduleBy(deadline);
+    }
   }
 
   private void clear(String workflow) {
     var due = byWorkflow.remove(workflow);
-    if (due != null) {
+    if (due != null && due.time() < orderedUntil) {
       byDeadline.remove(due);
     }
   }

@@ -91,6 +91,7 @@ final class AnswerLog {
   void put(CallEntry entry, Answer answer) {
     remove(entry);
     entry.answer = answer;
+    entry.checksum = Answers.checksum(answer); // Now, so that the commit need not wait for it.
     entry.seen = entry.kind == Intent.Kind.MEMO;
     count(entry, 1);
     addLast(entry);
@@ -150,10 +151,16 @@ final class AnswerLog {
     var entry = answered.get(index);
     var answer = pages.answerOf(entry);
     history.addAnswers(answer);
-    if (entry.kind != Intent.Kind.MEMO) {
-      history.addFacts(entry.allFacts());
+    if (entry.kind == Intent.Kind.MEMO) {
+      return answer.getSerializedSize();
     }
-    return answer.getSerializedSize() + entry.facts.getSerializedSize();
+    var facts = entry.allFacts();
+    history.addFacts(facts);
+    return answer.getSerializedSize() + facts.getSerializedSize();
+  }
+
+  int checksumOf(CallEntry entry) {
+    return entry.checksum == 0 ? Answers.checksum(pages.answerOf(entry)) : entry.checksum;
   }
 
   void writeTo(WorkflowRecord.Builder record) {

@@ -53,8 +53,12 @@ public final class Answers {
     crc.update(answer.getStatus());
     crc.update(answer.getStatus() >>> 8);
     crc.update(answer.getBody().toByteArray());
-    answer.getHeadersList().forEach(header -> crc.update(header.toByteArray()));
-    crc.update(answer.getCharsetBytes().toByteArray());
+    for (int i = 0; i < answer.getHeadersCount(); i++) {
+      crc.update(answer.getHeaders(i).toByteArray());
+    }
+    if (!answer.getCharset().isEmpty()) {
+      crc.update(answer.getCharsetBytes().toByteArray());
+    }
     if (answer.getAfterUnknownOutcome()) {
       crc.update(1);
     }

@@ -64,6 +64,7 @@ final class AppendConverter {
     entry.deadline = CallEntry.deadline(intent, startOf(entry, timeout.getTimeoutMillis()));
     if (entry.deadline != 0 && entry.deadline <= time) {
       entry.answer = timeout.toBuilder().setTimeoutMillis(intent.getTimeoutMillis()).build();
+      entry.checksum = 0;
       table.changed(entry);
       return null;
     }

@@ -6,11 +6,15 @@ import dev.fermata.core.schema.Call;
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.workflow.Descriptions;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One call, timer or memo of a {@link CallTable}, and its stored form. */
 final class CallEntry {
+  /** A larger intent is not kept for the sake of its label. */
+  private static final int MAX_LABEL_SOURCE_BYTES = 512;
+
   final int number;
   final ByteString call;
   Intent.Kind kind;
@@ -45,8 +49,16 @@ final class CallEntry {
   /** When its latest {@code Retry-After} ends, in shard time, or 0. */
   long notBefore;
 
-  /** Those of its facts that no other field holds. */
-  CallFacts facts = CallFacts.getDefaultInstance();
+  /** Of its answer, or 0 if that is not known. Whoever changes the answer's contents resets it. */
+  int checksum;
+
+  /** Its key and kind, and whether it is a question or is waived, count only as other fields. */
+  private CallFacts facts = CallFacts.getDefaultInstance();
+
+  private ByteString label = ByteString.EMPTY;
+
+  /** What its label is yet to be made from. Most workflows end before anything needs one. */
+  private @Nullable Intent labelSource;
 
   CallEntry(int number, ByteString call, Intent.Kind kind, long deadline) {
     this.number = number;
@@ -101,22 +113,58 @@ final class CallEntry {
     return Limits.bytesOf(answer) + (answer.getBody().isEmpty() ? storedBytes : 0);
   }
 
+  void setFacts(CallFacts latest) {
+    facts = latest;
+    question = latest.getQuestion();
+    waived = latest.getWaived();
+    if (!latest.getLabel().isEmpty()) {
+      label = latest.getLabel();
+      labelSource = null;
+    } else if (isDeed()
+        && label.isEmpty()
+        && labelSource == null
+        && delivery != null
+        && delivery.hasIntent()) {
+      labelSource = delivery.intent();
+      if (labelSource.getSerializedSize() > MAX_LABEL_SOURCE_BYTES) {
+        var _ = label();
+      }
+    }
+  }
+
   CallFacts allFacts() {
-    var all = facts.toBuilder().setCall(call).setKind(kind);
+    var all = facts.toBuilder().setCall(call).setKind(kind).setLabel(label());
     return all.setQuestion(question).setWaived(waived).build();
   }
 
+  private ByteString label() {
+    if (labelSource != null) {
+      label = Descriptions.label(labelSource);
+      labelSource = null;
+    }
+    return label;
+  }
+
   static CallEntry fromStored(int number, Call call) {
-    var entry = new CallEntry(number, call.getCall(), call.getKind(), call.getDeadline());
+    var key = call.hasAnswer() ? call.getAnswer().getCall() : call.getIntent().getCall();
+    var entry =
+        new CallEntry(
+            number, key.isEmpty() ? call.getCall() : key, call.getKind(), call.getDeadline());
     entry.waived = call.getWaived();
     entry.hasStoredRequest = call.getSeparateRequest();
     entry.hasStoredAnswer = call.getSeparateAnswerBytes() > 0;
     entry.owed = call.getOwed();
     entry.notBefore = call.getNotBefore();
-    entry.facts = call.getFacts();
+    entry.label = call.getLabel();
+    var facts = CallFacts.newBuilder().setIdentity(call.getIdentity());
+    facts.setPreceding(call.getPreceding()).setCutOff(call.getCutOff());
+    entry.facts = (call.hasAfter() ? facts.setAfter(call.getAfter()) : facts).build();
     entry.question = call.getQuestion();
     if (call.hasAnswer()) {
-      entry.answer = call.getAnswer().toBuilder().setCall(entry.call).build();
+      entry.answer =
+          key.isEmpty()
+              ? call.getAnswer().toBuilder().setCall(entry.call).build()
+              : call.getAnswer();
       entry.storedBytes = call.getSeparateAnswerBytes();
       // Before there were pages, the calls were stored in the order of their answers.
       entry.answeredAs = call.getAnsweredAs() == 0 ? number + 1 : call.getAnsweredAs();
@@ -125,20 +173,30 @@ final class CallEntry {
     return entry;
   }
 
-  Call toStored() {
-    var stored = Call.newBuilder().setCall(call).setKind(kind).setDeadline(deadline);
-    stored.setWaived(waived).setOwed(owed).setNotBefore(notBefore).setQuestion(question);
-    if (facts.getSerializedSize() > 0) {
-      stored.setFacts(facts);
+  /** The stored form shares the answer and the intent, so a write copies neither. */
+  void writeTo(Call.Builder stored, boolean withLabel) {
+    stored.setKind(kind).setDeadline(deadline).setNotBefore(notBefore);
+    stored
+        .setWaived(waived)
+        .setOwed(owed)
+        .setQuestion(question)
+        .setLabel(withLabel ? label() : ByteString.EMPTY);
+    stored
+        .setIdentity(facts.getIdentity())
+        .setPreceding(facts.getPreceding())
+        .setCutOff(facts.getCutOff());
+    if (facts.hasAfter()) {
+      stored.setAfter(facts.getAfter());
     }
     if (answer != null) {
-      var keyless = answer.toBuilder().clearCall();
-      stored.setAnswer(storedBytes > 0 ? keyless.clearBody() : keyless);
+      stored.setAnswer(storedBytes > 0 ? answer.toBuilder().clearBody().build() : answer);
       stored.setSeparateAnswerBytes(storedBytes).setAnsweredAs(answeredAs).setSeen(seen);
     }
     if (delivery != null) {
       delivery.write(stored);
     }
-    return stored.build();
+    if (answer == null && !stored.hasIntent()) {
+      stored.setCall(call);
+    }
   }
 }

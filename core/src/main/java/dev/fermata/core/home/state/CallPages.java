@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * workflow a single value.
  */
 final class CallPages {
-  private static final int PAGE_CALLS = 16;
+  static final int PAGE_CALLS = 16;
 
   /** A larger body gets its own key. Below this size the key would cost more than it saves. */
   private static final int MAX_INLINE_BYTES = 512;
@@ -55,13 +56,14 @@ final class CallPages {
     }
     var entries = new ArrayList<CallEntry>(calls.size());
     for (var call : calls) {
-      if (call.getCall().isEmpty()) {
+      if (call.getSerializedSize() == 0) {
         free.set(numbered.size());
         numbered.add(null);
         continue;
       }
       var entry = CallEntry.fromStored(numbered.size(), call);
-      entry.delivery = Delivery.read(queue, workflow, call, record.getStatus().hasEnding());
+      entry.delivery =
+          Delivery.read(queue, workflow, entry.call, call, record.getStatus().hasEnding());
       if (entry.hasStoredRequest) {
         releaseRequest(entry);
       }
@@ -135,10 +137,12 @@ final class CallPages {
 
   /** Writes the changed pages, and puts the first in the record. */
   void writeTo(WorkflowRecord.Builder record) {
-    record.addAllCalls(page(0));
+    // Only the first page is sure to be written after the end, so only it may depend on that.
+    writePage(0, !record.getStatus().hasEnding(), record::addCalls);
     for (int page = 0; (page = changedPages.nextSetBit(page + 1)) > 0; ) {
-      var stored = CallPage.newBuilder().addAllCalls(page(page)).build();
-      store.put(Table.CALL_PAGES.key(workflow, page), stored.toByteArray());
+      var stored = CallPage.newBuilder();
+      writePage(page, true, stored::addCalls);
+      store.put(Table.CALL_PAGES.key(workflow, page), stored.build().toByteArray());
     }
     changedPages.clear();
     storedPages = Math.max(0, pagesFor(numbered.size()) - 1);
@@ -156,17 +160,19 @@ final class CallPages {
     storedPages = 0;
   }
 
-  private List<Call> page(int page) {
-    var calls = new ArrayList<Call>(PAGE_CALLS);
+  private void writePage(int page, boolean withLabels, Consumer<Call> calls) {
+    var stored = Call.newBuilder();
     int end = Math.min(numbered.size(), (page + 1) * PAGE_CALLS);
-    for (var entry : numbered.subList(page * PAGE_CALLS, end)) {
+    for (int number = page * PAGE_CALLS; number < end; number++) {
+      var entry = numbered.get(number);
       if (entry != null) {
         separateRequest(entry);
         separateAnswer(entry);
+        entry.writeTo(stored, withLabels);
       }
-      calls.add(entry == null ? Call.getDefaultInstance() : entry.toStored());
+      calls.accept(stored.build());
+      stored.clear();
     }
-    return calls;
   }
 
   /** Moves a large request from memory to a key of its own, or deletes one that is done with. */

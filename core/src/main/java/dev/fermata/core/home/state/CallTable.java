@@ -59,7 +59,7 @@ public final class CallTable {
   private final CallPages pages;
   private final CallQueue queue;
   private final String workflow;
-  private final Map<ByteString, CallEntry> entries = new HashMap<>();
+  private final Map<ByteString, CallEntry> entries = HashMap.newHashMap(CallPages.PAGE_CALLS);
 
   CallTable(CallPages pages, CallQueue queue, WorkflowRecord record) {
     this.pages = pages;
@@ -194,9 +194,7 @@ public final class CallTable {
 
   boolean isRecorded(Seen seen) {
     var entry = find(seen.getCall());
-    return entry != null
-        && entry.answer != null
-        && Answers.checksum(pages.answerOf(entry)) == seen.getChecksum();
+    return entry != null && entry.answer != null && answers.checksumOf(entry) == seen.getChecksum();
   }
 
   /**
@@ -405,7 +403,9 @@ public final class CallTable {
       if (keyAges != null && entry.isDeed()) {
         entry.delivery.noteKey(keyAges);
       }
-      detach(entry.delivery.close(answer, time), time);
+      var delivery = entry.delivery;
+      detach(delivery.close(answer, time), time);
+      entry.delivery = delivery.isSpent() ? null : delivery;
     }
   }
 
@@ -445,9 +445,7 @@ public final class CallTable {
   void setFacts(CallFacts facts) {
     var entry = find(facts.getCall());
     if (entry != null) {
-      entry.question = facts.getQuestion();
-      entry.waived = facts.getWaived();
-      entry.facts = facts.toBuilder().clearCall().clearKind().clearQuestion().clearWaived().build();
+      entry.setFacts(facts);
       changed(entry);
     }
   }

@@ -70,7 +70,8 @@ final class Delivery {
    * Reads a stored delivery. Returns null for a timer, a memo, or an answered call that has no
    * delivery state.
    */
-  static @Nullable Delivery read(CallQueue queue, String workflow, Call stored, boolean ended) {
+  static @Nullable Delivery read(
+      CallQueue queue, String workflow, ByteString call, Call stored, boolean ended) {
     boolean sendable =
         stored.getKind() == Intent.Kind.ONCE || stored.getKind() == Intent.Kind.KEYED;
     boolean closed = stored.hasAnswer() && !stored.hasDelivery();
@@ -78,7 +79,7 @@ final class Delivery {
       return null;
     }
     var state = stored.hasDelivery() || closed ? stored.getDelivery() : beforeQueues(stored, ended);
-    var intent = stored.getIntent().toBuilder().setCall(stored.getCall()).setKind(stored.getKind());
+    var intent = stored.getIntent().toBuilder().setCall(call).setKind(stored.getKind());
     var delivery = new Delivery(queue, workflow, intent.setDetached(state.getDetached()).build());
     if (!stored.hasIntent()) {
       delivery.intent = Intent.getDefaultInstance();
@@ -101,7 +102,7 @@ final class Delivery {
   void write(Call.Builder stored) {
     stored.setFirstSentWallMillis(past.firstWallMillis());
     if (hasIntent()) {
-      stored.setIntent(intent.toBuilder().clearCall()).setSeparateRequest(storedRequest != null);
+      stored.setIntent(intent).setSeparateRequest(storedRequest != null);
     }
     if (owner != null) {
       stored.setOwner(owner).setNonce(nonce);
@@ -203,6 +204,11 @@ final class Delivery {
   /** Whether this is a detached call that the service has not accepted yet. */
   boolean isUndelivered() {
     return detached && stage != Stage.CLOSED && stage != Stage.ACCEPTED;
+  }
+
+  /** Whether it is closed, and nothing of it would be stored. */
+  boolean isSpent() {
+    return stage == Stage.CLOSED && !detached && !hasIntent() && past.firstWallMillis() == 0;
   }
 
   boolean hasFailedAttempts() {

@@ -1,9 +1,14 @@
 package dev.fermata.core.home.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.SegmentSpan;
+import dev.fermata.core.schema.WorkflowRecord;
+import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +21,11 @@ final class HistorySegments {
 
   private final Store store;
   private long openNumber = NONE;
-  private ByteString open = ByteString.EMPTY;
+
+  /** The open segment is the beginning of this buffer, which serves one segment after another. */
+  private byte[] open = new byte[0];
+
+  private int openBytes;
   private boolean unwritten;
 
   HistorySegments(Store store) {
@@ -27,21 +36,47 @@ final class HistorySegments {
    * Appends a history to a segment. The segment's number must never decrease from one call to the
    * next.
    */
-  SegmentSpan append(long number, ByteString history) {
+  SegmentSpan append(long number, WorkflowRecord history) {
     if (number != openNumber) {
       save();
-      open = stored(number);
+      var stored = stored(number);
+      openBytes = 0;
+      reserve(stored.size());
+      stored.copyTo(open, 0);
       openNumber = number;
     }
-    var span = SegmentSpan.newBuilder().setSegment(number).setOffset(open.size());
-    open = open.concat(history);
+    var span =
+        SegmentSpan.newBuilder()
+            .setSegment(number)
+            .setOffset(openBytes)
+            .setLength(history.getSerializedSize());
+    reserve(span.getLength());
+    try {
+      history.writeTo(CodedOutputStream.newInstance(open, span.getOffset(), span.getLength()));
+    } catch (IOException e) {
+      throw new Invariants.Broken("a history is larger than it says", e);
+    }
     unwritten = true;
-    return span.setLength(history.size()).build();
+    return span.build();
+  }
+
+  private void reserve(int bytes) {
+    openBytes += bytes;
+    if (openBytes > open.length) {
+      open = Arrays.copyOf(open, openBytes + openBytes / 2);
+    }
+  }
+
+  /** The open segment is valid only until the next append. */
+  private ByteString segment(long number) {
+    return number == openNumber
+        ? UnsafeByteOperations.unsafeWrap(open, 0, openBytes)
+        : stored(number);
   }
 
   /** Returns a history, or null if its segment has been deleted. */
   byte @Nullable [] read(SegmentSpan span) {
-    var segment = span.getSegment() == openNumber ? open : stored(span.getSegment());
+    var segment = segment(span.getSegment());
     return segment.isEmpty()
         ? null
         : segment.substring(span.getOffset(), span.getOffset() + span.getLength()).toByteArray();
@@ -49,7 +84,7 @@ final class HistorySegments {
 
   /** Deletes a segment, and returns what it held. */
   ByteString take(long number) {
-    var segment = number == openNumber ? open : stored(number);
+    var segment = UnsafeByteOperations.unsafeWrap(segment(number).toByteArray());
     delete(number);
     return segment;
   }
@@ -71,7 +106,7 @@ final class HistorySegments {
 
   void save() {
     if (unwritten) {
-      store.put(Table.HISTORIES.key(openNumber), open.toByteArray());
+      store.put(Table.HISTORIES.key(openNumber), Arrays.copyOf(open, openBytes));
       unwritten = false;
     }
   }

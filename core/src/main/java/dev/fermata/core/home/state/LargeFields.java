@@ -109,7 +109,9 @@ final class LargeFields {
   }
 
   long storedBytes() {
-    return stored.values().stream().mapToLong(WorkflowRecord::getSerializedSize).sum();
+    return stored.isEmpty()
+        ? 0
+        : stored.values().stream().mapToLong(WorkflowRecord::getSerializedSize).sum();
   }
 
   void delete() {

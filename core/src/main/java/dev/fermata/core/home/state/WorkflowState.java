@@ -84,6 +84,9 @@ public final class WorkflowState {
   private OperatorFence operatorFence;
   private long firstAttemptWallMillis;
 
+  /** Its status, once that can no longer change. */
+  private @Nullable Status finalStatus;
+
   /** What the store holds as its agenda. */
   @Nullable Agenda storedAgenda;
 
@@ -176,6 +179,9 @@ public final class WorkflowState {
   }
 
   public Status status() {
+    if (finalStatus != null) {
+      return finalStatus;
+    }
     var status = chronicle.newStatus().setEvents(journal.length());
     if (phase instanceof Phase.Ended(var ending)) {
       status.setEnding(ending);
@@ -188,7 +194,9 @@ public final class WorkflowState {
     if (calls.keyAges != null && !hasCommitted()) {
       status.setSentKeys(calls.keyAges.stored());
     }
-    return status.build();
+    var built = status.build();
+    finalStatus = hasEnded() && !calls.hasDetached() ? built : null;
+    return built;
   }
 
   public boolean hasEnded() {

@@ -319,7 +319,7 @@ public final class WorkflowTable {
           WorkflowRecord.newBuilder()
               .setDigest(workflow.inputDigest())
               .addAllReceipts(record.getReceiptsList())
-              .setHistory(histories.append(segment, history.toByteString()));
+              .setHistory(histories.append(segment, history));
     }
     store.put(Table.RECORDS.key(workflow.id()), record.setStatus(status).build().toByteArray());
     return history.getSerializedSize() + separateBytes;
