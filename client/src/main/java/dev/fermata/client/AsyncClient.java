@@ -176,8 +176,20 @@ public final class AsyncClient {
 
   private CompletableFuture<Snapshot> read(List<Query> queries, @Nullable String at) {
     var pages = new Pages(queries, at);
-    var last = Futures.repeat(pages::next, page -> page.next() == null);
-    return Futures.map(last, page -> new Snapshot(page.position(), pages.results));
+    var results = new ArrayList<List<Row>>();
+    queries.forEach(query -> results.add(new ArrayList<>()));
+    Function<Snapshot, Snapshot> collect =
+        page -> {
+          for (int query = 0; query < results.size(); query++) {
+            results.get(query).addAll(page.results().get(query));
+          }
+          return new Snapshot(page.position(), results);
+        };
+    return Futures.repeat(() -> Futures.map(pages.next(), collect), all -> !pages.hasNext());
+  }
+
+  Pages pages(Query... queries) {
+    return new Pages(List.of(queries), null);
   }
 
   /** Reads all tuples of one channel, as the channel's record. */
@@ -220,35 +232,38 @@ public final class AsyncClient {
   }
 
   /** The pages of one read, which are asked for one after another. */
-  private final class Pages {
-    final List<List<Row>> results = new ArrayList<>();
+  final class Pages {
     private final List<Query> queries;
     private final @Nullable String at;
     private @Nullable String after;
+    private boolean ended;
 
     Pages(List<Query> queries, @Nullable String at) {
       this.at = at;
       this.queries = queries;
-      queries.forEach(query -> results.add(new ArrayList<>()));
     }
 
-    CompletableFuture<Page> next() {
+    boolean hasNext() {
+      return !ended;
+    }
+
+    CompletableFuture<Snapshot> next() {
       Record read =
           at == null || after != null
               ? new Read(queries, PAGE_ROWS, after)
               : new ReadAt(queries, PAGE_ROWS, at);
       var page = requests.askAsync(null, "POST", "/v1/reads", read, TO_ANSWER, Page.class);
-      return Futures.map(page, this::add);
+      return Futures.map(page, this::turn);
     }
 
-    private Page add(Page page) {
-      for (int query = 0; query < queries.size(); query++) {
-        for (var row : page.results().get(query)) {
-          results.get(query).addAll(row.asStored());
-        }
+    private Snapshot turn(Page page) {
+      var results = new ArrayList<List<Row>>();
+      for (var rows : page.results()) {
+        results.add(rows.stream().flatMap(row -> row.asStored().stream()).toList());
       }
       after = page.next();
-      return page;
+      ended = after == null;
+      return new Snapshot(page.position(), results);
     }
   }
 }

@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +155,28 @@ public final class Client implements AutoCloseable {
    */
   public Snapshot read(Query... queries) {
     return block(async.read(queries));
+  }
+
+  /**
+   * Like {@link #read(Query...)}, for more rows than fit into memory. Each page is fetched when it
+   * is asked for. There is at least one, and all have the same position.
+   */
+  public Iterator<Snapshot> readPages(Query... queries) {
+    var pages = async.pages(queries);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return pages.hasNext();
+      }
+
+      @Override
+      public Snapshot next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException("The last page has been read.");
+        }
+        return block(pages.next());
+      }
+    };
   }
 
   /** Reads all tuples of one channel, as the channel's record. */

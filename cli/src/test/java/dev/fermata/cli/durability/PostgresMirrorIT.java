@@ -177,6 +177,57 @@ class PostgresMirrorIT {
     }
   }
 
+  /** A database that takes no writes stands in for a standby that is promoted later. */
+  @Test
+  void aDatabaseThatIsReadOnlyForAWhileIsWaitedFor() throws IOException, SQLException {
+    try (var postgres = new Postgres(database);
+        var connection = DriverManager.getConnection(postgres.url());
+        var statement = connection.createStatement()) {
+      statement.execute("ALTER DATABASE postgres SET default_transaction_read_only = on");
+      startMirrors(postgres, List.of("http://127.0.0.1:1"));
+      Await.require("a mirror to be refused", () -> !contentOf(log().toFile()).isEmpty());
+      statement.execute("ALTER DATABASE postgres RESET default_transaction_read_only");
+
+      awaitRowForEachChannel(postgres, "SELECT channel FROM fermata_positions");
+      assertThat(mirrors).allMatch(Process::isAlive);
+    }
+  }
+
+  /** Each mirror gets 120 MB, and has a heap of 64. */
+  @Test
+  void aSnapshotMayBeLargerThanTheHeap() throws IOException, SQLException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(503, -1);
+          exchange.close();
+        });
+    node.createContext(
+        "/v1/reads",
+        exchange -> {
+          int number = JSON.readTree(exchange.getRequestBody()).path("after").asInt();
+          var page = JSON.createObjectNode().put("position", "b");
+          page.put("next", number == 119 ? null : "" + (number + 1));
+          var rows = page.putArray("results").addArray();
+          for (int i = 0; i < 50; i++) {
+            var row = rows.addObject().put("key", number + "-" + i).put("count", 1);
+            row.putObject("tuple").put("text", "x".repeat(20_000));
+          }
+          exchange.sendResponseHeaders(200, 0);
+          JSON.writeValue(exchange.getResponseBody(), page);
+        });
+    node.start();
+    try (var postgres = new Postgres(database)) {
+      startMirrors(postgres, List.of("http://127.0.0.1:" + node.getAddress().getPort()));
+
+      CHANNELS.forEach(channel -> awaitPosition(postgres, channel, "a"));
+      assertThat(postgres.query("SELECT count(*) FROM fermata_tuples")).containsExactly("12000");
+    } finally {
+      node.stop(0);
+    }
+  }
+
   @Test
   void aTableThatWasDroppedIsMadeAgain() throws IOException, SQLException {
     try (var postgres = new Postgres(database);
@@ -254,7 +305,7 @@ class PostgresMirrorIT {
     var java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     for (var channel : CHANNELS) {
       var command = new ArrayList<>(List.of(java, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
-      command.addAll(List.of("-jar", JAR.toString(), channel, postgres.url()));
+      command.addAll(List.of("-Xmx64m", "-jar", JAR.toString(), channel, postgres.url()));
       command.addAll(urls);
       mirrors.add(
           new ProcessBuilder(command)

@@ -5,6 +5,8 @@ import dev.fermata.client.Credentials;
 import dev.fermata.client.Query;
 import dev.fermata.client.RefusedException;
 import dev.fermata.client.UnknownOutcomeException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -29,8 +31,8 @@ public final class Mirror {
    */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(20);
 
-  /** The classes of SQL states for a lost connection, a rollback, no resources and a shutdown. */
-  private static final List<String> TRANSIENT_STATES = List.of("08", "40", "53", "57");
+  /** The SQL states for a lost connection, a standby, a rollback, no resources and a shutdown. */
+  private static final List<String> TRANSIENT_STATES = List.of("08", "25006", "40", "53", "57");
 
   private final Client fermata;
   private final String channel;
@@ -58,6 +60,7 @@ public final class Mirror {
     var patience = FIRST_PATIENCE;
     while (true) {
       var settings = new Properties();
+      settings.setProperty("targetServerType", "primary");
       settings.setProperty("socketTimeout", Long.toString(patience.toSeconds()));
       try (var connection = DriverManager.getConnection(jdbcUrl, settings)) {
         var table = MirrorTable.open(connection, channel, patience.dividedBy(2));
@@ -109,9 +112,13 @@ public final class Mirror {
   }
 
   private void load(MirrorTable table, String position) throws SQLException {
-    var snapshot = fermata.read(Query.of(channel));
-    if (table.replace(position, snapshot)) {
-      System.err.println("Loaded a snapshot of " + channel + " at " + snapshot.position());
+    try (var file = new SnapshotFile()) {
+      var at = file.write(fermata.readPages(Query.of(channel)));
+      if (table.replace(position, at, file.read())) {
+        System.err.println("Loaded a snapshot of " + channel + " at " + at);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot keep the snapshot in a temporary file.", e);
     }
   }
 }

@@ -1,12 +1,11 @@
 package dev.fermata.mirror;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.client.ChangePage;
-import dev.fermata.client.Snapshot;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Iterator;
 
 /**
  * One channel's rows in PostgreSQL, and the position that they stand at.
@@ -16,6 +15,8 @@ import java.time.Duration;
  */
 final class MirrorTable {
   static final String NOT_LOADED = "";
+
+  private static final int BATCH_ROWS = 256;
 
   /**
    * The lock keeps two mirrors from creating the tables at once. A tuple is too large for a key.
@@ -80,6 +81,8 @@ final class MirrorTable {
       throws SQLException {
     var table = new MirrorTable(connection, channel);
     table.finds("SELECT set_config('application_name', 'mirror ' || md5(?), false)", channel);
+    // A plan that was made for the empty table would scan it for each row of a snapshot.
+    table.finds("SELECT set_config('enable_seqscan', 'off', false)");
     table.finds(END_SILENT_MIRRORS, silence.toString());
     // Creating the index waits for every channel's writers, even if it exists.
     if (!table.finds(ALL_EXIST)) {
@@ -111,7 +114,7 @@ final class MirrorTable {
     if (move(after, page.next())) {
       try (var add = connection.prepareStatement(ADD)) {
         for (var change : page.changes()) {
-          addToBatch(add, change.key(), change.tuple(), change.count());
+          addToBatch(add, change.key(), change.tuple().toString(), change.count());
         }
         add.executeBatch();
       }
@@ -120,15 +123,18 @@ final class MirrorTable {
   }
 
   /** Replaces all rows by those of a snapshot, on the same condition. Says whether it did. */
-  boolean replace(String position, Snapshot snapshot) throws SQLException {
-    boolean moved = move(position, snapshot.position());
+  boolean replace(String from, String to, Iterator<SnapshotFile.Row> rows) throws SQLException {
+    boolean moved = move(from, to);
     if (moved) {
       update("DELETE FROM fermata_tuples WHERE channel = ?", channel);
       try (var add = connection.prepareStatement(ADD)) {
-        for (var row : snapshot.results().getFirst()) {
-          addToBatch(add, row.key(), row.tuple(), row.count());
+        while (rows.hasNext()) {
+          for (int i = 0; i < BATCH_ROWS && rows.hasNext(); i++) {
+            var row = rows.next();
+            addToBatch(add, row.key(), row.tuple(), row.count());
+          }
+          add.executeBatch();
         }
-        add.executeBatch();
       }
     }
     connection.commit();
@@ -140,11 +146,11 @@ final class MirrorTable {
     return update(sql, to, channel, from) == 1;
   }
 
-  private void addToBatch(PreparedStatement add, String key, JsonNode tuple, long count)
+  private void addToBatch(PreparedStatement add, String key, String tuple, long count)
       throws SQLException {
     add.setString(1, channel);
     add.setString(2, key);
-    add.setString(3, tuple.toString());
+    add.setString(3, tuple);
     add.setLong(4, count);
     add.addBatch();
   }
