@@ -4,140 +4,148 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.SequencedSet;
-import java.util.function.Consumer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The waiting tasks of one class. Flows are served round-robin (Nagle, RFC 970), and each in order
- * of arrival. A flow is skipped while the cost of its tasks in progress fills its share.
- *
- * <p>Flows of promised tasks and flows of refusable ones take turns. Each start by a client is a
- * flow of its own, so in a flood of those the one flow of child starts would otherwise get nothing.
+ * One tenant's waiting tasks of one class. Flows are served round-robin (Nagle, RFC 970), and each
+ * in order of arrival. A flow is skipped while the cost of its tasks in progress fills its share.
  */
 final class FairQueue {
+  /** The approximate memory of a waiting request, besides its message. */
+  private static final int TASK_BYTES = 1_024;
+
   /** The tasks of one flow. The object exists only while a task waits or is in progress. */
   static final class Flow {
-    private final int key;
-    private final Queue<Task> waiting = new ArrayDeque<>(2);
+    final FairQueue queue;
+    final int key;
+    private @Nullable Task first;
+    private @Nullable Task last;
+    private int waiting;
     private int inProgress;
+    private boolean isAtShare;
 
-    private Flow(int key) {
+    private Flow(FairQueue queue, int key) {
+      this.queue = queue;
       this.key = key;
+    }
+
+    /** Counts one more task as in progress, until it is {@link #finished}. */
+    void occupy() {
+      inProgress++;
+    }
+
+    void finished(int cost) {
+      inProgress -= cost;
+      if (isAtShare) {
+        queue.atShare.remove(this);
+        queue.makeReady(this);
+      }
+      forgetIfIdle();
+    }
+
+    private void forgetIfIdle() {
+      if (inProgress == 0 && waiting == 0) {
+        queue.flows.remove(key);
+      }
     }
   }
 
+  final LaneScheduler.Tenant tenant;
   final Priority priority;
   private final Map<Integer, Flow> flows = new HashMap<>();
 
-  /** Each flow with a waiting task is in just one of these three. */
-  private final SequencedSet<Flow> readyPromised = new LinkedHashSet<>();
+  /** Each flow with a waiting task is in just one of these two. */
+  private final Queue<Flow> ready = new ArrayDeque<>();
 
-  private final SequencedSet<Flow> readyRefusable = new LinkedHashSet<>();
-  private final SequencedSet<Flow> atShare = new LinkedHashSet<>();
+  private final Set<Flow> atShare = new LinkedHashSet<>();
 
-  /** Each waiting task is in just one of these two, oldest first. */
-  private final SequencedSet<Task> refusable = new LinkedHashSet<>();
+  /** Each waiting task is in just one of these two. */
+  final Task.Line refusable = new Task.Line();
 
-  private final SequencedSet<Task> promised = new LinkedHashSet<>();
+  private final Task.Line promised = new Task.Line();
   private long refusableBytes;
-  private boolean promisedWasLast;
 
-  FairQueue(Priority priority) {
+  FairQueue(LaneScheduler.Tenant tenant, Priority priority) {
+    this.tenant = tenant;
     this.priority = priority;
   }
 
   int size() {
-    return refusable.size() + promised.size();
+    return refusable.size + promised.size;
   }
 
   int waitingIn(int key) {
-    var flow = flows.get(key);
-    return flow == null ? 0 : flow.waiting.size();
+    var flow = size() == 0 ? null : flows.get(key);
+    return flow == null ? 0 : flow.waiting;
   }
 
-  int refusableCount() {
-    return refusable.size();
+  @Nullable Task oldestIn(int key) {
+    var flow = size() == 0 ? null : flows.get(key);
+    return flow == null ? null : flow.first;
   }
 
   long refusableBytes() {
     return refusableBytes;
   }
 
-  @Nullable Task oldestRefusable() {
-    return refusable.isEmpty() ? null : refusable.getFirst();
-  }
-
   boolean hasTaskFromBefore(long millis) {
-    return (!promised.isEmpty() && promised.getFirst().arrivedAtMillis < millis)
-        || (!refusable.isEmpty() && refusable.getFirst().arrivedAtMillis < millis);
+    return promised.hasTaskFromBefore(millis) || refusable.hasTaskFromBefore(millis);
   }
 
-  void add(int key, long now, int cost, Consumer<Permit> work, Task.@Nullable Refusable terms) {
-    var flow = flows.computeIfAbsent(key, Flow::new);
-    var task = new Task(flow, now, cost, work, terms);
-    flow.waiting.add(task);
-    if (flow.waiting.size() == 1) {
-      makeReady(flow);
+  /** The caller must add a task to the flow, or occupy it. */
+  Flow flow(int key) {
+    var flow = flows.get(key);
+    if (flow == null) {
+      flow = new Flow(this, key);
+      flows.put(key, flow);
     }
-    (terms == null ? promised : refusable).add(task);
-    refusableBytes += terms == null ? 0 : terms.bytes();
+    return flow;
   }
 
-  /** Starts the next task of a flow that has less than {@code share} in progress. */
+  void add(Task task) {
+    var flow = task.flow;
+    if (flow.last == null) {
+      flow.first = task;
+      makeReady(flow);
+    } else {
+      flow.last.nextInFlow = task;
+    }
+    flow.last = task;
+    flow.waiting++;
+    (task.refused == null ? promised : refusable).add(task);
+    refusableBytes += task.refused == null ? 0 : task.bytes + TASK_BYTES;
+  }
+
+  /** Takes the next task of a flow that has less than {@code share} in progress. */
   @Nullable Task start(double share) {
-    while (!readyPromised.isEmpty() || !readyRefusable.isEmpty()) {
-      boolean takesPromised =
-          readyRefusable.isEmpty() || (!promisedWasLast && !readyPromised.isEmpty());
-      var flow = (takesPromised ? readyPromised : readyRefusable).removeFirst();
-      if (flow.inProgress >= share) {
+    for (var flow = ready.poll(); flow != null; flow = ready.poll()) {
+      if (flow.inProgress >= share && flow.key != Flows.CLIENTS) {
+        flow.isAtShare = true;
         atShare.add(flow);
         continue;
       }
-      var task = flow.waiting.remove();
-      promisedWasLast = takesPromised;
+      var task = Objects.requireNonNull(flow.first);
+      unlist(task);
       flow.inProgress += task.cost;
-      if (!flow.waiting.isEmpty()) {
+      if (flow.waiting > 0) {
         makeReady(flow);
       }
-      unlist(task);
       return task;
     }
     return null;
   }
 
-  /** Starts this task, whatever its place and its flow's share. */
-  void startOutOfTurn(Task task) {
-    task.flow.inProgress += task.cost;
-    remove(task);
-  }
-
-  /** Counts one more task of a flow as in progress, until it is {@link #finished}. */
-  Flow occupy(int key) {
-    var flow = flows.computeIfAbsent(key, Flow::new);
-    flow.inProgress++;
-    return flow;
-  }
-
-  void finished(Flow flow, int cost) {
-    flow.inProgress -= cost;
-    if (atShare.remove(flow)) {
-      makeReady(flow);
-    }
-    forgetIfIdle(flow);
-  }
-
   /** Takes out a task that will not be started. */
   void remove(Task task) {
     var flow = task.flow;
-    flow.waiting.remove(task);
     unlist(task);
-    if (flow.waiting.isEmpty()) {
-      readyPromised.remove(flow);
-      readyRefusable.remove(flow);
-      atShare.remove(flow);
-      forgetIfIdle(flow);
+    if (flow.waiting == 0) {
+      (flow.isAtShare ? atShare : ready).remove(flow);
+      flow.isAtShare = false;
+      flow.forgetIfIdle();
     }
   }
 
@@ -148,17 +156,27 @@ final class FairQueue {
   }
 
   private void makeReady(Flow flow) {
-    (flow.waiting.element().refusable == null ? readyPromised : readyRefusable).add(flow);
+    flow.isAtShare = false;
+    ready.add(flow);
   }
 
   private void unlist(Task task) {
-    (task.refusable == null ? promised : refusable).remove(task);
-    refusableBytes -= task.refusable == null ? 0 : task.refusable.bytes();
-  }
-
-  private void forgetIfIdle(Flow flow) {
-    if (flow.inProgress == 0 && flow.waiting.isEmpty()) {
-      flows.remove(flow.key);
+    var flow = task.flow;
+    Task before = null;
+    for (var next = flow.first; next != null && next != task; next = next.nextInFlow) {
+      before = next;
     }
+    if (before == null) {
+      flow.first = task.nextInFlow;
+    } else {
+      before.nextInFlow = task.nextInFlow;
+    }
+    if (flow.last == task) {
+      flow.last = before;
+    }
+    task.nextInFlow = null;
+    flow.waiting--;
+    (task.refused == null ? promised : refusable).remove(task);
+    refusableBytes -= task.refused == null ? 0 : task.bytes + TASK_BYTES;
   }
 }

@@ -20,6 +20,9 @@ public final class Flows {
   /** For all requests that cost more than one ordinary task, whoever sends them. */
   public static final int LARGE = 2;
 
+  /** For clients' small starts, which are served in order of arrival, with no share. */
+  public static final int CLIENTS = 3;
+
   /** Parsing this much takes about one of the scheduler's time slices. */
   private static final int BYTES_OF_ONE_TASK = 32 << 10;
 
@@ -44,7 +47,7 @@ public final class Flows {
         : of(part.getClaimsList());
   }
 
-  /** The starts of all children of one type are one flow, so they cannot starve clients' starts. */
+  /** The starts of all children of one type are one flow, so they cannot starve other types'. */
   public static int ofChildren(String type) {
     return type.hashCode();
   }

@@ -4,61 +4,131 @@ import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.timing.AdmissionTimings;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Decides which of a lane's waiting work runs next, and which is refused. It serves the {@link
- * Priority classes} in priority order, and the {@link Flows flows} of a class round-robin. While
- * there is room, a task runs in the turn of the event loop in which it was submitted.
+ * Decides which of a lane's waiting work runs next. It serves the {@link Priority classes} in
+ * order, the {@link Tenant tenants} of a class in turn, and the {@link Flows flows} of a tenant in
+ * turn. While there is room, a task runs in the turn of the event loop in which it was submitted.
  *
  * <p>There is room while the work in progress is below the {@link ConcurrencyLimit}, and the turn's
- * time slice is not used up. New work is refused by its time in the queue, as in CoDel (Nichols and
- * Jacobson) in the form that Maurer gives for servers in "Fail at Scale": a burst may wait for
- * long, but a queue that does not drain is kept short.
+ * time slice is not used up. That limit is the only measure of overload. A home passes it on to the
+ * nodes that clients ask, by telling them when it {@link Tenant#hasEnoughStarts has enough starts}.
+ * So the excess waits and is refused there, and here a refusal only bounds memory and time.
  *
  * <p>A flow's share is measured in cost. Large requests are one flow, in which each counts as many
  * tasks by its size, and for longer by the {@link LargePermit time that it takes}.
  *
- * <p>Invariant: each task is either started or refused, exactly once. See journal/scheduler.md.
+ * <p>Invariant: each task is either started or refused, exactly once. See journal/admission.md.
  */
 public final class LaneScheduler {
-
   /**
    * How many tasks start together. Their follow-up work runs before the next batch, in the same
    * time slice.
    */
   private static final int TASKS_IN_A_BATCH = 8;
 
+  private static final int CLASSES = Priority.values().length;
+
   /**
-   * A queue up to this length is no flood, as in CoDel. On a slow lane, each of its tasks would
-   * otherwise be refused for waiting a single turn.
+   * One party's queues. Each tenant with waiting work may have an equal part of the limit, whatever
+   * the others have in progress, and its backlog holds back only its own new work.
    */
-  private static final int SHORT_QUEUE = 4 * TASKS_IN_A_BATCH;
+  public final class Tenant {
+    private final List<FairQueue> queues =
+        Stream.of(Priority.values()).map(priority -> new FairQueue(this, priority)).toList();
+    private int waitingTasks;
+    private int tasksInProgress;
 
-  /** The approximate memory of a waiting request, besides its message. */
-  private static final int TASK_BYTES = 1_024;
+    private Tenant() {}
 
-  private final class Lease implements Permit {
-    final FairQueue queue;
-    final FairQueue.Flow flow;
-    final long lapsesAt;
-
-    Lease(FairQueue queue, FairQueue.Flow flow, long lapsesAt) {
-      this.queue = queue;
-      this.flow = flow;
-      this.lapsesAt = lapsesAt;
+    /** Queues work that is never refused. Whoever submits it must bound how much there is. */
+    public void submit(Priority priority, int flow, int bytes, Consumer<Permit> work) {
+      add(new Task(queue(priority).flow(flow), bytes, loop.millis(), 0, work, null));
     }
 
-    @Override
-    public void release() {
-      if (inProgress.remove(this)) {
-        queue.finished(flow, 1);
+    /**
+     * Queues work that may be refused under overload.
+     *
+     * @param timeoutMillis how much longer the sender waits. With 0 there is no limit, and the work
+     *     is never refused
+     * @param bytes the size of the request
+     * @param refused is called in place of the work, perhaps before this returns
+     */
+    public void submit(
+        Priority priority,
+        int flow,
+        long timeoutMillis,
+        int bytes,
+        Consumer<Permit> work,
+        Consumer<Cause> refused) {
+      // Large requests leave half of the queue to the small ones.
+      long maxBytes = flow == Flows.LARGE ? budgets.queueBytes() / 2 : budgets.queueBytes();
+      if (timeoutMillis <= 0) {
+        submit(priority, flow, bytes, work);
+      } else if (queue(priority).refusableBytes() >= maxBytes) {
+        refusals.count(priority, Cause.QUEUE_FULL);
+        refused.accept(Cause.QUEUE_FULL);
+      } else {
+        long now = loop.millis();
+        add(new Task(queue(priority).flow(flow), bytes, now, now + timeoutMillis, work, refused));
+      }
+    }
+
+    /** Whether so many starts wait that sending more would only make them wait longer. */
+    public boolean hasEnoughStarts() {
+      var oldest = queue(Priority.START).oldestIn(Flows.CLIENTS);
+      return oldest != null && loop.millis() - oldest.sinceMillis > timings.startQueueMillis;
+    }
+
+    void release(Task task) {
+      if (inProgress.remove(task)) {
+        tasksInProgress--;
+        task.flow.finished(1);
         serveSoon();
       }
+    }
+
+    private FairQueue queue(Priority priority) {
+      return queues.get(priority.ordinal());
+    }
+
+    private void add(Task task) {
+      task.flow.queue.add(task);
+      waiting++;
+      if (waitingTasks++ == 0) {
+        tenants.add(this);
+      }
+      serveSoon();
+    }
+
+    /** Notes that one of its tasks has left its queue. The other tenants come first now. */
+    private void served() {
+      waiting--;
+      tenants.remove(this);
+      if (--waitingTasks > 0) {
+        tenants.add(this);
+      }
+    }
+
+    private boolean hasRoomFor(Priority priority) {
+      double room = priority.laneShare * limit.value();
+      int parties = Math.max(tenants.size(), tasksInProgress < inProgress.size ? 2 : 1);
+      return tasksInProgress < room / parties || inProgress.size < room;
+    }
+
+    private boolean isBacklogged(long now) {
+      for (var queue : queues) {
+        if (queue.priority.isAcceptedWork()
+            && queue.hasTaskFromBefore(now - timings.backlogMillis)) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 
@@ -68,12 +138,13 @@ public final class LaneScheduler {
   private final MemoryBudget memory;
   private final ConcurrencyLimit limit;
   private final Refusals refusals;
-  private final List<FairQueue> queues = Stream.of(Priority.values()).map(FairQueue::new).toList();
+  private final Tenant clients = new Tenant();
+  private final Tenant children = new Tenant();
 
-  /** Oldest first. */
-  private final SequencedSet<Lease> inProgress = new LinkedHashSet<>();
+  /** The tenants with waiting tasks, in the order of their turns. */
+  private final List<Tenant> tenants = new ArrayList<>();
 
-  private long lastRefusedStartAt;
+  private final Task.Line inProgress = new Task.Line();
   private long lastLapseAt;
   private int waiting;
   private boolean serving;
@@ -90,7 +161,6 @@ public final class LaneScheduler {
     this.timings = loop.timings().admission();
     this.budgets = budgets;
     this.limit = new ConcurrencyLimit(budgets, timings, loop.millis());
-    this.lastRefusedStartAt = loop.millis() - 2 * Priority.START.maxWaitMillis;
     this.lastLapseAt = loop.millis() - timings.permitMillis;
     this.refusals = new Refusals(lane, loop, monitor);
   }
@@ -103,26 +173,27 @@ public final class LaneScheduler {
     return memory;
   }
 
+  /** The tenant of what clients have asked for, and of all work that names none. */
+  public Tenant clients() {
+    return clients;
+  }
+
+  /** The tenant of the workflows that commits start. They can multiply, and cannot be refused. */
+  public Tenant children() {
+    return children;
+  }
+
   /** Queues work that is never refused. Whoever submits it must bound how much there is. */
   public void submit(Priority priority, int flow, Consumer<Permit> work) {
-    submit(priority, flow, 0, work);
+    clients.submit(priority, flow, 0, work);
   }
 
   /** The same, for a request of so many bytes. */
   public void submit(Priority priority, int flow, int bytes, Consumer<Permit> work) {
-    queues.get(priority.ordinal()).add(flow, loop.millis(), costIn(flow, bytes), work, null);
-    waiting++;
-    serveSoon();
+    clients.submit(priority, flow, bytes, work);
   }
 
-  /**
-   * Queues work that may be refused under overload.
-   *
-   * @param timeoutMillis how much longer the sender waits. With 0 there is no limit, and the work
-   *     is never refused
-   * @param bytes the size of the request
-   * @param refused is called in place of the work, perhaps before this returns
-   */
+  /** Queues work that may be refused, as {@link Tenant} describes. */
   public void submit(
       Priority priority,
       int flow,
@@ -130,38 +201,23 @@ public final class LaneScheduler {
       int bytes,
       Consumer<Permit> work,
       Consumer<Cause> refused) {
-    var queue = queues.get(priority.ordinal());
-    // Large requests leave half of the queue to the small ones.
-    long maxBytes = flow == Flows.LARGE ? budgets.queueBytes() / 2 : budgets.queueBytes();
-    if (timeoutMillis <= 0) {
-      submit(priority, flow, bytes, work);
-    } else if (queue.refusableBytes() >= maxBytes) {
-      refusals.count(priority, Cause.QUEUE_FULL);
-      refused.accept(Cause.QUEUE_FULL);
-    } else {
-      long now = loop.millis();
-      var terms = new Task.Refusable(now + timeoutMillis, bytes + TASK_BYTES, refused);
-      queue.add(flow, now, costIn(flow, bytes), work, terms);
-      waiting++;
-      serveSoon();
-    }
+    clients.submit(priority, flow, timeoutMillis, bytes, work, refused);
   }
 
   /**
-   * Queues work that is never refused, and that a task of another flow has caused. While it waits,
-   * it takes up a place in that flow's share of the starts. So such tasks start no faster than the
-   * lane gets through what they cause.
+   * Queues a child's work. While it waits, it takes up a place in its siblings' share of the
+   * starts. So children start no faster than the lane gets through what they cause.
    */
   public void submitCausedBy(
       int flowOfStarts, Priority priority, int flow, int bytes, Consumer<Permit> work) {
-    var starts = queues.get(Priority.START.ordinal());
-    var cause = starts.occupy(flowOfStarts);
-    submit(
+    var siblings = children.queue(Priority.START).flow(flowOfStarts);
+    siblings.occupy();
+    children.submit(
         priority,
         flow,
         bytes,
         permit -> {
-          starts.finished(cause, 1);
+          siblings.finished(1);
           work.accept(permit);
         });
   }
@@ -187,7 +243,12 @@ public final class LaneScheduler {
   }
 
   public boolean hasWaiting(Priority priority, int flow) {
-    return queues.get(priority.ordinal()).waitingIn(flow) > 0;
+    for (var tenant : tenants) {
+      if (tenant.queue(priority).oldestIn(flow) != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public int limit() {
@@ -196,10 +257,6 @@ public final class LaneScheduler {
 
   public boolean isOverloaded() {
     return refusals.isOverloaded();
-  }
-
-  private static int costIn(int flow, int bytes) {
-    return flow == Flows.LARGE ? Flows.cost(bytes) : 1;
   }
 
   private void serveSoon() {
@@ -221,12 +278,12 @@ public final class LaneScheduler {
     long now = loop.millis();
     followLimit(now);
     for (int i = 0; i < TASKS_IN_A_BATCH; i++) {
-      long usedMicros = loop.micros() - beganAtMicros;
-      boolean extended = usedMicros >= timings.timeSliceMicros;
       if (waiting == 0) {
         serving = false;
         return;
       }
+      long usedMicros = loop.micros() - beganAtMicros;
+      boolean extended = usedMicros >= timings.timeSliceMicros;
       if (extended && (usedMicros >= gapMicros || !serveOne(now, true))) {
         yieldToLoop();
         return;
@@ -268,56 +325,50 @@ public final class LaneScheduler {
 
   private void followLimit(long now) {
     if (limit.step(now, loop.lagMillis())) {
-      queues.forEach(FairQueue::reconsider);
+      tenants.forEach(tenant -> tenant.queues.forEach(FairQueue::reconsider));
     }
-    while (!inProgress.isEmpty() && inProgress.getFirst().lapsesAt <= now) {
+    while (inProgress.first != null && inProgress.first.sinceMillis + timings.permitMillis <= now) {
       lastLapseAt = now;
-      inProgress.getFirst().release();
+      inProgress.first.release();
     }
   }
 
   /** Starts or refuses one task. Returns false if none can be. */
   private boolean serveOne(long now, boolean extended) {
-    boolean backlogged = false;
-    for (var queue : queues) {
-      var priority = queue.priority;
-      if (queue.size() == 0) {
-        continue;
+    for (int priority = 0; priority < CLASSES; priority++) {
+      for (int turn = 0; turn < tenants.size(); turn++) {
+        var queue = tenants.get(turn).queues.get(priority);
+        if (queue.size() > 0 && (refuseOldest(queue, now) || start(queue, now, extended))) {
+          return true;
+        }
       }
-      if (refuseOldest(queue, now)) {
-        return true;
-      }
-      boolean mustWait = priority.isNewWork() && (backlogged || extended);
-      if (!mustWait && start(queue, now)) {
-        return true;
-      }
-      backlogged |=
-          priority.isAcceptedWork() && queue.hasTaskFromBefore(now - timings.backlogMillis);
     }
     return false;
   }
 
-  private boolean start(FairQueue queue, long now) {
-    boolean hasRoom = inProgress.size() < queue.priority.laneShare * limit.value();
-    var task = hasRoom ? queue.start(queue.priority.flowShare * limit.value()) : null;
+  private boolean start(FairQueue queue, long now, boolean extended) {
+    var tenant = queue.tenant;
+    if (queue.priority.isNewWork() && (extended || tenant.isBacklogged(now))) {
+      return false;
+    }
+    var task =
+        tenant.hasRoomFor(queue.priority)
+            ? queue.start(queue.priority.flowShare * limit.value())
+            : null;
     if (task == null) {
       if (mayRaiseLimit(queue, now)) {
         limit.heldWorkBack();
       }
       return false;
     }
-    run(queue, task, now);
-    return true;
-  }
-
-  private void run(FairQueue queue, Task task, long now) {
-    waiting--;
+    tenant.served();
     try {
-      task.work.accept(task.cost > 1 ? largePermit(queue, task) : lease(queue, task, now));
+      task.run(task.cost > 1 ? largePermit(task) : permit(task, now));
     } catch (DamagedStoreException damage) {
       // Only the shard whose state is damaged stops. The permit lapses.
       damage.stopMachine();
     }
+    return true;
   }
 
   /**
@@ -327,82 +378,45 @@ public final class LaneScheduler {
    * all their time on receiving reads and refusing them.
    */
   private boolean mayRaiseLimit(FairQueue queue, long now) {
-    boolean slow =
-        !inProgress.isEmpty() && inProgress.getFirst().lapsesAt - now < timings.permitMillis / 2;
+    boolean slow = inProgress.hasTaskFromBefore(now - timings.permitMillis / 2);
     boolean lapsedLately = now - lastLapseAt < timings.permitMillis;
     return queue.size() > queue.waitingIn(Flows.LARGE)
         && !(queue.priority == Priority.READ && (slow || lapsedLately));
   }
 
-  private Lease lease(FairQueue queue, Task task, long now) {
-    var lease = new Lease(queue, task.flow, now + timings.permitMillis);
-    inProgress.add(lease);
-    return lease;
+  private Permit permit(Task task, long now) {
+    task.sinceMillis = now;
+    task.flow.queue.tenant.tasksInProgress++;
+    inProgress.add(task);
+    return task;
   }
 
   /** A large request uses room only in its own flow, so a few cannot keep small ones out. */
-  private Permit largePermit(FairQueue queue, Task task) {
-    var flow = task.flow;
-    int cost = task.cost;
+  private Permit largePermit(Task task) {
     return new LargePermit(
         loop,
         () -> {
-          queue.finished(flow, cost);
+          task.flow.finished(task.cost);
           serveSoon();
         });
   }
 
   private boolean refuseOldest(FairQueue queue, long now) {
-    var task = queue.oldestRefusable();
-    if (task == null || task.refusable == null) {
+    var task = queue.refusable.first;
+    if (task == null) {
       return false;
     }
     var priority = queue.priority;
-    boolean expired = now >= task.refusable.deadlineMillis();
+    boolean expired = now >= task.deadlineMillis;
     if (!expired
-        && (priority.isAcceptedWork() || now - task.arrivedAtMillis <= maxWaitMillis(queue, now))) {
+        && (priority.isAcceptedWork() || now - task.sinceMillis <= priority.maxWaitMillis)) {
       return false;
-    }
-    if (!expired && isStarved(queue, task, now)) {
-      queue.startOutOfTurn(task);
-      run(queue, task, now);
-      return true;
     }
     var cause = expired ? Cause.DEADLINE : Cause.QUEUE_DELAY;
-    if (priority == Priority.START && task.cost == 1) {
-      lastRefusedStartAt = now;
-    }
     queue.remove(task);
-    waiting--;
+    queue.tenant.served();
     refusals.count(priority, cause);
-    task.refusable.refused().accept(cause);
+    Objects.requireNonNull(task.refused).accept(cause);
     return true;
-  }
-
-  /**
-   * Whether a client's small start has waited its whole time, with few others, beside starts that
-   * are never refused, such as those of children. These would otherwise take all the room that a
-   * refusal makes. It adds at most four starts a second.
-   */
-  private static boolean isStarved(FairQueue queue, Task task, long now) {
-    return queue.priority == Priority.START
-        && task.cost == 1
-        && queue.size() > queue.refusableCount()
-        && queue.refusableCount() <= TASKS_IN_A_BATCH
-        && now - task.arrivedAtMillis > Priority.START.maxWaitMillis;
-  }
-
-  /**
-   * Returns how long a task may wait before it is refused. After a refusal, starts may wait only
-   * briefly, so that the admitted ones have low latency. Their wait then grows back slowly, or the
-   * queue would build up again at each short gap in the overload. Reads always get the full wait:
-   * their clients retry until answered, so a quicker refusal would only cause more retries.
-   */
-  private long maxWaitMillis(FairQueue queue, long now) {
-    var priority = queue.priority;
-    return priority == Priority.START && queue.size() > SHORT_QUEUE
-        ? Math.clamp(
-            (now - lastRefusedStartAt) / 2, timings.floodedWaitMillis, priority.maxWaitMillis)
-        : priority.maxWaitMillis;
   }
 }

@@ -53,7 +53,10 @@ public final class MemoryBudget {
 
     /** Clients' requests, from when they are whole until they are answered. */
     OPEN_REQUESTS(7, 7),
-    /** The same for requests that need no token, so that those cannot crowd out the others. */
+    /** Those of them that wait at the door. They are charged twice, so add nothing to the sum. */
+    WAITING_STARTS(4, 0),
+
+    /** Open requests that need no token, so that those cannot crowd out the others. */
     OPEN_REQUESTS_OF_STRANGERS(2, 2),
 
     /** Bodies that are still arriving. */

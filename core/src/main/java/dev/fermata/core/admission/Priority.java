@@ -18,7 +18,7 @@ public enum Priority {
   /** A workflow that has been woken, until it waits again or ends. */
   RESUME(2, 1 / 16.0, 0),
   /** A new workflow or transaction, until it is durable. Also a step of a long-running workflow. */
-  START(1, 1 / 4.0, 2_000),
+  START(1, 1 / 4.0, 4_000),
   /** One slice of long work, such as a page of a read. It is over when its task returns. */
   SCAN(Double.POSITIVE_INFINITY, 1 / 4.0, 1_000),
   /**

@@ -1,5 +1,7 @@
 package dev.fermata.core.frontend;
 
+import dev.fermata.core.admission.Door;
+import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Groups;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * is "unknown".
  */
 final class ClientRequest<T> {
+  static final String OVERLOADED =
+      "The cluster has more work than it can take. Send the same request again shortly.";
+
   private final String workflow;
   private final Router router;
   private final Consumer<Outcome<T>> then;
@@ -25,6 +30,7 @@ final class ClientRequest<T> {
   private final Loop.Timer deadline;
   private @Nullable PendingRequest pending;
   private Runnable atEnd = () -> {};
+  private Door.@Nullable Window place;
   private boolean over;
 
   ClientRequest(
@@ -48,6 +54,30 @@ final class ClientRequest<T> {
               request.getAwait().getWaitMillis(),
               response -> answered.accept(response.getHome()));
       pending.ifCutOff(this::giveUp);
+    }
+  }
+
+  /** Counts its body against its home's bound, until it completes. */
+  void hold(Door.Window window, Priority priority, int bytes) {
+    window.hold(priority, bytes);
+    atEnd(() -> window.hold(priority, -bytes));
+  }
+
+  /** Like {@link #ask}, with a place in the window until the home answers. */
+  void askThrough(
+      Door.Window window, HomeRequest.Builder request, Consumer<HomeResponse> answered) {
+    if (!over) {
+      place = window;
+      window.sent();
+      ask(
+          request,
+          response -> {
+            place = null;
+            window.answered(
+                response.getHasEnoughStarts()
+                    || response.getRefusal() == HomeResponse.Refusal.OVERLOADED);
+            answered.accept(response);
+          });
     }
   }
 
@@ -90,12 +120,12 @@ final class ClientRequest<T> {
    * "unknown" if an earlier send may have taken effect.
    */
   void refuseForOverload() {
-    var detail = "The cluster has more work than it can take. Send the same request again shortly.";
+
     boolean uncertain = pending != null && pending.isUncertain();
     end(
         uncertain
-            ? new Outcome.Unknown<>(detail)
-            : new Outcome.Refused<>(Outcome.Why.OVERLOADED, detail));
+            ? new Outcome.Unknown<>(OVERLOADED)
+            : new Outcome.Refused<>(Outcome.Why.OVERLOADED, OVERLOADED));
   }
 
   /** Answers a write to a read-only cluster with "unknown", because that makes clients retry it. */
@@ -119,6 +149,9 @@ final class ClientRequest<T> {
       deadline.cancel();
       atEnd.run();
       stopAsking();
+      if (place != null) {
+        place.givenUp();
+      }
       then.accept(outcome);
     }
   }

@@ -3,6 +3,8 @@ package dev.fermata.core.frontend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Cause;
+import dev.fermata.core.admission.Door;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
@@ -38,9 +40,7 @@ import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -56,16 +56,94 @@ public final class ClientService {
   private static final String NOT_JOINED =
       "This node has not joined a cluster yet. Ask another node, or initialize the cluster.";
 
-  private interface InputCheck {
-    Optional<String> problemWith(Start.Builder start);
+  /**
+   * A start or a transaction that has passed the {@link Door}, and whose body may now be parsed.
+   * Call one of its methods at once, or none if the body is malformed.
+   */
+  public final class Admitted implements Door.Visitor {
+    private final String id;
+    private final Door.Window window;
+    private final Consumer<Outcome<Status>> then;
+    private final long arrivedAtMillis = loop.millis();
+    private Consumer<Admitted> next;
+
+    private Admitted(String id, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
+      this.id = id;
+      this.window = door.to(router.shardOf(id));
+      this.then = then;
+      this.next = next;
+    }
+
+    @Override
+    public void letIn() {
+      var withBody = next;
+      next = _ -> {};
+      withBody.accept(this);
+    }
+
+    @Override
+    public void refuse() {
+      then.accept(new Outcome.Refused<>(Why.OVERLOADED, ClientRequest.OVERLOADED));
+    }
+
+    /** Starts a workflow, and answers once it is durable. */
+    public void start(String type, ByteString input, String trace) {
+      start(startOf(id, type, input).setTrace(trace));
+    }
+
+    private void start(Start.Builder start) {
+      var request = open(start, timings.timeoutMillis);
+      load(
+          start.getType(),
+          request.whileOpen(why -> refuseUnlessRepeat(request, start, why)),
+          request.whileOpen(
+              program -> {
+                var problem = supervisor.problemWith(program, start.setProgram(program.hash()));
+                if (problem.isPresent()) {
+                  refuseUnlessRepeat(request, start, problem.get());
+                } else {
+                  send(request, start, request::done);
+                }
+              }));
+    }
+
+    /** Runs a transaction, and answers once it has ended. */
+    public void transact(CheckedTransaction checked) {
+      var start = startOf(id, Program.TRANSACTION, checked.body().input());
+      var request = open(start, timings.longTimeoutMillis);
+      if (checked.problem().isPresent()) {
+        request.refuse(Why.INVALID, checked.problem().get());
+      } else {
+        start.addAllTakeOutlines(checked.body().outlines());
+        send(request, start, status -> awaitEnding(request, status));
+      }
+    }
+
+    private ClientRequest<Status> open(Start.Builder start, long timeoutMillis) {
+      long leftMillis = Math.max(1, arrivedAtMillis + timeoutMillis - loop.millis());
+      var request = new ClientRequest<>(id, leftMillis, router, loop, then);
+      request.hold(window, Priority.START, start.getInput().size());
+      return request;
+    }
+
+    private void send(
+        ClientRequest<Status> request, Start.Builder start, Consumer<Status> started) {
+      var asked = HomeRequest.newBuilder().setStart(start);
+      Consumer<HomeResponse> answered = response -> onStatus(request, id, response, started);
+      // A large start has a queue of its own, and a trigger's may wait for another shard.
+      if (Flows.isLarge(start.getInput().size()) || start.hasStarter()) {
+        request.ask(asked, answered);
+      } else {
+        request.askThrough(window, asked, answered);
+      }
+    }
   }
 
   private final Router router;
   private final Loop loop;
   private final RequestTimings timings;
   private final LaneScheduler scheduler;
-  private final PendingBytes pending;
-  private final Map<Integer, StartWindow> windows = new HashMap<>();
+  private final Door door;
   private final BiConsumer<ByteString, Consumer<Program>> programLoader;
   private final Supervisor supervisor;
   private final Snapshots snapshots;
@@ -89,7 +167,7 @@ public final class ClientService {
     this.loop = loop;
     this.timings = loop.timings().request();
     this.scheduler = scheduler;
-    this.pending = new PendingBytes(scheduler);
+    this.door = new Door(loop, scheduler);
     this.programLoader = programLoader;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
@@ -118,10 +196,20 @@ public final class ClientService {
                     "This node has no room for so large a request. Send it again shortly.")));
   }
 
+  /**
+   * Calls {@code next} once the home of this id has room for a start, or answers with a refusal.
+   */
+  public void admit(String id, int bytes, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
+    if (mayAskAbout(id, then)) {
+      var start = new Admitted(id, then, next);
+      start.window.enter(bytes, start);
+    }
+  }
+
   /** Starts a workflow, and answers once it is durable. */
   public void start(
       String id, String type, ByteString input, String trace, Consumer<Outcome<Status>> then) {
-    start(startOf(id, type, input).setTrace(trace), then);
+    admit(id, input.size(), then, admitted -> admitted.start(type, input, trace));
   }
 
   /** Starts a trigger's workflow. It takes a tuple, if one is named, before its program runs. */
@@ -135,30 +223,11 @@ public final class ClientService {
       Consumer<Outcome<Status>> then) {
     var start = startOf(id, type, input).setRun(run);
     start.getStarterBuilder().setTrigger(trigger);
-    start(take == null ? start : start.setTake(take), then);
-  }
-
-  private void start(Start.Builder start, Consumer<Outcome<Status>> then) {
-    var id = start.getWorkflow();
-    begin(
+    admit(
         id,
-        timings.timeoutMillis,
+        input.size(),
         then,
-        clientRequest -> {
-          int bytes = start.getInput().size();
-          if (pending.hold(Priority.START, router.shardOf(id), bytes, clientRequest)) {
-            load(
-                start.getType(),
-                clientRequest.whileOpen(why -> refuseUnlessRepeat(clientRequest, start, why)),
-                clientRequest.whileOpen(
-                    program ->
-                        submit(
-                            clientRequest,
-                            it -> supervisor.problemWith(program, it),
-                            start.setProgram(program.hash()),
-                            clientRequest::done)));
-          }
-        });
+        admitted -> admitted.start(take == null ? start : start.setTake(take)));
   }
 
   /**
@@ -189,11 +258,11 @@ public final class ClientService {
 
   /** Runs a transaction, and answers once it has ended. */
   public void transact(String id, ByteString body, Consumer<Outcome<Status>> then) {
-    transact(id, new TransactionBody(body, List.of()), then);
-  }
-
-  public void transact(String id, TransactionBody body, Consumer<Outcome<Status>> then) {
-    transact(id, body, start -> supervisor.problemWith(Program.TRANSACTIONS, start), then);
+    admit(
+        id,
+        body.size(),
+        then,
+        admitted -> admitted.transact(checkTransaction(new TransactionBody(body, List.of()))));
   }
 
   /** A transaction's input, and the outlines that were sent with it. */
@@ -215,26 +284,6 @@ public final class ClientService {
 
   /** A transaction's body, and why it is invalid if it is. */
   public record CheckedTransaction(TransactionBody body, Optional<String> problem) {}
-
-  public void transact(String id, CheckedTransaction checked, Consumer<Outcome<Status>> then) {
-    transact(id, checked.body(), _ -> checked.problem(), then);
-  }
-
-  private void transact(
-      String id, TransactionBody body, InputCheck check, Consumer<Outcome<Status>> then) {
-    begin(
-        id,
-        timings.longTimeoutMillis,
-        then,
-        clientRequest -> {
-          if (pending.hold(
-              Priority.START, router.shardOf(id), body.input().size(), clientRequest)) {
-            var start = startOf(id, Program.TRANSACTION, body.input());
-            start.addAllTakeOutlines(body.outlines());
-            submit(clientRequest, check, start, status -> awaitEnding(clientRequest, status));
-          }
-        });
-  }
 
   /** Answers when the workflow has ended, or the wait is over. */
   public void status(String id, long waitMillis, Consumer<Outcome<Status>> then) {
@@ -374,10 +423,15 @@ public final class ClientService {
         timings.timeoutMillis,
         then,
         clientRequest -> {
-          if (pending.hold(Priority.ANSWER, router.shardOf(id), body.size(), clientRequest)) {
+          var window = door.to(router.shardOf(id));
+          if (window.hasBytesFor(Priority.ANSWER)) {
+            clientRequest.hold(window, Priority.ANSWER, body.size());
             clientRequest.ask(
                 HomeRequest.newBuilder().setInput(input),
                 response -> onReceipt(clientRequest, response));
+          } else {
+            scheduler.countRefusal(Priority.ANSWER, Cause.PENDING_BYTES);
+            clientRequest.refuseForOverload();
           }
         });
   }
@@ -408,16 +462,32 @@ public final class ClientService {
 
   private <T> void begin(
       String id, long timeoutMillis, Consumer<Outcome<T>> then, Consumer<ClientRequest<T>> steps) {
-    if (id.isEmpty()
-        || id.getBytes(UTF_8).length > MAX_ID_BYTES
-        || id.chars().anyMatch(Character::isISOControl)) {
+    if (mayAskAbout(id, then)) {
+      steps.accept(new ClientRequest<>(id, timeoutMillis, router, loop, then));
+    }
+  }
+
+  /** If not, this has answered the request. */
+  private <T> boolean mayAskAbout(String id, Consumer<Outcome<T>> then) {
+    if (!isId(id)) {
       var rule = "An id has 1 to " + MAX_ID_BYTES + " bytes, and no control characters.";
       then.accept(new Outcome.Refused<>(Why.INVALID, rule));
-    } else if (isOpen()) {
-      steps.accept(new ClientRequest<>(id, timeoutMillis, router, loop, then));
-    } else {
-      then.accept(closed());
+      return false;
     }
+    if (!isOpen()) {
+      then.accept(closed());
+      return false;
+    }
+    return true;
+  }
+
+  private static boolean isId(String id) {
+    for (int i = 0; i < id.length(); i++) {
+      if (Character.isISOControl(id.charAt(i))) {
+        return false;
+      }
+    }
+    return !id.isEmpty() && id.getBytes(UTF_8).length <= MAX_ID_BYTES;
   }
 
   /**
@@ -444,77 +514,10 @@ public final class ClientService {
     }
   }
 
-  private void submit(
-      ClientRequest<Status> clientRequest,
-      InputCheck check,
-      Start.Builder start,
-      Consumer<Status> started) {
-    int home = router.shardOf(start.getWorkflow());
-    var window = windows.computeIfAbsent(home, _ -> new StartWindow(loop, scheduler));
-    // A large start has a queue of its own, and a trigger's may wait for another shard.
-    if (Flows.isLarge(start.getInput().size()) || start.hasStarter()) {
-      submit(clientRequest, check, start, window.bypass(), started);
-    } else {
-      window.enter(clientRequest, place -> submit(clientRequest, check, start, place, started));
-    }
-  }
-
-  private void submit(
-      ClientRequest<Status> clientRequest,
-      InputCheck check,
-      Start.Builder start,
-      StartWindow.Place place,
-      Consumer<Status> started) {
-    if (place.hasWaited()) {
-      checkAndSend(clientRequest, check, start, place, started); // It has had its turn in a queue.
-      return;
-    }
-    // Release the permit at once, since the home's lane applies its own admission control.
-    scheduler.submit(
-        Priority.START,
-        start.getWorkflow().hashCode(),
-        clientRequest.timeoutMillis(),
-        start.getInput().size(),
-        permit -> {
-          permit.release();
-          checkAndSend(clientRequest, check, start, place, started);
-        },
-        _ -> {
-          place.refused();
-          clientRequest.refuseForOverload();
-        });
-  }
-
-  private void checkAndSend(
-      ClientRequest<Status> clientRequest,
-      InputCheck check,
-      Start.Builder start,
-      StartWindow.Place place,
-      Consumer<Status> started) {
-    var problem = check.problemWith(start);
-    if (problem.isPresent()) {
-      refuseUnlessRepeat(clientRequest, start, problem.get());
-      return;
-    }
-    clientRequest.ask(
-        HomeRequest.newBuilder().setStart(start),
-        response -> {
-          if (response.getRefusal() == HomeResponse.Refusal.OVERLOADED) {
-            place.refused();
-          } else {
-            place.accepted();
-          }
-          onStatus(clientRequest, start.getWorkflow(), response, started);
-        });
-  }
-
   /** A start that the latest deploy refuses may repeat one that an earlier deploy accepted. */
   private void refuseUnlessRepeat(
       ClientRequest<Status> clientRequest, Start.Builder start, String why) {
-    if (start.getType().equals(Program.TRANSACTION)) {
-      clientRequest.refuse(Why.INVALID, why);
-      return;
-    }
+
     clientRequest.ask(
         HomeRequest.newBuilder().setLookUp(start),
         response -> {

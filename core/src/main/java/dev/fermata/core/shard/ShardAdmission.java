@@ -1,6 +1,7 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.admission.Cause;
+import dev.fermata.core.admission.Door;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
@@ -75,13 +76,16 @@ final class ShardAdmission implements Server {
         queueRefusable(Priority.ANSWER, flow, request, reply);
       }
       case START -> {
-        var start = home.getStart();
-        boolean large = Flows.isLarge(start.getInput().size());
-        queueRefusable(
-            Priority.START, large ? Flows.LARGE : start.getWorkflow().hashCode(), request, reply);
+        int flow = Flows.isLarge(home.getStart().getInput().size()) ? Flows.LARGE : Flows.CLIENTS;
+        queueRefusable(Priority.START, flow, request, answer -> reply.accept(advising(answer)));
       }
       case CHILD ->
-          queue(Priority.START, Flows.ofChildren(home.getChild().getType()), request, reply);
+          queue(
+              scheduler.children(),
+              Priority.START,
+              Flows.ofChildren(home.getChild().getType()),
+              request,
+              reply);
       default -> leader.serve(request, reply);
     }
   }
@@ -105,8 +109,24 @@ final class ShardAdmission implements Server {
     }
   }
 
+  /** Tells a start's {@link Door} if it should send fewer. */
+  private Response advising(Response answer) {
+    return scheduler.clients().hasEnoughStarts()
+        ? answer.toBuilder().setHome(answer.getHome().toBuilder().setHasEnoughStarts(true)).build()
+        : answer;
+  }
+
   private void queue(Priority priority, int flow, Request request, Consumer<Response> reply) {
-    scheduler.submit(
+    queue(scheduler.clients(), priority, flow, request, reply);
+  }
+
+  private void queue(
+      LaneScheduler.Tenant tenant,
+      Priority priority,
+      int flow,
+      Request request,
+      Consumer<Response> reply) {
+    tenant.submit(
         priority,
         flow,
         flow == Flows.LARGE ? request.getSerializedSize() : 0,

@@ -259,15 +259,6 @@ public final class Program {
     }
   }
 
-  /** The keys of all channels that a transaction uses. An invalid one uses none. */
-  public static List<String> keysOfTransaction(ByteString body) {
-    try {
-      return Transaction.parse(body).keys();
-    } catch (IllegalArgumentException _) {
-      return List.of();
-    }
-  }
-
   Routine root(Interpreter interpreter) {
     var start = interpreter.start();
     if (cannotTake(start)) {

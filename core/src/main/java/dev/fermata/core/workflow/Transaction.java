@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * The one built-in program. It counts the tuples that must be absent, makes one join of its reads
@@ -63,13 +62,6 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
           var put = put(op);
           Limits.copies(sums.merge(put, put.getChange(), Long::sum));
         });
-  }
-
-  List<String> keys() {
-    var wanted = Stream.concat(absent.stream(), takes.stream()).map(Want::channel);
-    return Stream.concat(wanted, puts.stream().map(Delta::getChannel))
-        .map(ChannelId::getKey)
-        .toList();
   }
 
   /** Lets the takes that these outlines describe find their records in any spelling. */

@@ -7,6 +7,7 @@ import dev.fermata.core.space.leader.VirtualLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class LaneSchedulerTest {
@@ -51,20 +52,39 @@ class LaneSchedulerTest {
   }
 
   @Test
-  void aFewStartsGetPastABacklogOfChildrenAndAFloodDoesNot() {
+  void aBacklogOfChildrenHoldsBackOnlyChildren() {
     loop.setLagMillis(30);
     for (int i = 0; i < 20_000; i++) {
-      scheduler.submit(Priority.RESUME, 1, permit -> loop.after(20, permit::release));
+      scheduler
+          .children()
+          .submit(Priority.RESUME, ++flows, 0, permit -> loop.after(20, permit::release));
     }
     loop.runFor(1_100);
-    scheduler.submit(Priority.START, 1, Permit::release);
-    offer(Priority.START, 2, "put", 5);
-    loop.runFor(2_100);
+    scheduler.children().submit(Priority.START, 1, 0, _ -> started.add("child"));
+    offer(Priority.START, Flows.CLIENTS, "put", 5);
+    loop.runFor(0);
     assertThat(started).containsExactly("put");
+  }
 
-    trade(100, 10, 0);
-    loop.runFor(2_100);
-    assertThat(refused).hasSizeGreaterThan(950);
+  @Test
+  void twoBusyTenantsGetHalfOfTheLaneEach() {
+    loop.setLagMillis(30);
+    for (int i = 0; i < 20_000; i++) {
+      scheduler
+          .children()
+          .submit(
+              Priority.START,
+              ++flows,
+              0,
+              permit -> {
+                started.add("child");
+                loop.after(10, permit::release);
+              });
+    }
+    trade(2_000, 20, 0);
+    assertThat(started)
+        .filteredOn("child"::equals)
+        .hasSizeBetween(started.size() * 45 / 100, started.size() * 55 / 100);
   }
 
   @Test
@@ -75,24 +95,22 @@ class LaneSchedulerTest {
   }
 
   @Test
-  void aFloodKeepsAShortQueueAndLeavesNoTrace() {
-    loop.setLagMillis(30);
-    trade(6_000, 20, 0);
-    assertThat(scheduler.isOverloaded()).isTrue();
-    assertThat(scheduler.waiting()).as("a tenth of a second's").isLessThan(2_100);
-    loop.setLagMillis(0);
-    trade(1_500, 2, 0);
-    assertThat(scheduler.isOverloaded()).isFalse();
-    assertThat(scheduler.waiting()).isZero();
-  }
-
-  @Test
   void childStartsKeepUpDuringAFloodOfClientsStarts() {
     loop.setLagMillis(30);
+    int[] waiting = {0};
+    Consumer<Permit> child =
+        permit -> {
+          waiting[0]--;
+          loop.after(10, permit::release);
+        };
     loop.every(
-        1, () -> scheduler.submit(Priority.START, 0, permit -> loop.after(10, permit::release)));
+        1,
+        () -> {
+          waiting[0]++;
+          scheduler.children().submit(Priority.START, 0, 0, child);
+        });
     trade(6_000, 20, 0);
-    assertThat(scheduler.waiting()).as("a tenth of a second's").isLessThan(2_300);
+    assertThat(waiting[0]).as("a tenth of a second's").isLessThan(100);
   }
 
   @Test
@@ -123,8 +141,8 @@ class LaneSchedulerTest {
       scheduler.submit(Priority.RESUME, 1, permit -> loop.after(20, permit::release));
     }
     loop.runFor(1_100);
-    offer(Priority.START, 2, "start", 5);
-    loop.runFor(2_100);
+    offer(Priority.START, Flows.CLIENTS, "start", 5);
+    loop.runFor(Priority.START.maxWaitMillis() + 100);
     assertThat(refused).containsExactly("start/queue-delay");
   }
 

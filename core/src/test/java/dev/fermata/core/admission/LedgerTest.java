@@ -20,11 +20,14 @@ class LedgerTest {
     assertThat(Stream.of(Use.values()).mapToLong(budget::ceiling).sum())
         .isLessThanOrEqualTo(HEAP_BYTES / 5 * 4);
     assertThat(budget.share(Use.IDLE_RUNS)).isLessThanOrEqualTo(budget.ceiling(Use.ACTIVE_RUNS));
+    assertThat(budget.share(Use.WAITING_STARTS)).isLessThan(budget.ceiling(Use.OPEN_REQUESTS));
   }
 
   /** Each holder comes when the others have taken all they may, and claims every exception. */
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "IDLE_RUNS")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"IDLE_RUNS", "WAITING_STARTS"})
   void greedyHoldersPassACeilingByOneItemEachAtMost(Use use) {
     for (int i = 0; i < HOLDERS; i++) {
       var account = budget.open(use);

@@ -85,17 +85,20 @@ class RunPermitTest {
             ended[0]++;
             run.close();
           };
-      scheduler.submit(
-          Priority.START,
-          child.getType().hashCode(),
-          permit -> {
-            started[0]++;
-            permit.release();
-            run.acquire(
-                scheduler,
-                wake,
-                () -> run.acquireLarge(scheduler, 2 << 20, () -> loop.after(20, end)));
-          });
+      scheduler
+          .children()
+          .submit(
+              Priority.START,
+              child.getType().hashCode(),
+              0,
+              permit -> {
+                started[0]++;
+                permit.release();
+                run.acquire(
+                    scheduler,
+                    wake,
+                    () -> run.acquireLarge(scheduler, 2 << 20, () -> loop.after(20, end)));
+              });
     }
     loop.runFor(1_000);
     assertThat(started[0] - ended[0]).as("children that wait for the lane").isBetween(1, 100);

@@ -5,13 +5,17 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Status;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Parses the bodies of clients' requests. A small one is parsed at once. A large one waits for its
@@ -37,7 +41,7 @@ final class BodyParser {
     this.clientService = clientService;
   }
 
-  static boolean isLarge(Exchange exchange) {
+  private static boolean isLarge(Exchange exchange) {
     return Flows.isLarge(exchange.body().size());
   }
 
@@ -59,6 +63,28 @@ final class BodyParser {
           parseOffLane(exchange, body, parser, then);
         },
         exchange.whenDone(_ -> {}));
+  }
+
+  /** The same for a start or a transaction. A small one is parsed only once it is admitted. */
+  <T> void parseStart(
+      Exchange exchange,
+      Function<ByteString, T> parser,
+      Consumer<Outcome<Status>> answer,
+      BiConsumer<ClientService.Admitted, T> then) {
+    var id = exchange.subject();
+    var body = exchange.body();
+    Consumer<Supplier<T>> admit =
+        parsed ->
+            clientService.admit(
+                id,
+                body.size(),
+                answer,
+                admitted -> exchange.handle(body, _ -> then.accept(admitted, parsed.get())));
+    if (isLarge(exchange)) {
+      parse(exchange, parser, parsed -> admit.accept(() -> parsed));
+    } else {
+      admit.accept(() -> parser.apply(body));
+    }
   }
 
   private <T> void parseOffLane(

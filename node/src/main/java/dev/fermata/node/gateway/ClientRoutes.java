@@ -82,12 +82,11 @@ final class ClientRoutes {
 
   private void start(Exchange exchange) {
     var trace = Parameters.trace(exchange.header(TRACE));
-    bodies.parse(
+    bodies.parseStart(
         exchange,
         StartForm::of,
-        form ->
-            clientService.start(
-                exchange.subject(), form.type(), form.input(), trace, withStatus(exchange, 202)));
+        withStatus(exchange, 202),
+        (admitted, form) -> admitted.start(form.type(), form.input(), trace));
   }
 
   private void status(Exchange exchange) {
@@ -101,15 +100,11 @@ final class ClientRoutes {
   }
 
   private void transact(Exchange exchange) {
-    var answer = withStatus(exchange, 200);
-    if (BodyParser.isLarge(exchange)) {
-      bodies.parse(
-          exchange,
-          body -> ClientService.checkTransaction(transaction(body)),
-          checked -> clientService.transact(exchange.subject(), checked, answer));
-    } else {
-      clientService.transact(exchange.subject(), transaction(exchange.body()), answer);
-    }
+    bodies.parseStart(
+        exchange,
+        body -> ClientService.checkTransaction(transaction(body)),
+        withStatus(exchange, 200),
+        ClientService.Admitted::transact);
   }
 
   private static ClientService.TransactionBody transaction(ByteString body) {

@@ -106,7 +106,8 @@ class MemoryBudgetTest {
       }
     }
     assertThat(attempts.size()).isLessThan(20);
-    assertThat(accepted.size()).isBetween(COUNT, ids.size() - 1);
+    assertThat(accepted).isEqualTo(ids);
+    expectTheBacklogToFit();
 
     cluster.failOver();
     cluster.pass(Duration.ofSeconds(5));
@@ -118,14 +119,9 @@ class MemoryBudgetTest {
   void aBacklogOfCommitsForAShardThatIsDownRefusesNoBystanders() {
     var down = namesOn(1).findFirst().orElseThrow();
     cluster.lane().router().unhost(Groups.ofShard(1));
-    var stuck =
-        namesOn(0)
-            .limit(300)
-            .takeWhile(id -> tryToStart(id, "file", filing(down, 30_000)) instanceof Outcome.Done)
-            .toList();
-    assertThat(stuck).hasSizeBetween(100, 299);
+    namesOn(0).limit(300).forEach(id -> start(id, "file", filing(down, 30_000)));
 
-    expectOnlyBystandersToGetIn(down);
+    expectBystandersToCommit(down);
   }
 
   @Test
@@ -134,25 +130,31 @@ class MemoryBudgetTest {
     cluster.pass(Duration.ofSeconds(30));
     var down = namesOn(1).findFirst().orElseThrow();
     var late = namesOn(0).skip(600).findFirst().orElseThrow();
-    assertThat(tryToStart(late, "audit", report(0, down))).isNotInstanceOf(Outcome.Done.class);
+    start(late, "audit", report(0, late));
+    assertThat(results(List.of(late))).containsOnly("0");
 
-    expectOnlyBystandersToGetIn(down);
+    expectBystandersToCommit(down);
   }
 
-  private void expectOnlyBystandersToGetIn(String down) {
+  private void expectTheBacklogToFit() {
+    for (var use : List.of(Use.ASSIGNED_WORKFLOWS, Use.DEFERRED_WORKFLOWS)) {
+      assertThat(used(use)).isLessThanOrEqualTo(cluster.lane().scheduler().memory().ceiling(use));
+    }
+  }
+
+  private void expectBystandersToCommit(String down) {
     var names = namesOn(0).skip(1_000).limit(200).toList();
-    cluster.pass(Duration.ofSeconds(3)); // A census is taken each second.
-    long running = census(0).getRunning();
+
     for (var id : names.subList(0, 50)) {
       cluster.lane().clientService().transact(id, putAt(down), _ -> {});
       cluster.pass(Duration.ofMillis(20));
     }
     for (var id : names.subList(50, 100)) {
-      var _ = tryToStart(id, "lateApprove", report(0, down));
+      start(id, "lateApprove", report(0, down));
       cluster.pass(Duration.ofMillis(200));
     }
     cluster.pass(Duration.ofSeconds(3));
-    assertThat(census(0).getRunning() - running).as("more that are stuck").isLessThan(15);
+    expectTheBacklogToFit();
 
     for (var id : names.subList(100, 105)) {
       start(id, "approve", filing(id, 0));

@@ -10,7 +10,6 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.lane.Lane;
-import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -53,7 +52,6 @@ class StuckCommitsTest {
   }
 
   @Test
-  @KnownBug(number = 97, failsWith = "the start of a workflow for a healthy shard")
   void aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType() {
     deploy();
     fleet.kill(nodeOf(down));
@@ -70,6 +68,7 @@ class StuckCommitsTest {
     assertThat(tryToStart(id, List.of(id)))
         .as("the start of a workflow for a healthy shard")
         .isInstanceOf(Outcome.Done.class);
+    expectAHealthyCommit();
   }
 
   private void commitBesideStuckCommitsTo(List<String> keys) {

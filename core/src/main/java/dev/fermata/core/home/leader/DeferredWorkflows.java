@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The runnable workflows that wait in the store, because there is no memory to run or to commit
@@ -29,19 +30,18 @@ final class DeferredWorkflows {
   /**
    * One workflow that waits.
    *
-   * @param kind see {@link BacklogKinds}
    * @param bytes how much it needs
    * @param readAgain whether a watch of it has fired
    */
-  record Entry(String workflow, String kind, int queue, long bytes, boolean readAgain) {}
+  record Entry(String workflow, String type, int queue, long bytes, boolean readAgain) {}
 
   private final MemoryBudget.Account memory;
-  private final BacklogKinds kinds;
+  private final ObjIntConsumer<String> countType;
   private final Map<String, Entry> entries = new HashMap<>();
   private final Map<Integer, SequencedSet<String>> queues = new TreeMap<>();
 
-  DeferredWorkflows(MemoryBudget budget, BacklogKinds kinds) {
-    this.kinds = kinds;
+  DeferredWorkflows(MemoryBudget budget, ObjIntConsumer<String> countType) {
+    this.countType = countType;
     memory = budget.open(MemoryBudget.Use.DEFERRED_WORKFLOWS);
   }
 
@@ -53,10 +53,10 @@ final class DeferredWorkflows {
     if (earlier != null && earlier.queue != entry.queue) {
       remove(id);
     }
-    var replaced = entries.put(id, new Entry(id, entry.kind, entry.queue, entry.bytes, readAgain));
-    kinds.add(entry.kind, 1);
+    var replaced = entries.put(id, new Entry(id, entry.type, entry.queue, entry.bytes, readAgain));
+    countType.accept(entry.type, 1);
     if (replaced != null) {
-      kinds.add(replaced.kind, -1);
+      countType.accept(replaced.type, -1);
     } else {
       queues.computeIfAbsent(entry.queue, _ -> new LinkedHashSet<>()).add(id);
       memory.add(ENTRY_BYTES);
@@ -71,7 +71,7 @@ final class DeferredWorkflows {
     }
     Objects.requireNonNull(queues.get(entry.queue)).remove(workflow);
     memory.add(-ENTRY_BYTES);
-    kinds.add(entry.kind, -1);
+    countType.accept(entry.type, -1);
     return entry.readAgain;
   }
 

@@ -10,6 +10,7 @@ import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Append;
@@ -27,12 +28,15 @@ import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListedCalls;
+import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.WorkflowIds;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a home's requests and runs its {@link LeaderTask tasks}, for one term of leadership. */
@@ -87,7 +91,7 @@ public final class HomeLeader implements Home.Listener {
             router.pinger(),
             loop,
             lane.memory(),
-            new BacklogKinds(router),
+            () -> isAShardMissing(router),
             coordinator::hasRoomAt,
             this::watchAgain);
     slices = new Slices(loop, lane, shard);
@@ -348,6 +352,26 @@ public final class HomeLeader implements Home.Listener {
               var workflow =
                   current ? home.workflows.find(started.getStatus().getWorkflow()) : null;
               reply.accept(workflow == null ? started : Home.statusOf(workflow));
+            });
+  }
+
+  /**
+   * The view says so only later than this lane's own requests do, and not without its own group.
+   */
+  private static boolean isAShardMissing(Router router) {
+    var view = router.view();
+    var up =
+        view.getNodesList().stream()
+            .filter(NodeInfo::getUp)
+            .map(NodeInfo::getId)
+            .collect(Collectors.toSet());
+    return IntStream.range(0, Groups.shardCount(view))
+        .map(Groups::ofShard)
+        .anyMatch(
+            group -> {
+              var voters = view.getGroups(group).getWantedList();
+              return router.isLeaderless(group)
+                  || voters.stream().filter(up::contains).count() <= voters.size() / 2;
             });
   }
 

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Overflow {
   private static final int PAGE = 1_024;
 
+  /** A pass runs each stuck workflow again in vain, which must leave the lane to the others. */
+  private static final int PAGE_IN_AN_OUTAGE = PAGE / 8;
+
   private final WorkflowTable workflows;
   private boolean needsPass;
   private boolean mayBeginPass;
@@ -41,7 +44,7 @@ final class Overflow {
   }
 
   /** Visits the next few active workflows, until the visitor returns false. */
-  void visitSome(Predicate<String> visitor) {
+  void visitSome(boolean inOutage, Predicate<String> visitor) {
     var after = cursor;
     if (after == null) {
       if (!needsPass || !mayBeginPass) {
@@ -55,8 +58,9 @@ final class Overflow {
         needsPass = true;
       }
     }
-    var page = workflows.due(after, SuspendedIndex.NOW + 1, PAGE);
-    cursor = page.size() < PAGE ? null : page.getLast();
+    int limit = inOutage ? PAGE_IN_AN_OUTAGE : PAGE;
+    var page = workflows.due(after, SuspendedIndex.NOW + 1, limit);
+    cursor = page.size() < limit ? null : page.getLast();
     for (var entry : page) {
       if (!visitor.test(entry.workflow())) {
         cursor = entry;

@@ -17,11 +17,14 @@ import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +46,7 @@ final class WorkflowScheduler implements LeaderTask {
 
   private static final class Assignment {
     final String worker;
-    final String kind;
+    final String type;
 
     /** The calls whose answers the worker has been sent. */
     final Set<ByteString> sentAnswers = new HashSet<>();
@@ -64,8 +67,8 @@ final class WorkflowScheduler implements LeaderTask {
     long activeAt;
     long timeoutMillis;
 
-    Assignment(String worker, String kind, long timeoutMillis) {
-      this.kind = kind;
+    Assignment(String worker, String type, long timeoutMillis) {
+      this.type = type;
       this.worker = worker;
       this.timeoutMillis = timeoutMillis;
     }
@@ -75,7 +78,7 @@ final class WorkflowScheduler implements LeaderTask {
   private final WorkerPool workerPool;
   private final Pinger pinger;
   private final Loop loop;
-  private final Map<String, Assignment> assignments = new LinkedHashMap<>();
+  private final SequencedMap<String, Assignment> assignments = new LinkedHashMap<>();
 
   /**
    * For each worker in use, its count of lost connections when it was first assigned work. A higher
@@ -83,7 +86,10 @@ final class WorkflowScheduler implements LeaderTask {
    */
   private final Map<String, Integer> workers = new LinkedHashMap<>();
 
-  private final BacklogKinds kinds;
+  /** How many workflows of each type are assigned or deferred. */
+  private final Map<String, Integer> types = new HashMap<>();
+
+  private final BooleanSupplier isAShardMissing;
   private final DeferredWorkflows deferred;
   private final MemoryBudget.Account memory;
   private final IntPredicate hasRoomToCommit;
@@ -96,6 +102,10 @@ final class WorkflowScheduler implements LeaderTask {
   private int readingAgain;
 
   private long readBytes;
+
+  /** Whether a shard has been found missing since the last tick. */
+  private boolean inOutage;
+
   private boolean watchesWait;
   private boolean owesReminders;
   private long ticks;
@@ -106,12 +116,12 @@ final class WorkflowScheduler implements LeaderTask {
       Pinger pinger,
       Loop loop,
       MemoryBudget budget,
-      BacklogKinds kinds,
+      BooleanSupplier isAShardMissing,
       IntPredicate hasRoomToCommit,
       Consumer<String> watchAgain) {
     this.watchAgain = watchAgain;
-    this.kinds = kinds;
-    this.deferred = new DeferredWorkflows(budget, kinds);
+    this.isAShardMissing = isAShardMissing;
+    this.deferred = new DeferredWorkflows(budget, this::count);
     this.memory = budget.open(MemoryBudget.Use.WOKEN_WORKFLOWS);
     this.entryMemory = budget.open(MemoryBudget.Use.ASSIGNED_WORKFLOWS);
     this.overflow = new Overflow(workflows);
@@ -159,6 +169,7 @@ final class WorkflowScheduler implements LeaderTask {
    * Sends a start to a worker before the log has it. No further wake follows when it is applied.
    */
   void startEarly(Start start, long nonce, long revision) {
+    makeRoomForANewOne();
     var assignment = assign(start.getWorkflow(), start, revision);
     assignment.woken = true;
     var wake = Wake.newBuilder().setWorkflow(start.getWorkflow()).setRevision(revision);
@@ -184,7 +195,7 @@ final class WorkflowScheduler implements LeaderTask {
     if (old != null) {
       defer(
           new DeferredWorkflows.Entry(
-              id, old.kind, shard, append.getSerializedSize(), old.readAgain));
+              id, old.type, shard, append.getSerializedSize(), old.readAgain));
     }
     if (mayBeLeftOut(id)) {
       // Its worker would otherwise load it again at once, and come back here.
@@ -199,23 +210,42 @@ final class WorkflowScheduler implements LeaderTask {
         && largeBytes(workflow) > 0;
   }
 
-  /** Whether the backlog is full, and has too many like this start. */
+  /**
+   * Whether the backlog is full, and has too many of this start's type. While a shard is missing,
+   * nothing is refused for it: only running a workflow shows whether it needs that shard.
+   */
   boolean mustRefuse(Start start) {
-    return isBacklogged() && !hasReserve(kinds.kindOf(start));
+    return isBacklogged() && !hasReserve(start.getType()) && !isInOutage();
+  }
+
+  private boolean isInOutage() {
+    inOutage = inOutage || isAShardMissing.getAsBoolean();
+    return inOutage;
   }
 
   /**
-   * Each kind may have a few entries in a full backlog, so that one which is stuck stops no other.
+   * In an outage the oldest assignment is likely to be stuck, so it gives way to a new workflow.
    */
-  private boolean hasReserve(String kind) {
-    return (long) kinds.count(kind) * ASSIGNMENT_BYTES < entryMemory.reserve()
+  private void makeRoomForANewOne() {
+    if (!mayAssign(false) && isInOutage()) {
+      var oldest = assignments.firstEntry();
+      remove(oldest.getKey());
+      leaveOut(oldest.getKey(), oldest.getValue().readAgain);
+      tellToDrop(oldest.getValue().worker, oldest.getKey());
+    }
+  }
+
+  /**
+   * Each type may have a few entries in a full backlog, so that one which is stuck stops no other.
+   */
+  private boolean hasReserve(String type) {
+    return (long) types.getOrDefault(type, 0) * ASSIGNMENT_BYTES < entryMemory.reserve()
         && !entryMemory.isExhausted()
         && !deferred.isExhausted();
   }
 
-  /** Transactions are not worth telling apart until the backlog is full. */
-  private String kindOf(Start start) {
-    return isBacklogged() ? kinds.kindOf(start) : start.getType();
+  private void count(String type, int change) {
+    types.merge(type, change, (a, b) -> a + b == 0 ? null : a + b);
   }
 
   private boolean isBacklogged() {
@@ -262,16 +292,16 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private void deferRun(WorkflowState workflow, boolean readAgain) {
-    var kind = kindOf(workflow.start());
+    var type = workflow.start().getType();
     defer(
-        new DeferredWorkflows.Entry(workflow.id(), kind, TO_RUN, largeBytes(workflow), readAgain));
+        new DeferredWorkflows.Entry(workflow.id(), type, TO_RUN, largeBytes(workflow), readAgain));
   }
 
-  /** A kind whose starts are still let in is kept, since it must be counted to be refused. */
+  /** A type whose starts are still let in is kept, since it must be counted to be refused. */
   private void defer(DeferredWorkflows.Entry entry) {
     if (deferred.isOverdrawn()
         && !deferred.contains(entry.workflow())
-        && !hasReserve(entry.kind())) {
+        && !hasReserve(entry.type())) {
       leaveOut(entry.workflow(), entry.readAgain());
     } else {
       deferred.add(entry);
@@ -357,7 +387,7 @@ final class WorkflowScheduler implements LeaderTask {
     if (assignment != null) {
       charge(assignment, 0);
       entryMemory.add(-ASSIGNMENT_BYTES);
-      kinds.add(assignment.kind, -1);
+      count(assignment.type, -1);
       readingAgain -= assignment.readAgain ? 1 : 0;
     }
     return assignment;
@@ -400,6 +430,7 @@ final class WorkflowScheduler implements LeaderTask {
   @Override
   public void tick() {
     workerPool.tick();
+    inOutage = false;
     deferred.release(this::hasRoom, entry -> wakeIfNeeded(entry.workflow(), entry.readAgain()));
     readBytes = 0;
     boolean remind = ++ticks % loop.timings().workflow().remindSweepTicks == 0;
@@ -407,7 +438,7 @@ final class WorkflowScheduler implements LeaderTask {
       overflow.allowPass();
     }
     if (mayAssign(false)) {
-      overflow.visitSome(this::takeIn);
+      overflow.visitSome(!overflow.isEmpty() && isInOutage(), this::takeIn);
     }
     var suspected = new HashSet<String>();
     workers.forEach(
@@ -480,13 +511,15 @@ final class WorkflowScheduler implements LeaderTask {
     if (assignment == null) {
       assignment =
           new Assignment(
-              workerPool.workerFor(id), kindOf(start), loop.timings().workflow().remindAfterMillis);
+              workerPool.workerFor(id),
+              start.getType(),
+              loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
       setReadAgain(assignment, deferred.remove(id));
       assignment.activeAt = loop.millis();
       assignments.put(id, assignment);
       entryMemory.add(ASSIGNMENT_BYTES);
-      kinds.add(assignment.kind, 1);
+      count(assignment.type, 1);
       workers.computeIfAbsent(assignment.worker, pinger::lostLinks);
     }
     return assignment;

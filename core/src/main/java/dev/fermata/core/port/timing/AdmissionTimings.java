@@ -32,11 +32,14 @@ public final class AdmissionTimings extends TimingGroup {
   /** New work is held back while accepted work has waited for this long. */
   public final long backlogMillis = vary(1_000);
 
-  /** The longest that a start waits in a queue that does not drain. */
-  public final long floodedWaitMillis = vary(100);
+  /** How long a start waits at the door. The other half of its timeout is for its home. */
+  public final long doorWaitMillis = vary(5_000);
 
-  /** How long a lane limits its starts to a home after one was last refused or had to wait. */
-  public final long congestionMillis = vary(2_000);
+  /** The same once its home is known to be flooded. It outlasts a failover. */
+  public final long floodedWaitMillis = doorWaitMillis / 10;
+
+  /** A home whose starts wait for longer than this asks the doors for fewer. */
+  public final long startQueueMillis = vary(50);
 
   public AdmissionTimings(Variation variation) {
     super(variation);

@@ -1,0 +1,205 @@
+package dev.fermata.core.admission;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.AdmissionTimings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Where clients' starts wait, on the lane that received them, until their home has room. They are
+ * not parsed yet, so neither waiting nor a refusal costs more than the HTTP exchange.
+ *
+ * <p>The door measures nothing. It keeps a window of starts in flight to each home, as in
+ * credit-based flow control, and the home's answers make that wider or narrower. A start waits for
+ * {@link AdmissionTimings#doorWaitMillis}, in order of arrival, which outlasts a burst, an election
+ * or cold code. Once one has been refused, the home is <i>flooded</i>: the newest goes first, and
+ * the others are refused soon, as in Maurer's "Fail at Scale".
+ *
+ * <p>Invariant: each start is let in or refused, exactly once. See journal/admission.md.
+ */
+public final class Door {
+  /** About what a waiting request keeps in its node, besides its body. */
+  private static final int REQUEST_BYTES = 2 << 10;
+
+  /**
+   * A refusal costs an HTTP exchange, and may bring its start back at once. So only this many are
+   * made early for each start that is let in, and clients that insist cannot use up the lane.
+   */
+  private static final int EARLY_REFUSALS_FOR_A_START = 3;
+
+  /** The first width of a window is the resting limit of a lane, divided by this. */
+  private static final int FIRST_WINDOWS_IN_A_LIMIT = 8;
+
+  /** A client's start. */
+  public interface Visitor {
+    void letIn();
+
+    void refuse();
+  }
+
+  private record Waiting(Visitor visitor, int bytes, long sinceMillis) {}
+
+  /** The way to one home. */
+  public final class Window {
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private int width = firstWidth;
+    private int inFlight;
+    private long floodedUntil = Long.MIN_VALUE;
+    private int earlyRefusals;
+    private boolean lettingIn;
+
+    /**
+     * The bodies of the open requests, by class. Each class and home has a bound of its own, so
+     * neither starts nor a shard without a leader can crowd out answers.
+     */
+    private final long[] openBytes = new long[Priority.values().length];
+
+    private Window() {}
+
+    /** Lets a start in when there is room, which may be at once, or refuses it. */
+    public void enter(int bytes, Visitor visitor) {
+      if (waiting.isEmpty() && hasRoom()) {
+        visitor.letIn();
+        return;
+      }
+      waiting.add(new Waiting(visitor, bytes + REQUEST_BYTES, loop.millis()));
+      memory.add(bytes + REQUEST_BYTES);
+      while (memory.isSpent() && !memory.isEmpty()) {
+        Collections.max(windows, LONGEST).refuseOldest(Cause.QUEUE_FULL);
+      }
+      expireSoon();
+    }
+
+    /** Whether one more request of this class may be open. */
+    public boolean hasBytesFor(Priority priority) {
+      return openBytes[priority.ordinal()] < scheduler.budgets().queueBytes() / 4;
+    }
+
+    /** Counts an open request's body, or returns its bytes if the number is negative. */
+    public void hold(Priority priority, int bytes) {
+      openBytes[priority.ordinal()] += bytes;
+      if (bytes < 0) {
+        letInMore();
+      }
+    }
+
+    /** Takes a place in the window, until the start is {@link #answered} or {@link #givenUp}. */
+    public void sent() {
+      inFlight++;
+    }
+
+    /** A window that is at least half used grows, so it doubles in each round trip. */
+    public void answered(boolean homeHasEnough) {
+      if (homeHasEnough) {
+        width = Math.max(1, Math.min(width, inFlight) - 1);
+      } else if (width <= 2 * inFlight || width < firstWidth) {
+        width++;
+      }
+      givenUp();
+    }
+
+    public void givenUp() {
+      inFlight--;
+      letInMore();
+    }
+
+    private boolean hasRoom() {
+      return inFlight < width && hasBytesFor(Priority.START);
+    }
+
+    private boolean isFlooded() {
+      return loop.millis() < floodedUntil;
+    }
+
+    private void letInMore() {
+      if (lettingIn) {
+        return; // A start has ended while it was being let in.
+      }
+      lettingIn = true;
+      while (!waiting.isEmpty() && hasRoom()) {
+        var next = isFlooded() ? waiting.removeLast() : waiting.removeFirst();
+        memory.add(-next.bytes);
+        earlyRefusals = Math.min(earlyRefusals + EARLY_REFUSALS_FOR_A_START, waiting.size());
+        next.visitor.letIn();
+      }
+      lettingIn = false;
+    }
+
+    /** Refuses the oldest start if its time is over, and returns whether it was. */
+    private boolean expireOne() {
+      long maxMillis =
+          isFlooded() && earlyRefusals > 0 ? timings.floodedWaitMillis : timings.doorWaitMillis;
+      if (waiting.isEmpty() || loop.millis() - waiting.getFirst().sinceMillis < maxMillis) {
+        return false;
+      }
+      floodedUntil = loop.millis() + timings.doorWaitMillis;
+      earlyRefusals = Math.max(0, earlyRefusals - 1);
+      refuseOldest(Cause.QUEUE_DELAY);
+      return true;
+    }
+
+    private void refuseOldest(Cause cause) {
+      var oldest = waiting.removeFirst();
+      memory.add(-oldest.bytes);
+      scheduler.countRefusal(Priority.START, cause);
+      oldest.visitor.refuse();
+    }
+  }
+
+  private static final Comparator<Window> LONGEST =
+      Comparator.comparingInt(it -> it.waiting.size());
+
+  private final Loop loop;
+  private final AdmissionTimings timings;
+  private final LaneScheduler scheduler;
+  private final MemoryBudget.Account memory;
+  private final int firstWidth;
+
+  /** By the number of the shard. */
+  private final List<Window> windows = new ArrayList<>();
+
+  private boolean timerIsSet;
+
+  public Door(Loop loop, LaneScheduler scheduler) {
+    this.loop = loop;
+    this.timings = loop.timings().admission();
+    this.scheduler = scheduler;
+    this.memory = scheduler.memory().open(MemoryBudget.Use.WAITING_STARTS);
+    this.firstWidth = Math.ceilDiv(scheduler.budgets().idleLimit(), FIRST_WINDOWS_IN_A_LIMIT);
+  }
+
+  public Window to(int home) {
+    while (windows.size() <= home) {
+      windows.add(new Window());
+    }
+    return windows.get(home);
+  }
+
+  private void expireSoon() {
+    if (!timerIsSet && !memory.isEmpty()) {
+      timerIsSet = true;
+      loop.after(timings.limitStepMillis, this::expire);
+    }
+  }
+
+  /**
+   * The first refusals of a flood are seconds' worth of starts, so they are made in time slices.
+   */
+  private void expire() {
+    long endMicros = loop.micros() + timings.timeSliceMicros;
+    for (int home = 0; home < windows.size(); home++) {
+      while (windows.get(home).expireOne()) {
+        if (loop.micros() >= endMicros) {
+          loop.after(0, this::expire);
+          return;
+        }
+      }
+    }
+    timerIsSet = false;
+    expireSoon();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.fermata.core.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.space.leader.VirtualLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DoorTest {
+  private final VirtualLoop loop = new VirtualLoop(0);
+  private final LaneScheduler home = new LaneScheduler(0, loop, Budgets.DEFAULT, Monitor.NONE);
+  private final Door door = new Door(loop, home);
+  private final List<Long> acceptedAfter = new ArrayList<>();
+  private final List<Long> refusedAfter = new ArrayList<>();
+  private Runnable onRefusal = () -> {};
+
+  @Test
+  void aFloodKeepsAShortQueueAtTheHomeAndLeavesNoTrace() {
+    loop.setLagMillis(30);
+    trade(20_000, 2);
+    assertThat(home.isOverloaded()).isTrue();
+    assertThat(home.waiting()).as("a tenth of a second's").isLessThan(210);
+    assertThat(refusedAfter.getLast()).isLessThan(1_000);
+    assertThat(acceptedAfter.getLast()).isLessThan(500);
+
+    loop.setLagMillis(0);
+    trade(2_000, 1);
+    assertThat(home.isOverloaded()).isFalse();
+    loop.runFor(200);
+    assertThat(home.memory().used(MemoryBudget.Use.WAITING_STARTS)).isZero();
+    assertThat(acceptedAfter.size() + refusedAfter.size()).isEqualTo(42_000);
+  }
+
+  @Test
+  void aBurstWidensTheWindow() {
+    IntStream.range(0, 5_000).forEach(_ -> start(0));
+    loop.runFor(2_000);
+    assertThat(acceptedAfter).hasSize(5_000);
+  }
+
+  @Test
+  void clientsThatRepeatAtOnceGetFewRefusalsForEachStart() {
+    loop.setLagMillis(30);
+    onRefusal = () -> loop.soon(() -> start(0));
+    IntStream.range(0, 10_000).forEach(_ -> start(0));
+    loop.runFor(30_000);
+    assertThat(acceptedAfter).hasSize(10_000);
+    assertThat(refusedAfter).hasSizeBetween(1, 40_000);
+  }
+
+  @Test
+  void startsForADeadHomeLeaveRoomForOthersToWait() {
+    IntStream.range(0, 100_000).forEach(_ -> start(1));
+    var use = MemoryBudget.Use.WAITING_STARTS;
+    assertThat(home.memory().used(use)).isBetween(1L, home.memory().share(use));
+
+    IntStream.range(0, 1_000).forEach(_ -> start(0));
+    loop.runFor(2_000);
+    assertThat(acceptedAfter).hasSize(1_000);
+  }
+
+  private void trade(long millis, int startsInAMilli) {
+    for (long i = 0; i < millis; i++) {
+      IntStream.range(0, startsInAMilli).forEach(_ -> start(0));
+      loop.runFor(1);
+    }
+  }
+
+  /** Shard 0 takes 100 ms for a start, and no other ever answers. */
+  private void start(int shard) {
+    long since = loop.millis();
+    var window = door.to(shard);
+    Consumer<Permit> answer =
+        permit -> {
+          permit.release();
+          acceptedAfter.add(loop.millis() - since);
+          window.answered(home.clients().hasEnoughStarts());
+        };
+    window.enter(
+        100,
+        new Door.Visitor() {
+          @Override
+          public void letIn() {
+            window.sent();
+            if (shard == 0) {
+              home.submit(
+                  Priority.START,
+                  Flows.CLIENTS,
+                  permit -> loop.after(100, () -> answer.accept(permit)));
+            }
+          }
+
+          @Override
+          public void refuse() {
+            refusedAfter.add(loop.millis() - since);
+            onRefusal.run();
+          }
+        });
+  }
+}
