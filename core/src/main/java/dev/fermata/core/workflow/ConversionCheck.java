@@ -122,7 +122,7 @@ public final class ConversionCheck {
     var known = MigrationCheck.keysOf(question.getHistory());
     return question.getWasRewound()
         && (openCall(call).isEmpty()
-            || execution.awaitedCalls().stream().map(Intent::getCall).allMatch(known::contains));
+            || execution.branches().awaitedCalls().stream().map(Intent::getCall).allMatch(known::contains));
   }
 
   private String nameOf(CallFacts call) {

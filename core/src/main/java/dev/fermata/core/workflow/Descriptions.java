@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.continuations.runtime.Thrown;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
@@ -64,6 +65,11 @@ public final class Descriptions {
       case RENAME -> "it goes on under another key, after a rewind";
       case SLEEP, JOIN, UNRECOGNIZED -> "";
     };
+  }
+
+  static String failure(Reply.Failure failure) {
+    var text = Thrown.describe(failure.exception());
+    return Stop.clip(failure.where() + ": " + text, Stop.MAX_DETAIL_CHARS);
   }
 
   static String claim(Claim claim) {
