@@ -27,7 +27,8 @@ record BranchStates(Collection<Branch> branches) {
   /** Returns the calls and timers that they wait for. */
   List<Intent> awaitedCalls() {
     return branches.stream()
-        .flatMap(it -> Stream.ofNullable(it.waitingFor == null ? null : it.waitingFor.awaitedCall()))
+        .flatMap(
+            it -> Stream.ofNullable(it.waitingFor == null ? null : it.waitingFor.awaitedCall()))
         .toList();
   }
 

@@ -122,7 +122,9 @@ public final class ConversionCheck {
     var known = MigrationCheck.keysOf(question.getHistory());
     return question.getWasRewound()
         && (openCall(call).isEmpty()
-            || execution.branches().awaitedCalls().stream().map(Intent::getCall).allMatch(known::contains));
+            || execution.branches().awaitedCalls().stream()
+                .map(Intent::getCall)
+                .allMatch(known::contains));
   }
 
   private String nameOf(CallFacts call) {

@@ -1,9 +1,9 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.continuations.runtime.Thrown;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Condition;

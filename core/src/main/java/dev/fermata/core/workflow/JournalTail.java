@@ -48,11 +48,11 @@ final class JournalTail {
   /**
    * @param events all events from the checkpoint on, which are to be replayed
    * @param drained how many of them the home already has
+   * @param stored the bytes of those
    */
-  private JournalTail(long checkpointAt, List<Event> events, int drained) {
-
+  private JournalTail(long checkpointAt, List<Event> events, int drained, ByteString stored) {
     this.checkpointAt = checkpointAt;
-    stored = bytesOf(events.subList(0, drained));
+    this.stored = stored;
     events.subList(drained, events.size()).forEach(this::addFresh);
     toReplay = new ArrayDeque<>(EventParts.join(events));
     position = checkpointAt;
@@ -64,6 +64,8 @@ final class JournalTail {
   static JournalTail of(History history) {
     long from = history.getCheckpoint().getAt();
     var events = new ArrayList<Event>();
+    var bytes = ByteString.EMPTY;
+    int parsed = 0;
     for (var segment : history.getSegmentsList()) {
       long number = segment.getFrom();
       // A rewind cuts a segment by lowering its count, and leaves its bytes alone.
@@ -73,7 +75,9 @@ final class JournalTail {
           events.add(event);
         }
         number++;
+        parsed++;
       }
+      bytes = bytes.concat(segment.getEvents());
     }
     Invariants.invariant(
         from + events.size() == history.getUntil(),
@@ -83,8 +87,8 @@ final class JournalTail {
         history.getUntil(),
         events.size());
     var finished = EventParts.withoutUnfinished(events);
-
-    return new JournalTail(from, finished, finished.size());
+    var stored = parsed == finished.size() ? bytes : bytesOf(finished);
+    return new JournalTail(from, finished, finished.size(), stored);
   }
 
   /** Returns this journal, cut before the given event, which must not precede the checkpoint. */
@@ -93,7 +97,8 @@ final class JournalTail {
     int drained = events.size();
     events.addAll(parse(fresh.toByteString()));
     int kept = (int) Math.min(event - checkpointAt, events.size());
-    return new JournalTail(checkpointAt, events.subList(0, kept), Math.min(drained, kept));
+    var known = events.subList(0, Math.min(drained, kept));
+    return new JournalTail(checkpointAt, events.subList(0, kept), known.size(), bytesOf(known));
   }
 
   long length() {

@@ -109,8 +109,10 @@ final class Requests {
   }
 
   private static RetryPolicy.Builder policy(Retry retry) {
-    var policy =
-        RetryPolicy.newBuilder().setAttempts(retry.attempts()).addAllStatuses(retry.statuses());
+    var policy = RetryPolicy.newBuilder().setAttempts(retry.attempts());
+    if (!retry.statuses().isEmpty()) {
+      policy.addAllStatuses(retry.statuses());
+    }
     if (!retry.firstBackoff().equals(Retry.standard().firstBackoff())) {
       policy.setFirstBackoffMillis(millis(retry.firstBackoff()));
     }

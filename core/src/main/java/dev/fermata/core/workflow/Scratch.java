@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.Digests;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread's buffer, in which labels and the inputs of hashes are put together without garbage.
@@ -13,11 +14,16 @@ import java.security.DigestException;
  */
 final class Scratch {
   private static final int USUAL_BYTES = 8 << 10;
+  private static final int MAX_NAME_CHARS = 64;
+  private static final int NAMES = 128;
   private static final int DIGEST_BYTES = 32;
   private static final ThreadLocal<Scratch> CURRENT = ThreadLocal.withInitial(Scratch::new);
 
   private final ByteBuffer usual = ByteBuffer.allocate(USUAL_BYTES);
   private ByteBuffer buffer = usual;
+
+  private final @Nullable String[] recentNames = new String[NAMES];
+  private final byte[][] bytesOfNames = new byte[NAMES][];
 
   private Scratch() {}
 
@@ -33,7 +39,7 @@ final class Scratch {
   }
 
   Scratch add(String text) {
-    var bytes = text.getBytes(UTF_8);
+    var bytes = text.length() <= MAX_NAME_CHARS ? bytesOfName(text) : text.getBytes(UTF_8);
     withRoomFor(bytes.length).put(bytes);
     return this;
   }
@@ -80,6 +86,16 @@ final class Scratch {
 
   long firstLong() {
     return buffer.getLong(0);
+  }
+
+  private byte[] bytesOfName(String name) {
+    int slot = Math.floorMod(name.hashCode(), NAMES);
+    if (!name.equals(recentNames[slot])) {
+      recentNames[slot] = null; // The watchdog may stop this thread at any instruction.
+      bytesOfNames[slot] = name.getBytes(UTF_8);
+      recentNames[slot] = name;
+    }
+    return bytesOfNames[slot];
   }
 
   private ByteBuffer withRoomFor(int bytes) {
