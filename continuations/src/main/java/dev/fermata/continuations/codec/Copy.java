@@ -17,6 +17,9 @@ final class Copy {
   private final HostObjects host;
   private int visits;
 
+  /** What stands for the object that the walk has just reached, if that is not copied. */
+  private Object standIn = this;
+
   Copy(Shapes shapes, Constants constants, HostObjects host) {
     this.shapes = shapes;
     this.constants = constants;
@@ -28,15 +31,15 @@ final class Copy {
       return value;
     }
     var builder = new Builder(constants);
-    new Walk(constants, false, this::shapeOf, builder).from(value);
+    var shared = Shape.built(Object.class, Kind.VALUE, _ -> Parts.NONE, _ -> standIn);
+    new Walk(constants, false, it -> isShared(it) ? shared : shapes.exactlyOf(it), builder)
+        .from(value);
     return builder.finish();
   }
 
-  private Shape shapeOf(Object value) {
-    Object replacement = shapes.isHosts(value.getClass()) ? host.copy(value) : value;
-    return replacement != value || isFrozen(value, 0)
-        ? Shape.built(Object.class, Kind.VALUE, _ -> Parts.NONE, _ -> replacement)
-        : shapes.exactlyOf(value);
+  private boolean isShared(Object value) {
+    standIn = shapes.isHosts(value.getClass()) ? host.copy(value) : value;
+    return standIn != value || isFrozen(value, 0);
   }
 
   private boolean isFrozen(@Nullable Object value, int depth) {

@@ -19,8 +19,8 @@ final class Walk {
   private final Function<Object, Shape> shapeOf;
   private final boolean exactly;
   private final Steps steps;
-  private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
-  private final Deque<Visit> path = new ArrayDeque<>();
+  private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>(16);
+  private final Deque<Visit> path = new ArrayDeque<>(4);
 
   /** An object whose head or body is being traversed. */
   private static final class Visit {

@@ -115,6 +115,15 @@ public final class Descriptions {
     return text.first(MAX_LABEL_BYTES + 1);
   }
 
+  /** Returns a call with the same label that is small enough to keep. */
+  static Intent enoughForALabel(Intent call) {
+    if (call.getRequest().size() <= MAX_BYTES) {
+      return call;
+    }
+    var head = call.getRequest().substring(0, MAX_BYTES).toByteArray();
+    return call.toBuilder().setRequest(ByteString.copyFrom(head)).build();
+  }
+
   /** The last character of a label that was cut may be broken. */
   static String textOf(ByteString label) {
     var text = label.toStringUtf8();

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,11 +84,11 @@ final class Bag {
    */
   Candidates gather(Pattern pattern, long enough) {
     var found = new Candidates();
-    if (isEmpty()) {
-      return found;
-    }
-    var matches = Patterns.matcher(pattern);
-    for (var tuple : narrowest(pattern)) {
+    var narrowed = narrowed(pattern);
+    boolean allMatch =
+        narrowed != null && (narrowed.isEmpty() || pattern.getConditionsCount() <= 1);
+    Predicate<ByteString> matches = allMatch ? _ -> true : Patterns.matcher(pattern);
+    for (var tuple : narrowed == null ? counts.keySet() : narrowed) {
       if (found.total() >= enough) {
         break;
       }
@@ -109,15 +110,18 @@ final class Bag {
     counts.forEach(action::accept);
   }
 
-  private Collection<ByteString> narrowest(Pattern pattern) {
+  /** Returns the fewest tuples that meet one of the conditions, or null if a scan is cheaper. */
+  private @Nullable Collection<ByteString> narrowed(Pattern pattern) {
     if (Patterns.isExact(pattern)) {
       return List.of(pattern.getExact());
     }
-    Collection<ByteString> narrowest = counts.keySet();
+    Collection<ByteString> narrowest = null;
     for (var condition : pattern.getConditionsList()) {
-      if (condition.hasEqual() && narrowest.size() > FEW) {
+      boolean pays =
+          narrowest == null ? counts.size() > FEW || indexes != null : narrowest.size() > FEW;
+      if (condition.hasEqual() && pays) {
         var equal = index(Subject.of(condition)).getOrDefault(condition.getEqual(), Set.of());
-        narrowest = equal.size() < narrowest.size() ? equal : narrowest;
+        narrowest = narrowest == null || equal.size() < narrowest.size() ? equal : narrowest;
       }
     }
     return narrowest;

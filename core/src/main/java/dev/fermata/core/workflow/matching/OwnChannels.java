@@ -300,7 +300,7 @@ public final class OwnChannels {
       var changed = wants.getFirst().pattern().toBuilder().setUnlessHash(finding.getHash());
       behind.add(Claim.newBuilder().setPattern(changed).setMax(0).build());
     }
-    var picked = new HashMap<Pattern, Long>();
+    var picked = new HashMap<Pattern, Long>(2);
     for (var pick : finding.getPicksList()) {
       if (wants.get(pick.getWant()).shared()) {
         var tuple = patternOf(pick, wants);
