@@ -517,3 +517,10 @@ These changed then:
 | `KnownCountBugsTest`, 164 | `MalformedTuplesTest.aCountIsFalseOnceATupleIsReplacedByAMalformedOne` | The same story, on channels of three sizes. |
 | `KnownCountBugsTest`, 210: a count's first request is not for a full page | `CensusTest.aLaterCountOpensOnlyAFewPages` | It counts the tuples that are opened, against a real shard. The old test looked at one request, and no right count can avoid opening each tuple once. |
 | `PagedCountTest` gave a total if `with_total` was set | It gives one if `reader` is set | The field has replaced the other. |
+
+## The log is always pipelined
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `PipelineTest.nearReplicasStillShareAnEntryForEachRoundTrip` | `aWriteBetweenNearReplicasDoesNotWaitForTheOneBefore`, `theWritesOfOneTurnShareAnEntry` | It demanded the wait that was removed. The new ones state the latency, and the batching that is left. |
+| `PipelineTest.aWriteTakesLittleMoreThanOneRoundTrip` bounded the entries sent by the writes | It bounds them by the entries in the log | Writes used to share entries, so the old bound let each be sent nearly twice. The new one is exact. |

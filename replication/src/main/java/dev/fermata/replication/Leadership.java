@@ -93,7 +93,11 @@ final class Leadership {
 
   /** Sends the entry that was just appended, though earlier ones are still unanswered. */
   void sendAhead() {
-    others(engine.members()).map(this::follower).forEach(appendSender::sendAhead);
+    for (FollowerProgress follower : followers.values()) {
+      if (engine.isMember(follower.name)) {
+        appendSender.sendAhead(follower);
+      }
+    }
   }
 
   Envelope.Builder envelopeFor(FollowerProgress follower) {

@@ -9,9 +9,8 @@ import java.util.function.Consumer;
 /**
  * Takes the proposals and read confirmations of a state machine that leads, and batches them.
  *
- * <p>Between near nodes one entry is in flight, and all commands that arrive meanwhile share the
- * next entry. Where commits are slow the log is pipelined, so that a command does not first wait
- * for the round trip of the entry before it.
+ * <p>All commands that arrive while the leader syncs one entry share the next. The log is
+ * pipelined, so no command waits for the round trip of the entry before it.
  */
 final class ProposalBatcher<C extends MessageLite, R> {
   /**
@@ -29,7 +28,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
   private boolean awaitingGap;
   private long appendedAtMillis;
 
-  /** Roughly the minimum of recent commit times, so that one stall does not start pipelining. */
+  /** Roughly the minimum of recent commit times, so that one stall does not space entries out. */
   private long commitMillis;
 
   ProposalBatcher(Guard guard, Leadership leadership, Applier<C, R> applier) {
@@ -127,8 +126,9 @@ final class ProposalBatcher<C extends MessageLite, R> {
   }
 
   private void pipeline() {
-    long waitMillis =
-        appendedAtMillis + guard.host.timings.raft().pipelineGapMillis - guard.host.loop.millis();
+    // Spaces entries out, so that those of one round trip fill only half of the pipeline.
+    long gapMillis = 2 * commitMillis / AppendSender.MAX_AHEAD;
+    long waitMillis = appendedAtMillis + gapMillis - guard.host.loop.millis();
     if (waitMillis <= 0) {
       appendIfAny();
       leadership.sendAhead();
@@ -150,8 +150,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
    */
   private boolean mayPipeline() {
     int inFlight = proposals.entriesInFlight();
-    return commitMillis > 2 * guard.host.timings.raft().pipelineGapMillis
-        && !awaitingGap
+    return !awaitingGap
         && inFlight < AppendSender.MAX_AHEAD
         && inFlight == guard.log.last() - applier.index()
         && guard.log.durableIndex() == guard.log.last()

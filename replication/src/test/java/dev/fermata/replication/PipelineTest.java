@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.store.StateStore;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +25,8 @@ class PipelineTest {
     run.write(200);
 
     assertThat(run.write(WRITES)).isBetween(60.0, 70.0);
-    assertThat(run.entriesSent).as("no entry is sent twice").isLessThan(2 * (WRITES + 200));
+    long entries = run.server("A").hashMachine.log.lastEntry().index() - StateStore.GENESIS;
+    assertThat(run.entriesSent).as("no entry is sent twice").isLessThanOrEqualTo(2 * entries);
   }
 
   @Test
@@ -33,10 +35,19 @@ class PipelineTest {
   }
 
   @Test
-  void nearReplicasStillShareAnEntryForEachRoundTrip() {
+  void aWriteBetweenNearReplicasDoesNotWaitForTheOneBefore() {
+    assertThat(new Run(4, 0).write(WRITES)).isBetween(8.0, 12.0);
+  }
+
+  @Test
+  void theWritesOfOneTurnShareAnEntry() {
     var run = new Run(4, 0);
-    run.write(WRITES);
-    assertThat(run.entriesSent).isLessThan(2 * WRITES / 2);
+    long before = run.entriesSent;
+    for (int n = 0; n < 100; n++) {
+      run.server("A").hashMachine.write(8, 8);
+    }
+    run.runFor(100);
+    assertThat(run.entriesSent - before).isEqualTo(2);
   }
 
   /**

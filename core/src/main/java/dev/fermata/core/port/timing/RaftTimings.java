@@ -46,11 +46,6 @@ public final class RaftTimings extends TimingGroup {
    */
   public final long dropVoterMillis = vary(8_000);
 
-  /**
-   * The least time between pipelined entries. Faster commits batch better with one entry in flight.
-   */
-  public final long pipelineGapMillis = vary(6);
-
   /** An empty append is skipped this soon after another append, since the commit index can wait. */
   public final long emptyAppendGapMillis = HEARTBEAT_MILLIS - TICK_MILLIS;
 
