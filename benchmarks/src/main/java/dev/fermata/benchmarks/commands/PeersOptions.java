@@ -22,7 +22,7 @@ final class PeersOptions {
   private static final int LOOPS = 4;
 
   /** Only a shard's leader does its work, so each lane of each node should lead one. */
-  private static final int SHARDS = SERVER_CORES;
+  private static final int SHARDS = 9;
 
   private static final long WARM_UP_SECONDS = 40;
   private static final long WINDOW_SECONDS = 12;

@@ -27,7 +27,7 @@ public final class BatchWindow {
   /**
    * The longest window for a turn. A sync's is longer: a commit needs 20 turns but only 2 syncs.
    */
-  private static final long MAX_TURN_NANOS = MICROSECONDS.toNanos(1000);
+  private static final long MAX_TURN_NANOS = MICROSECONDS.toNanos(250);
 
   private static final int TURNS_IN_A_SYNC = 2;
 

@@ -59,6 +59,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
     this.helpers = helpers;
     this.onFailure = onFailure;
     execute(() -> batchWindow.watch(Thread.currentThread()));
+    execute(SchedulerHint::raiseForThisThread);
     execute(this::probeLag);
   }
 

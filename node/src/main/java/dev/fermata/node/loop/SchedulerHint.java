@@ -1,4 +1,4 @@
-package dev.fermata.node.storage;
+package dev.fermata.node.loop;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * it wakes. It gets no larger share of the CPU, so this needs no privilege and starves no other
  * thread. Older kernels ignore it.
  */
-final class SchedulerHint {
+public final class SchedulerHint {
   /** The numbers of {@code sched_getattr} and {@code sched_setattr}, which libc does not wrap. */
   private record Calls(long get, long set) {}
 
@@ -32,7 +32,7 @@ final class SchedulerHint {
   private SchedulerHint() {}
 
   /** Requests short slices for the calling thread, and returns whether the kernel accepted. */
-  static boolean raiseForThisThread() {
+  public static boolean raiseForThisThread() {
     var calls = CALLS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
     if (calls == null) {
       return false;

@@ -228,7 +228,7 @@ final class Options {
   @Option(
       names = "--lanes",
       paramLabel = "N",
-      description = "Threads that do the work. Default: one a core, up to 4; one on two cores.")
+      description = "Threads that do the work. Default: one fewer than the cores, up to 4.")
   @Nullable Integer lanes;
 
   @Option(
@@ -309,9 +309,8 @@ final class Options {
   }
 
   Lanes lanes() {
-    // Fewer lanes would use less CPU, but their turns are longer and a commit waits for about 20.
-    int cores = cores();
-    int count = lanes == null ? (cores <= 2 ? 1 : Math.min(cores, MAX_DEFAULT_LANES)) : lanes;
+    // One core is left to the log, the collector and RocksDB, or lanes would wait for them.
+    int count = lanes == null ? Math.clamp(cores() - 1L, 1, MAX_DEFAULT_LANES) : lanes;
     if (count < 1 || count > Lanes.MAX) {
       throw new IllegalArgumentException("--lanes must be from 1 to " + Lanes.MAX + ".");
     }

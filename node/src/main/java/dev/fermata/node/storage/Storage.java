@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.BytesValue;
 import dev.fermata.core.port.NodeRecords;
+import dev.fermata.node.loop.SchedulerHint;
 import dev.fermata.node.security.PrivateFolders;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;

@@ -1,4 +1,4 @@
-package dev.fermata.node.storage;
+package dev.fermata.node.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
