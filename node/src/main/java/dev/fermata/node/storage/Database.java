@@ -39,7 +39,8 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
-  private static final int SMALL_CHANGE_BYTES = 96;
+  private static final ThreadLocal<BatchBuilder> BUILDERS =
+      ThreadLocal.withInitial(BatchBuilder::new);
 
   final Path folder;
 
@@ -162,27 +163,15 @@ final class Database implements Disk.Reader, AutoCloseable {
     }
     return change(
         () -> {
-          try (var batch = new WriteBatch(sizeOf(changes))) {
+          try (var batch = new WriteBatch(BatchBuilder.sizeOf(changes))) {
+            var builder = BUILDERS.get();
             for (Change change : changes) {
-              switch (change) {
-                case Change.Put(var key, var value) -> batch.put(key, value);
-                case Change.Delete(var key) -> batch.delete(key);
-                case Change.DeleteRange(var from, var to) -> batch.deleteRange(from, to);
-              }
+              builder.add(change, batch);
             }
             db.write(writing, batch);
             return true;
           }
         });
-  }
-
-  /** Estimates the batch's size, to avoid repeated copying as it grows. */
-  private static int sizeOf(List<Change> changes) {
-    long bytes = 0;
-    for (Change change : changes) {
-      bytes += SMALL_CHANGE_BYTES + (change instanceof Change.Put put ? put.value().length : 0);
-    }
-    return (int) Math.min(bytes, Integer.MAX_VALUE);
   }
 
   void flush() {

@@ -172,12 +172,16 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     try (var reader = new Reader(afterRead)) {
       for (var segment : index.segments()) {
         long end = segment.length;
+        long verifiedAt = -1;
         Location location;
         for (int i = 0; (location = index.locationIn(segment, i)) != null; i++) {
           if (location.frameAt >= end || segment.dropped || stop.getAsBoolean()) {
             break;
           }
-          var _ = reader.valueAt(location);
+          if (location.frameAt != verifiedAt) {
+            verifiedAt = location.frameAt;
+            reader.verify(location);
+          }
         }
       }
     }
@@ -334,6 +338,10 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     }
   }
 
+  private interface FrameRead<T> {
+    @Nullable T at(SegmentReader reader, long position) throws IOException;
+  }
+
   /** Reads values for one thread, and caches the last segment and frame. */
   private final class Reader implements AutoCloseable {
     private final IntConsumer afterRead;
@@ -348,21 +356,29 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
 
     /** Returns the value, or null if it is unreadable. The location then leaves the index. */
     byte @Nullable [] valueAt(Location location) {
-      var frame = frameOf(location);
+      var frame = read(location, SegmentReader::frameAt);
       if (frame == null) {
         onUnreadable(location.segment, location.frameAt);
         return null;
       }
-      return ((Change.Put) frame.changes().get(location.change)).value();
+      return ((Change.Put) frame.changes().get(location.change)).value().toArray();
     }
 
-    private @Nullable LogFrame frameOf(Location location) {
+    /** Takes the location's frame out of the index if it is unreadable. */
+    void verify(Location location) {
+      if (!Boolean.TRUE.equals(read(location, SegmentReader::hasIntactFrameAt))) {
+        onUnreadable(location.segment, location.frameAt);
+      }
+    }
+
+    /** Null if the file is damaged. */
+    private <T> @Nullable T read(Location location, FrameRead<T> read) {
       try {
         if (open == null || open.segment != location.segment || open.length <= location.frameAt) {
           close();
           open = new SegmentReader(io, location.segment, afterRead);
         }
-        return open.frameAt(location.frameAt);
+        return read.at(open, location.frameAt);
       } catch (ClosedByInterruptException e) {
         throw new IllegalStateException("The node is stopping", e);
       } catch (IOException e) {

@@ -36,7 +36,7 @@ record LogFrame(long batch, int part, boolean last, List<Change> changes) {
   static int bytesOf(Change change) {
     return 1
         + switch (change) {
-          case Change.Put(var key, var value) -> 2 * Integer.BYTES + key.length + value.length;
+          case Change.Put(var key, var value) -> 2 * Integer.BYTES + key.length + value.size();
           case Change.Delete(var key) -> Integer.BYTES + key.length;
           case Change.DeleteRange(var from, var to) -> 2 * Integer.BYTES + from.length + to.length;
         };
@@ -47,12 +47,18 @@ record LogFrame(long batch, int part, boolean last, List<Change> changes) {
     return HEADER_BYTES + Integer.toUnsignedLong(header.getInt(SIZE_AT));
   }
 
+  /** Whether the bytes are an undamaged frame with this tag. */
+  static boolean isIntact(long tag, byte[] bytes) {
+    var in = ByteBuffer.wrap(bytes);
+    return in.getLong() == tag && in.getInt() == checksum(bytes, bytes.length);
+  }
+
   /** Decodes a frame. Returns null if the tag is wrong or the bytes are damaged. */
   static @Nullable LogFrame decode(long tag, byte[] bytes) {
-    var in = ByteBuffer.wrap(bytes);
-    if (in.getLong() != tag || in.getInt() != checksum(bytes, bytes.length)) {
+    if (!isIntact(tag, bytes)) {
       return null;
     }
+    var in = ByteBuffer.wrap(bytes).position(SIZE_AT);
     int storedBytes = in.getInt();
     var plain = new byte[in.getInt()];
     try {
@@ -114,7 +120,8 @@ record LogFrame(long batch, int part, boolean last, List<Change> changes) {
 
     private static void put(ByteBuffer out, Change change) {
       switch (change) {
-        case Change.Put(var key, var value) -> put(put(out.put(PUT), key), value);
+        case Change.Put(var key, var value) ->
+            value.appendTo(put(out.put(PUT), key).putInt(value.size()));
         case Change.Delete(var key) -> put(out.put(DELETE), key);
         case Change.DeleteRange(var from, var to) -> put(put(out.put(DELETE_RANGE), from), to);
       }

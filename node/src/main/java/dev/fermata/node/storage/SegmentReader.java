@@ -39,14 +39,23 @@ final class SegmentReader implements AutoCloseable {
   /** Returns the frame at this position, or null if no intact frame begins there. */
   @Nullable LogFrame frameAt(long position) throws IOException {
     if (position != frameAt) {
-      var header = read(position, LogFrame.HEADER_BYTES);
-      long size = header == null ? 0 : LogFrame.sizeIn(ByteBuffer.wrap(header));
-      var bytes = header == null ? null : read(position, size);
+      var bytes = bytesOfFrameAt(position);
       frame = bytes == null ? null : LogFrame.decode(segment.tag, bytes);
       frameAt = position;
-      frameEnd = position + size;
+      frameEnd = position + (bytes == null ? 0 : bytes.length);
     }
     return frame;
+  }
+
+  /** Verifies the frame at this position, without decompressing it. */
+  boolean hasIntactFrameAt(long position) throws IOException {
+    var bytes = bytesOfFrameAt(position);
+    return bytes != null && LogFrame.isIntact(segment.tag, bytes);
+  }
+
+  private byte @Nullable [] bytesOfFrameAt(long position) throws IOException {
+    var header = read(position, LogFrame.HEADER_BYTES);
+    return header == null ? null : read(position, LogFrame.sizeIn(ByteBuffer.wrap(header)));
   }
 
   /** Where the frame that was read last ends. */

@@ -219,7 +219,9 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
     int group = Keys.group(change.key());
     long number = Keys.number(change.key());
     if (number == 0 && change instanceof Change.Put head) {
-      number = requireNonNull(Checksummed.open(head.value(), StateHead.parser())).getGeneration();
+      number =
+          requireNonNull(Checksummed.open(head.value().toArray(), StateHead.parser()))
+              .getGeneration();
     }
     Database known = find(group, number);
     if (known != null) {

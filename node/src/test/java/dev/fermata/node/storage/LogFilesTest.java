@@ -78,7 +78,7 @@ class LogFilesTest {
         CompletableFuture.runAsync(
             () -> {
               while (!done.get()) {
-                assertThat(log.get(Keys.head(9))).isEqualTo(((Change.Put) idle).value());
+                assertThat(log.get(Keys.head(9))).isEqualTo(((Change.Put) idle).value().toArray());
                 log.scrub(_ -> {}, done::get);
               }
             });
@@ -187,7 +187,7 @@ class LogFilesTest {
     log.write(changes);
     for (var change : changes) {
       switch (change) {
-        case Change.Put(var key, var value) -> model.put(key, value);
+        case Change.Put(var key, var value) -> model.put(key, value.toArray());
         case Change.Delete(var key) -> model.remove(key);
         case Change.DeleteRange(var from, var to) -> model.subMap(from, to).clear();
       }

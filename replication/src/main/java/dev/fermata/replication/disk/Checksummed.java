@@ -20,21 +20,23 @@ public final class Checksummed {
   private static final byte VERSION = 2;
 
   private static final int VERSION_AT = Integer.BYTES;
-  private static final int RECORD_AT = VERSION_AT + 1;
+  static final int RECORD_AT = VERSION_AT + 1;
 
   private Checksummed() {}
 
   public static byte[] seal(MessageLite record) {
+    return new Value.Sealed(record).toArray();
+  }
+
+  static void seal(MessageLite record, byte[] out, int at) {
     int size = record.getSerializedSize();
-    byte[] sealed = new byte[RECORD_AT + size];
     try {
-      record.writeTo(CodedOutputStream.newInstance(sealed, RECORD_AT, size));
+      record.writeTo(CodedOutputStream.newInstance(out, at + RECORD_AT, size));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    sealed[VERSION_AT] = VERSION;
-    ByteBuffer.wrap(sealed).putInt(checksum(sealed));
-    return sealed;
+    out[at + VERSION_AT] = VERSION;
+    ByteBuffer.wrap(out).putInt(at, checksum(out, at, RECORD_AT + size));
   }
 
   /**
@@ -64,7 +66,7 @@ public final class Checksummed {
   public static <T> @Nullable T open(byte @Nullable [] sealed, Parser<T> parser) {
     if (sealed == null
         || sealed.length < RECORD_AT
-        || ByteBuffer.wrap(sealed).getInt() != checksum(sealed)) {
+        || ByteBuffer.wrap(sealed).getInt() != checksum(sealed, 0, sealed.length)) {
       return null;
     }
     if (sealed[VERSION_AT] != VERSION) {
@@ -79,9 +81,9 @@ public final class Checksummed {
     }
   }
 
-  private static int checksum(byte[] sealed) {
+  private static int checksum(byte[] bytes, int at, int length) {
     var crc = new CRC32C();
-    crc.update(sealed, VERSION_AT, sealed.length - VERSION_AT);
+    crc.update(bytes, at + VERSION_AT, length - VERSION_AT);
     return (int) crc.getValue();
   }
 }

@@ -182,7 +182,7 @@ public final class MemoryDisk {
     for (Change change : changes) {
       if (change instanceof Change.Put(var key, var value) && Generation.of(key).number != 0) {
         byte[] old = log.get(key);
-        if (old != null && !Arrays.equals(old, value)) {
+        if (old != null && !Arrays.equals(old, value.toArray())) {
           replaced.add(new Change.Put(key, old));
         }
       }
@@ -275,7 +275,7 @@ public final class MemoryDisk {
     var place = Generation.of(last.key());
     var head =
         place.number == 0 && last instanceof Change.Put put
-            ? Checksummed.open(put.value(), StateHead.parser())
+            ? Checksummed.open(put.value().toArray(), StateHead.parser())
             : null;
     return head == null ? place : new Generation(place.group, head.getGeneration());
   }

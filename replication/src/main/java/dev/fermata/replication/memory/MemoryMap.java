@@ -39,7 +39,7 @@ final class MemoryMap implements Disk.View {
   void apply(List<Change> changes) {
     for (Change change : changes) {
       switch (change) {
-        case Change.Put(var key, var value) -> entries.put(key, value);
+        case Change.Put(var key, var value) -> entries.put(key, value.toArray());
         case Change.Delete(var key) -> entries.remove(key);
         case Change.DeleteRange(var from, var to) -> entries.subMap(from, to).clear();
       }

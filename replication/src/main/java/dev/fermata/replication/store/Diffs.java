@@ -5,6 +5,7 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.protobuf.ByteString;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
+import dev.fermata.replication.disk.Value;
 import dev.fermata.replication.schema.Diff;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
@@ -47,7 +48,7 @@ public final class Diffs {
     var changes = new ArrayList<Change>(diff.getKeysCount() + diff.getDeletedCount() + 1);
     for (int i = 0; i < diff.getKeysCount(); i++) {
       byte[] key = diskKeyOf.apply(diff.getKeys(i).toByteArray());
-      changes.add(new Change.Put(key, diff.getValues(i).toByteArray()));
+      changes.add(new Change.Put(key, new Value.Plain(diff.getValues(i))));
     }
     for (ByteString key : diff.getDeletedList()) {
       changes.add(new Change.Delete(diskKeyOf.apply(key.toByteArray())));

@@ -4,6 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
+import dev.fermata.replication.disk.Value;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Candidacy;
@@ -193,7 +194,7 @@ public final class DurableLog {
   public void rewriteRecent() {
     Write write = write();
     for (long index = last(); index > floor() && recent.has(index); index--) {
-      write.changes.add(new Change.Put(Keys.of(group, index), Checksummed.seal(recent.get(index))));
+      write.changes.add(new Change.Put(Keys.of(group, index), new Value.Sealed(recent.get(index))));
     }
   }
 
@@ -287,12 +288,12 @@ public final class DurableLog {
     invariant(
         index == last() + 1 && entry.getPriorTerm() == lastTerm(),
         "an entry does not continue the log");
-    byte[] sealed = Checksummed.seal(entry);
+    var sealed = new Value.Sealed(entry);
     Write write = write();
     write.changes.add(new Change.Put(Keys.of(group, index), sealed));
-    write.bytes += sealed.length;
-    unsyncedBytes += sealed.length;
-    head.setLast(index).setLastTerm(entry.getTerm()).setBytes(head.getBytes() + sealed.length);
+    write.bytes += sealed.size();
+    unsyncedBytes += sealed.size();
+    head.setLast(index).setLastTerm(entry.getTerm()).setBytes(head.getBytes() + sealed.size());
     recent.add(entry);
     appendedAt = host.now();
   }
@@ -396,7 +397,7 @@ public final class DurableLog {
     write.fences = fences();
     if (!closed) {
       changes.addAll(write.changes);
-      changes.add(new Change.Put(Keys.head(group), Checksummed.seal(head.setMark(mark).build())));
+      changes.add(new Change.Put(Keys.head(group), new Value.Sealed(head.setMark(mark).build())));
     }
     return () -> onDurable(mark);
   }

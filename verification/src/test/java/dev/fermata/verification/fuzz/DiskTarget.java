@@ -86,7 +86,7 @@ final class DiskTarget implements Target {
   }
 
   private static Change damaged(Change.Put record, byte[] mask) {
-    var value = Arrays.copyOf(record.value(), mask.length);
+    var value = Arrays.copyOf(record.value().toArray(), mask.length);
     for (int i = 0; i < mask.length; i++) {
       value[i] ^= mask[i];
     }
