@@ -52,7 +52,7 @@ public final class Answers {
     crc.update(answer.getKindValue());
     crc.update(answer.getStatus());
     crc.update(answer.getStatus() >>> 8);
-    crc.update(answer.getBody().toByteArray());
+    crc.update(Unwrapped.of(answer.getBody()));
     for (int i = 0; i < answer.getHeadersCount(); i++) {
       crc.update(answer.getHeaders(i).toByteArray());
     }

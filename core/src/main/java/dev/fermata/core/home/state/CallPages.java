@@ -179,7 +179,7 @@ final class CallPages {
   private void separateRequest(CallEntry entry) {
     var request = entry.delivery == null ? ByteString.EMPTY : entry.delivery.requestInMemory();
     if (request != null && request.size() > MAX_INLINE_BYTES) {
-      store.put(Table.REQUESTS.key(workflow, entry.number), request.toByteArray());
+      store.put(Table.REQUESTS.key(workflow, entry.number), Unwrapped.of(request));
       entry.hasStoredRequest = true;
       releaseRequest(entry);
     } else if (request != null && entry.hasStoredRequest) {
@@ -192,7 +192,7 @@ final class CallPages {
   private void separateAnswer(CallEntry entry) {
     var body = entry.answer == null ? ByteString.EMPTY : entry.answer.getBody();
     if (entry.storedBytes == 0 && body.size() > MAX_INLINE_BYTES) {
-      store.put(Table.ANSWERS.key(workflow, entry.number), body.toByteArray());
+      store.put(Table.ANSWERS.key(workflow, entry.number), Unwrapped.of(body));
       entry.storedBytes = body.size();
     } else if (entry.storedBytes == 0 && entry.hasStoredAnswer) {
       store.delete(Table.ANSWERS.key(workflow, entry.number));

@@ -205,7 +205,7 @@ final class Journal {
       drop(checkpoints.size() - 1);
     }
     store.put(
-        keyOf(checkpoint.getAt(), checkpoint.getPiece()), checkpoint.getState().toByteArray());
+        keyOf(checkpoint.getAt(), checkpoint.getPiece()), Unwrapped.of(checkpoint.getState()));
     checkpoints.add(
         CheckpointRef.newBuilder()
             .setAt(checkpoint.getAt())
