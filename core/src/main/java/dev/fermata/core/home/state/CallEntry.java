@@ -137,7 +137,7 @@ final class CallEntry {
     return all.setQuestion(question).setWaived(waived).build();
   }
 
-  private ByteString label() {
+  ByteString label() {
     if (labelSource != null) {
       label = Descriptions.label(labelSource);
       labelSource = null;
@@ -145,7 +145,7 @@ final class CallEntry {
     return label;
   }
 
-  static CallEntry fromStored(int number, Call call) {
+  static CallEntry fromStored(int number, Call call, ByteString label) {
     var key = call.hasAnswer() ? call.getAnswer().getCall() : call.getIntent().getCall();
     var entry =
         new CallEntry(
@@ -155,7 +155,7 @@ final class CallEntry {
     entry.hasStoredAnswer = call.getSeparateAnswerBytes() > 0;
     entry.owed = call.getOwed();
     entry.notBefore = call.getNotBefore();
-    entry.label = call.getLabel();
+    entry.label = label;
     var facts = CallFacts.newBuilder().setIdentity(call.getIdentity());
     facts.setPreceding(call.getPreceding()).setCutOff(call.getCutOff());
     entry.facts = (call.hasAfter() ? facts.setAfter(call.getAfter()) : facts).build();
@@ -174,13 +174,9 @@ final class CallEntry {
   }
 
   /** The stored form shares the answer and the intent, so a write copies neither. */
-  void writeTo(Call.Builder stored, boolean withLabel) {
+  void writeTo(Call.Builder stored) {
     stored.setKind(kind).setDeadline(deadline).setNotBefore(notBefore);
-    stored
-        .setWaived(waived)
-        .setOwed(owed)
-        .setQuestion(question)
-        .setLabel(withLabel ? label() : ByteString.EMPTY);
+    stored.setWaived(waived).setOwed(owed).setQuestion(question);
     stored
         .setIdentity(facts.getIdentity())
         .setPreceding(facts.getPreceding())

@@ -55,13 +55,14 @@ final class CallPages {
       calls.addAll(Stored.parse(CallPage.parser(), stored).getCallsList());
     }
     var entries = new ArrayList<CallEntry>(calls.size());
+    var labels = new LabelCoder();
     for (var call : calls) {
       if (call.getSerializedSize() == 0) {
         free.set(numbered.size());
         numbered.add(null);
         continue;
       }
-      var entry = CallEntry.fromStored(numbered.size(), call);
+      var entry = CallEntry.fromStored(numbered.size(), call, labels.read(call));
       entry.delivery =
           Delivery.read(queue, workflow, entry.call, call, record.getStatus().hasEnding());
       if (entry.hasStoredRequest) {
@@ -162,13 +163,15 @@ final class CallPages {
 
   private void writePage(int page, boolean withLabels, Consumer<Call> calls) {
     var stored = Call.newBuilder();
+    var labels = new LabelCoder();
     int end = Math.min(numbered.size(), (page + 1) * PAGE_CALLS);
     for (int number = page * PAGE_CALLS; number < end; number++) {
       var entry = numbered.get(number);
       if (entry != null) {
         separateRequest(entry);
         separateAnswer(entry);
-        entry.writeTo(stored, withLabels);
+        entry.writeTo(stored);
+        labels.write(withLabels ? entry.label() : ByteString.EMPTY, stored);
       }
       calls.accept(stored.build());
       stored.clear();
