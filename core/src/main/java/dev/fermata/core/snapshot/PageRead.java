@@ -1,5 +1,6 @@
 package dev.fermata.core.snapshot;
 
+import dev.fermata.core.schema.KeyRange;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * each of which is one query on one shard. Several are sent in parallel, each with a share of the
  * row limit. So a read of a few channels takes one round trip, and a read of many channels does not
  * fetch a full page from each.
+ *
+ * <p>Once a query of every key has more than a slice to examine, its shards scan side by side, and
+ * their rows are taken as they come.
  */
 final class PageRead {
 
@@ -36,6 +40,10 @@ final class PageRead {
 
   private static final long NOT_YET = Long.MIN_VALUE;
   private static final int MAX_PARALLEL_QUERIES = 64;
+  
+  /** Each of these has its place in the cursor. */
+  private static final int MAX_SIDE_BY_SIDE = 16;
+
   private static final int MAX_BYTES = 8 << 20;
 
   /** A read that has received less than this is never ended for lack of memory. */
@@ -56,7 +64,7 @@ final class PageRead {
   private Loop.Timer cutOffCheck;
   private boolean awaitsPosition;
   private boolean isContinued;
-  private boolean isFinished;
+  private boolean isFinished; private boolean scansSideBySide;
   private long searchingSince;
   private long advancedAt;
 
@@ -177,7 +185,7 @@ final class PageRead {
     int queryBytes = 0;
     while (unasked != null && asked.size() < MAX_PARALLEL_QUERIES && !Flows.isLarge(queryBytes)) {
       queryBytes += queries.get(unasked.query).getSerializedSize();
-      var _ = followsSplit(unasked);
+      if (isSplit(unasked)) { unasked.follow(shards.map()); }
       asked.add(unasked);
       unasked = following(unasked);
     }
@@ -192,15 +200,15 @@ final class PageRead {
    * a next page.
    */
   private void ask(ShardQuery shardQuery, int rows) {
-    if (followsSplit(shardQuery)) {
+    if (isSplit(shardQuery)) {
       // The split has changed the sequence of shard queries, so the open ones are sent again.
       shards.cancelAll();
-      unasked = asked.peek();
+      unasked = rest();
       asked.clear();
       askMoreShardQueries();
       return;
     }
-    shardQuery.answer = null;
+    shardQuery.answer = null; shardQuery.askedRows = rows;
     var read =
         Read.newBuilder()
             .setPosition(position)
@@ -255,30 +263,69 @@ final class PageRead {
 
   /** Adds the answers that have arrived to the page, in the order of their shard queries. */
   private void collect() {
-    for (var shardQuery = asked.peek(); shardQuery != null; shardQuery = asked.peek()) {
-      var page = shardQuery.answer;
-      if (page == null) {
+    for (var first = asked.peek(); first != null; first = asked.peek()) {
+      var page = first.answer;
+      if (first.ended) {
+        asked.remove();
+      } else if (page == null) {
+        collectFromTheOthers();
         return;
+      } else {
+        // A refused query that was not first in line is sent again, since this read's other queries
+        // may have caused the overload.
+        if (fits(page)) {
+          keep(first, page);
+        }
+        if (!first.ended) {
+          askAgainOrEnd(first);
+          collectFromTheOthers();
+          return;
+        }
       }
-      // A refused query that was not first in line is sent again, since this read's other queries
-      // may have caused the overload.
-      if (page.getOverloaded() || page.getRowsCount() > room) {
-        askAgainOrEnd(shardQuery);
-        return;
-      }
-      keep(shardQuery, page);
-      if (!page.getNext().isEmpty()) {
-        shardQuery.goOnAfter(page.getNext());
-        askAgainOrEnd(shardQuery);
-        return;
-      }
-      asked.remove();
     }
     askMoreShardQueries();
   }
 
+  private void collectFromTheOthers() {
+    if (!scansSideBySide || isFinished) {
+      return;
+    }
+    for (var other : sideBySide()) {
+      var page = other.answer;
+      // Asking one may end the page, or replace them all because of a split.
+      if (!isFinished && asked.contains(other) && !other.ended && page != null && fits(page)) {
+        keep(other, page);
+        if (!other.ended) {
+          askAgainOrEnd(other);
+        }
+      }
+    }
+  }
+
+  private boolean fits(Page page) {
+    return !page.getOverloaded() && page.getRowsCount() <= room;
+  }
+
+  /** The first shard queries in line. No rows of any later one have been kept. */
+  private List<ShardQuery> sideBySide() {
+    int query = asked.element().query;
+    return asked.stream().limit(scansSideBySide ? MAX_SIDE_BY_SIDE : 1).takeWhile(it -> it.query == query).toList();
+  }
+
+  /** The shard query with which the read goes on, if all open ones are dropped. */
+  private ShardQuery rest() {
+    var begun = sideBySide();
+    var parts = new ArrayList<KeyRange>();
+    begun.stream().filter(it -> !it.ended).forEach(it -> parts.add(it.range));
+    parts.addAll(begun.getLast().laterParts);
+    return new ShardQuery(begun.getLast().query, begun.getLast().firstMapShard, parts);
+  }
+
   private void keep(ShardQuery shardQuery, Page page) {
     results.get(shardQuery.query).addAll(page.getRowsList());
+    shardQuery.ended = page.getNext().isEmpty();
+    shardQuery.goOnAfter(page.getNext());
+    scansSideBySide |= !shardQuery.ended && page.getRowsCount() < shardQuery.askedRows;
     hasAdvanced = true;
     advancedAt = loop.millis();
     bytes += page.getSerializedSize();
@@ -292,7 +339,7 @@ final class PageRead {
     if (room > 0 && loop.millis() - searchingSince < loop.timings().request().maxPageMillis) {
       ask(shardQuery, room);
     } else {
-      endAt(shardQuery);
+      endHere();
     }
   }
 
@@ -302,13 +349,13 @@ final class PageRead {
    */
   private void endEarly() {
     if (hasAdvanced && (receivedBytes > SMALL_BYTES || searchingSince != NOT_YET)) {
-      endAt(asked.element());
+      endHere();
     } else {
       finish(Snapshots.overloaded());
     }
   }
 
-  private void endAt(ShardQuery shardQuery) {
+  private void endHere() { var shardQuery = rest();
     var cursor =
         ReadCursor.newBuilder()
             .setPosition(position)
@@ -320,8 +367,8 @@ final class PageRead {
     succeed(Cursors.text(cursor.build(), queries));
   }
 
-  private boolean followsSplit(ShardQuery shardQuery) {
-    return queries.get(shardQuery.query).getEveryKey() && shardQuery.follow(shards.map());
+  private boolean isSplit(ShardQuery shardQuery) {
+    return queries.get(shardQuery.query).getEveryKey() && !shardQuery.splitOffBy(shards.map()).isEmpty();
   }
 
   private int shardOf(ShardQuery shardQuery) {

@@ -28,7 +28,7 @@ final class ShardQuery {
   /** The ranges that were split off from the same shard, and are read after this one. */
   List<KeyRange> laterParts;
 
-  @Nullable Page answer;
+  @Nullable Page answer; int askedRows; boolean ended;
 
   ShardQuery(int query, int firstMapShard, List<KeyRange> parts) {
     this.query = query;
@@ -46,8 +46,8 @@ final class ShardQuery {
     range = range.toBuilder().setAfter(cursor).build();
   }
 
-  /** Divides the range according to a newer shard map. Returns whether that added ranges. */
-  boolean follow(ShardMap map) {
+  /** The ranges that a newer shard map splits off from this one. */
+  List<KeyRange> splitOffBy(ShardMap map) {
     var before = map.withCount(range.getShards());
     var parts = new ArrayList<KeyRange>();
     for (int shard = before.count(); shard < map.count(); shard++) {
@@ -55,12 +55,18 @@ final class ShardQuery {
         parts.add(range.toBuilder().setShard(shard).setShards(map.count()).build());
       }
     }
+    return parts;
+  }
+
+  /** Divides the range according to a newer shard map. */
+  void follow(ShardMap map) {
+    var parts = splitOffBy(map);
     if (parts.isEmpty()) {
-      return false;
+      return;
     }
     range = range.toBuilder().setShards(map.count()).build();
     parts.addAll(laterParts);
     laterParts = parts;
-    return true;
+    
   }
 }

@@ -1,5 +1,6 @@
 package dev.fermata.core.tuple;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.util.List;
@@ -58,6 +59,11 @@ public sealed interface Json {
   /** Reads exactly one value from UTF-8, or throws {@link Malformed}. */
   static Json parse(ByteString text) {
     return JsonReader.STRICT.read(text);
+  }
+
+  /** Reads these fields of a stored tuple, and builds nothing for the others. */
+  static Json parseOnly(ByteString tuple, Set<String> names) {
+    return JsonReader.STRICT.readOnly(tuple, names);
   }
 
   /**

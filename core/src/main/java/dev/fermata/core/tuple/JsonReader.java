@@ -1,5 +1,6 @@
 package dev.fermata.core.tuple;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -51,6 +52,26 @@ enum JsonReader {
       var at = e.getLocation() == null ? "" : " at character " + e.getLocation().getCharOffset();
       throw new Json.Malformed("The JSON is malformed" + at + ": " + e.getOriginalMessage());
 
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** See {@link Json#parseOnly}. */
+  Json readOnly(ByteString tuple, Set<String> names) {
+    var fields = new TreeMap<String, Json>();
+    try (var parser = PARSERS.createParser(tuple.toStringUtf8())) {
+      var _ = parser.nextToken();
+      while (fields.size() < names.size() && parser.nextToken() == JsonToken.FIELD_NAME) {
+        var name = parser.currentName();
+        var token = parser.nextToken();
+        if (names.contains(name)) {
+          fields.put(name, value(parser, token));
+        } else {
+          parser.skipChildren();
+        }
+      }
+      return new Json.Fields(fields);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package dev.fermata.core.tuple;
 
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -82,7 +83,14 @@ public final class Patterns {
       return _ -> true;
     }
     var conditions = conditions(pattern);
-    return tuple -> conditions.test(Json.parse(tuple));
+    var names = new HashSet<String>();
+    for (var condition : pattern.getConditionsList()) {
+      if (condition.getPathCount() == 0) {
+        return tuple -> conditions.test(Json.parse(tuple));
+      }
+      names.add(condition.getPath(0));
+    }
+    return tuple -> conditions.test(Json.parseOnly(tuple, names));
   }
 
   /** Throws an {@link IllegalArgumentException} if a condition is malformed. */

@@ -63,6 +63,28 @@ class SnapshotsTest {
         (position, balances) -> assertThat(balances).isEqualTo(replay(transfers, position)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 50, 10_000})
+  void shardsThatScanSideBySideGiveEachRowOnce(int limit) {
+    var wide = new SpaceHarness(limit, 20, Messages.slicesOf(4));
+    var puts = new ArrayList<Delta>();
+    for (int i = 0; i < 2_000; i++) {
+      puts.add(Messages.delta("orders/b" + i % 97, "{'n':%d,'month':%d}".formatted(i, i % 5), 1));
+    }
+    wide.commitNow(puts);
+    var month = Query.newBuilder().setPattern(Messages.pattern("orders", "~{'month':3}"));
+    var queries = List.of(month.setEveryKey(true).build(), month.build());
+
+    var pages = readAll(wide, queries, limit);
+
+    for (int query : List.of(0, 1)) {
+      assertThat(pages.stream().flatMap(page -> page.results().get(query).stream()))
+          .hasSize(400)
+          .doesNotHaveDuplicates();
+    }
+    assertThat(pages).allMatch(page -> page.results().stream().mapToInt(List::size).sum() <= limit);
+  }
+
   @Test
   void theLimitCapsTheRowsOfAllQueriesTogether() {
     rig.commitNow(openAccounts());

@@ -41,6 +41,9 @@ final class IndexedContents implements Contents {
   private long distinct;
   private int largestBytes;
 
+/** How many tuples have left the channel, or -1 if that is unknown. */
+ private long removed;
+
   /** By its pattern's digest. A count claims a hash and then a number, and one scan serves both. */
   private Map<ByteString, MultisetHash> lastHashed = Map.of();
 
@@ -51,7 +54,7 @@ final class IndexedContents implements Contents {
     this.indexes = new Indexes(store, id, ages, record);
     this.counters = new Counters(record.getCountersList());
     this.distinct = record.getDistinct();
-    this.largestBytes = record.getLargestBytes();
+    this.largestBytes = record.getLargestBytes(); this.removed = record.hasRemoved() ? record.getRemoved() : -1;
   }
 
   @Override
@@ -239,7 +242,7 @@ final class IndexedContents implements Contents {
 
   @Override
   public void describeIn(StoredChannel.Builder record) {
-    indexes.describeIn(
+    if (removed >= 0) { record.getManyBuilder().setRemoved(removed); } indexes.describeIn(
         record
             .getManyBuilder()
             .setDistinct(distinct)
@@ -257,7 +260,7 @@ final class IndexedContents implements Contents {
   }
 
   private void remove(byte[] name, StoredTuple stored) {
-    distinct--;
+    distinct--; removed += removed < 0 ? 0 : 1;
     store.delete(tuples.andRaw(name).bytes());
     ages.remove(stored.getAge());
     indexes.remove(stored);
@@ -271,13 +274,14 @@ final class IndexedContents implements Contents {
     var names = new TreeSet<TupleName>();
     if (Patterns.isExact(pattern)) {
       names.add(TupleName.ofTuple(pattern.getExact()));
-    } else if (Patterns.isWildcard(pattern) && distinct >= maxSorted) {
+    return names; }
+    var candidates = indexes.candidates(pattern);
+    // A scan by name must step over the tombstones of the tuples that have left.
+    boolean hasFewTombstones = removed >= 0 && removed <= distinct;
+    if (candidates == ages && (distinct >= maxSorted || hasFewTombstones)) {
       return null;
-    } else {
-      indexes
-          .candidates(pattern)
-          .visit(0, (_, name) -> names.add(TupleName.of(name)) && names.size() < maxSorted);
     }
+    candidates.visit(0, (_, name) -> names.add(TupleName.of(name)) && names.size() < maxSorted);
     return names.size() < maxSorted ? names : null;
   }
 

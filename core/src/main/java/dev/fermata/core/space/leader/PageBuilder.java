@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * stored tuples.
  */
 final class PageBuilder {
-  private record Changed(String key, ByteString tuple) {}
+  private static final int FIRST_KEYS = 16;
+
+ private record Changed(String key, ByteString tuple) {}
 
   private final Space space;
   private final Read read;
@@ -123,16 +125,24 @@ final class PageBuilder {
   private boolean fillFromEveryKey(Slice slice) {
     int most = Math.clamp(read.getLimit() + 2L, 1, budgets.sliceTuples());
     var name = query.getPattern().getChannel().getName();
-    for (var key : space.channels.keys(name, from.key().toStringUtf8(), most + 1)) {
-      var first = RowId.firstOf(key);
-      if (most-- == 0) {
-        return stopAt(first);
+    var next = from.key().toStringUtf8();
+    // One key may use up the slice, so keys are listed in batches that double.
+    for (int batch = FIRST_KEYS; ; batch *= 2) {
+      var keys = space.channels.keys(name, next, batch + 1);
+      for (var key : keys.subList(0, Math.min(batch, keys.size()))) {
+        var first = RowId.firstOf(key);
+        if (most-- == 0) {
+          return stopAt(first);
+        }
+        if (!fillFrom(first.key().equals(from.key()) ? from : first, slice)) {
+          return false;
+        }
       }
-      if (!fillFrom(first.key().equals(from.key()) ? from : first, slice)) {
-        return false;
+      if (keys.size() <= batch) {
+        return true;
       }
+      next = keys.getLast();
     }
-    return true;
   }
 
   /** Adds the rows of one key. Returns whether it got past that key's last stored tuple. */
