@@ -1,11 +1,11 @@
 package dev.fermata.core.snapshot;
 
-import dev.fermata.core.schema.KeyRange;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.KeyRange;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
@@ -40,7 +40,7 @@ final class PageRead {
 
   private static final long NOT_YET = Long.MIN_VALUE;
   private static final int MAX_PARALLEL_QUERIES = 64;
-  
+
   /** Each of these has its place in the cursor. */
   private static final int MAX_SIDE_BY_SIDE = 16;
 
@@ -64,7 +64,8 @@ final class PageRead {
   private Loop.Timer cutOffCheck;
   private boolean awaitsPosition;
   private boolean isContinued;
-  private boolean isFinished; private boolean scansSideBySide;
+  private boolean isFinished;
+  private boolean scansSideBySide;
   private long searchingSince;
   private long advancedAt;
 
@@ -185,7 +186,9 @@ final class PageRead {
     int queryBytes = 0;
     while (unasked != null && asked.size() < MAX_PARALLEL_QUERIES && !Flows.isLarge(queryBytes)) {
       queryBytes += queries.get(unasked.query).getSerializedSize();
-      if (isSplit(unasked)) { unasked.follow(shards.map()); }
+      if (isSplit(unasked)) {
+        unasked.follow(shards.map());
+      }
       asked.add(unasked);
       unasked = following(unasked);
     }
@@ -208,7 +211,8 @@ final class PageRead {
       askMoreShardQueries();
       return;
     }
-    shardQuery.answer = null; shardQuery.askedRows = rows;
+    shardQuery.answer = null;
+    shardQuery.askedRows = rows;
     var read =
         Read.newBuilder()
             .setPosition(position)
@@ -309,7 +313,10 @@ final class PageRead {
   /** The first shard queries in line. No rows of any later one have been kept. */
   private List<ShardQuery> sideBySide() {
     int query = asked.element().query;
-    return asked.stream().limit(scansSideBySide ? MAX_SIDE_BY_SIDE : 1).takeWhile(it -> it.query == query).toList();
+    return asked.stream()
+        .limit(scansSideBySide ? MAX_SIDE_BY_SIDE : 1)
+        .takeWhile(it -> it.query == query)
+        .toList();
   }
 
   /** The shard query with which the read goes on, if all open ones are dropped. */
@@ -355,7 +362,8 @@ final class PageRead {
     }
   }
 
-  private void endHere() { var shardQuery = rest();
+  private void endHere() {
+    var shardQuery = rest();
     var cursor =
         ReadCursor.newBuilder()
             .setPosition(position)
@@ -368,7 +376,8 @@ final class PageRead {
   }
 
   private boolean isSplit(ShardQuery shardQuery) {
-    return queries.get(shardQuery.query).getEveryKey() && !shardQuery.splitOffBy(shards.map()).isEmpty();
+    return queries.get(shardQuery.query).getEveryKey()
+        && !shardQuery.splitOffBy(shards.map()).isEmpty();
   }
 
   private int shardOf(ShardQuery shardQuery) {

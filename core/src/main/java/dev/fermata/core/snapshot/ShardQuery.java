@@ -28,7 +28,9 @@ final class ShardQuery {
   /** The ranges that were split off from the same shard, and are read after this one. */
   List<KeyRange> laterParts;
 
-  @Nullable Page answer; int askedRows; boolean ended;
+  @Nullable Page answer;
+  int askedRows;
+  boolean ended;
 
   ShardQuery(int query, int firstMapShard, List<KeyRange> parts) {
     this.query = query;
@@ -67,6 +69,5 @@ final class ShardQuery {
     range = range.toBuilder().setShards(map.count()).build();
     parts.addAll(laterParts);
     laterParts = parts;
-    
   }
 }

@@ -30,6 +30,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +170,11 @@ public final class Holds {
 
   /** The number of the youngest hold up to the mark that changes what a query matches, or 0. */
   public long youngestOverlapping(Query query, long mark) {
+    return youngestOverlapping(query, mark, _ -> false);
+  }
+
+  /** The same, but passes over the holds with some numbers. */
+  public long youngestOverlapping(Query query, long mark, LongPredicate skipped) {
     var pattern = query.getPattern();
     if (!query.getEveryKey() && !isHeld(pattern.getChannel())) {
       return 0;
@@ -179,11 +185,14 @@ public final class Holds {
             channelPart.channel().getName().equals(pattern.getChannel().getName())
                 && channelPart.changes().stream().anyMatch(selector);
     if (query.getEveryKey()) {
-      return youngest(byNumber, mark, hold -> hold.channelParts().stream().anyMatch(overlaps));
+      return youngest(
+          byNumber,
+          number -> number > mark || skipped.test(number),
+          hold -> hold.channelParts().stream().anyMatch(overlaps));
     }
     var escrow = on(pattern.getChannel());
     return escrow.mayChange(pattern)
-        ? youngest(escrow.channelParts().headMap(mark, true), mark, overlaps)
+        ? youngest(escrow.channelParts().headMap(mark, true), skipped, overlaps)
         : 0;
   }
 
@@ -310,9 +319,10 @@ public final class Holds {
     lastSaved = lastNumber;
   }
 
-  private static <T> long youngest(SequencedMap<Long, T> held, long mark, Predicate<T> wanted) {
+  private static <T> long youngest(
+      SequencedMap<Long, T> held, LongPredicate skipped, Predicate<T> wanted) {
     for (var entry : held.reversed().entrySet()) {
-      if (entry.getKey() <= mark && wanted.test(entry.getValue())) {
+      if (!skipped.test(entry.getKey()) && wanted.test(entry.getValue())) {
         return entry.getKey();
       }
     }

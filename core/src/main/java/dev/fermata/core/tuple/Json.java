@@ -1,9 +1,9 @@
 package dev.fermata.core.tuple;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 

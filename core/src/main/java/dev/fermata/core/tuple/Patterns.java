@@ -1,6 +1,5 @@
 package dev.fermata.core.tuple;
 
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;

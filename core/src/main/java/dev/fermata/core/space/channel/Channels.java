@@ -146,7 +146,11 @@ public final class Channels {
       channel.contents = new InlineContents(List.of());
     } else if (channel.contents instanceof InlineContents inlineContents
         && inlineContents.isOverLimit()) {
-      var empty = StoredMany.newBuilder().setRemoved(0).setHead(inlineContents.all().getFirst().getAge()).build();
+      var empty =
+          StoredMany.newBuilder()
+              .setRemoved(0)
+              .setHead(inlineContents.all().getFirst().getAge())
+              .build();
       var indexedContents = new IndexedContents(store, id, empty);
       indexedContents.adopt(inlineContents.all());
       channel.contents = indexedContents;

@@ -41,8 +41,8 @@ final class IndexedContents implements Contents {
   private long distinct;
   private int largestBytes;
 
-/** How many tuples have left the channel, or -1 if that is unknown. */
- private long removed;
+  /** How many tuples have left the channel, or -1 if that is unknown. */
+  private long removed;
 
   /** By its pattern's digest. A count claims a hash and then a number, and one scan serves both. */
   private Map<ByteString, MultisetHash> lastHashed = Map.of();
@@ -54,7 +54,8 @@ final class IndexedContents implements Contents {
     this.indexes = new Indexes(store, id, ages, record);
     this.counters = new Counters(record.getCountersList());
     this.distinct = record.getDistinct();
-    this.largestBytes = record.getLargestBytes(); this.removed = record.hasRemoved() ? record.getRemoved() : -1;
+    this.largestBytes = record.getLargestBytes();
+    this.removed = record.hasRemoved() ? record.getRemoved() : -1;
   }
 
   @Override
@@ -242,7 +243,10 @@ final class IndexedContents implements Contents {
 
   @Override
   public void describeIn(StoredChannel.Builder record) {
-    if (removed >= 0) { record.getManyBuilder().setRemoved(removed); } indexes.describeIn(
+    if (removed >= 0) {
+      record.getManyBuilder().setRemoved(removed);
+    }
+    indexes.describeIn(
         record
             .getManyBuilder()
             .setDistinct(distinct)
@@ -260,7 +264,8 @@ final class IndexedContents implements Contents {
   }
 
   private void remove(byte[] name, StoredTuple stored) {
-    distinct--; removed += removed < 0 ? 0 : 1;
+    distinct--;
+    removed += removed < 0 ? 0 : 1;
     store.delete(tuples.andRaw(name).bytes());
     ages.remove(stored.getAge());
     indexes.remove(stored);
@@ -274,7 +279,8 @@ final class IndexedContents implements Contents {
     var names = new TreeSet<TupleName>();
     if (Patterns.isExact(pattern)) {
       names.add(TupleName.ofTuple(pattern.getExact()));
-    return names; }
+      return names;
+    }
     var candidates = indexes.candidates(pattern);
     // A scan by name must step over the tombstones of the tuples that have left.
     boolean hasFewTombstones = removed >= 0 && removed <= distinct;

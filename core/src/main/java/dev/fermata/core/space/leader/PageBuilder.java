@@ -3,6 +3,7 @@ package dev.fermata.core.space.leader;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.Page;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.Row;
@@ -12,6 +13,7 @@ import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.space.channel.TupleName;
 import dev.fermata.core.space.leader.UndoSet.Copies;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -25,12 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class PageBuilder {
   private static final int FIRST_KEYS = 16;
 
- private record Changed(String key, ByteString tuple) {}
+  private record Changed(String key, ByteString tuple) {}
 
   private final Space space;
   private final Read read;
   private final Query query;
   private final Budgets budgets;
+  private final Map<Long, Position> decisions;
   private final Predicate<ByteString> matches;
   private final RowId from;
   private final RecentDeltas.Walk later;
@@ -38,7 +41,8 @@ final class PageBuilder {
   private final Page.Builder page = Page.newBuilder();
   private long laterSum;
 
-  PageBuilder(Space space, Read read, Budgets budgets) {
+  PageBuilder(Space space, Read read, Budgets budgets, Map<Long, Position> decisions) {
+    this.decisions = decisions;
     this.space = space;
     this.read = read;
     this.query = read.getQuery();
@@ -66,6 +70,9 @@ final class PageBuilder {
     if (!gatherLaterChanges()) {
       return null;
     }
+    if (usesDecisions(read)) {
+      addDecidedHolds();
+    }
     var slice = slice();
     boolean sawAll =
         read.getChangedOnly()
@@ -76,6 +83,38 @@ final class PageBuilder {
       page.setNext(end.cursor());
     }
     return page.build();
+  }
+
+  /**
+   * Whether the page includes the holds that are known to commit, and so need not wait for them.
+   */
+  static boolean usesDecisions(Read read) {
+    return !read.getQuery().getEveryKey() && !read.getUsesArchive() && !read.getCountOnly();
+  }
+
+  private void addDecidedHolds() {
+    var channel = query.getPattern().getChannel();
+    if (decisions.isEmpty() || !space.holds.isHeld(channel)) {
+      return;
+    }
+    space
+        .holds
+        .on(channel)
+        .channelParts()
+        .forEach(
+            (number, channelPart) -> {
+              var position = decisions.get(number);
+              if (position != null && !SerialOrder.isBefore(read.getPosition(), position)) {
+                for (var change : channelPart.changes()) {
+                  if (matches.test(change.tuple())) {
+                    undo.add(
+                        new RowId(from.key(), TupleName.ofTuple(change.tuple())),
+                        change.tuple(),
+                        -change.amount());
+                  }
+                }
+              }
+            });
   }
 
   /** The current count, less the later changes. */

@@ -30,17 +30,20 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves checks and reads at a position. The caller must have confirmed this replica's leadership
- * since the request arrived, as in Raft's read index.
+ * Serves checks and reads at a position. Each is answered only once this replica's leadership has
+ * been confirmed since it arrived, as in Raft's read index.
  *
  * <p>Each read is recorded in the {@link TimestampCache}, so a hold that is granted later commits
  * above the read's position. Invariant: every commit that belongs in the snapshot is already
  * applied or held here. So a reader waits only for the overlapping holds that exist when it
- * arrives, and never makes a writer wait.
+ * arrives, and never makes a writer wait. A page of one key waits only for their decisions, and not
+ * for those to be logged here.
  */
 final class SnapshotReader {
 
@@ -57,7 +60,12 @@ final class SnapshotReader {
    * @param refusal the reply under overload
    */
   private record Scan<P>(
-      Query query, long deadline, Supplier<@Nullable P> slice, Consumer<P> reply, P refusal) {}
+      LongUnaryOperator awaitedUpTo,
+      Query query,
+      long deadline,
+      Supplier<@Nullable P> slice,
+      Consumer<P> reply,
+      P refusal) {}
 
   /** One try at a read. It answers and returns 0, or returns the number of a hold to wait for. */
   private interface Attempt {
@@ -93,6 +101,11 @@ final class SnapshotReader {
   private final DeadlineQueue deadlines;
   private final LaneScheduler scheduler;
   private final TimestampCache timestampCache;
+  private final Consumer<Runnable> confirm;
+
+  /** The positions of the commits that are not applied yet, by the number of their hold. */
+  private final Map<Long, Position> decisions = new HashMap<>();
+
   private final Map<Long, Set<Waiting>> byHold = new HashMap<>();
   private int waiting;
   private boolean closed;
@@ -101,7 +114,9 @@ final class SnapshotReader {
       Space space,
       DeadlineQueue deadlines,
       LaneScheduler scheduler,
-      TimestampCache timestampCache) {
+      TimestampCache timestampCache,
+      Consumer<Runnable> confirm) {
+    this.confirm = confirm;
     this.scheduler = scheduler;
     this.space = space;
     this.deadlines = deadlines;
@@ -110,21 +125,27 @@ final class SnapshotReader {
 
   void check(Check check, Consumer<Checked> reply) {
     if (!check.hasPosition()) {
-      reply.accept(checkNow(check));
+      confirm.accept(() -> reply.accept(checkNow(check)));
       return;
     }
     timestampCache.checked(check);
-    start(
+    startOnceConfirmed(
         mark -> tryCheck(check, mark, reply),
         () -> reply.accept(Checked.newBuilder().setHeldUp(true).build()));
   }
 
   void read(Read read, long timeoutMillis, Consumer<Page> reply) {
     timestampCache.read(read);
-    var pageBuilder = new PageBuilder(space, read, scheduler.budgets());
+    var pageBuilder = new PageBuilder(space, read, scheduler.budgets(), decisions);
+    LongPredicate known = PageBuilder.usesDecisions(read) ? decisions::containsKey : _ -> false;
     scan(
         new Scan<>(
-            read.getQuery(), deadline(timeoutMillis), pageBuilder::advance, reply, PAGE_REFUSED),
+            mark -> space.holds.youngestOverlapping(read.getQuery(), mark, known),
+            read.getQuery(),
+            deadline(timeoutMillis),
+            pageBuilder::advance,
+            reply,
+            PAGE_REFUSED),
         () -> reply.accept(Page.newBuilder().setHeldUp(true).build()));
   }
 
@@ -142,9 +163,11 @@ final class SnapshotReader {
             .setLimit(Math.min(read.getLimit(), budgets.sliceTuples()))
             .setMaxBytes(Math.min(read.getMaxBytes(), budgets.sliceBytes()));
     var changes = new ChangeScan(space.recent, bounded.build());
+    var query = Patterns.everyKeyOf(read.getChannel());
     scan(
         new Scan<>(
-            Patterns.everyKeyOf(read.getChannel()),
+            mark -> space.holds.youngestOverlapping(query, mark),
+            query,
             deadline(timeoutMillis),
             () -> changes.advance(new Slice(budgets.sliceTuples(), budgets.sliceBytes())),
             reply,
@@ -159,6 +182,7 @@ final class SnapshotReader {
   void afterHolds(Pattern pattern, Runnable then) {
     var query = Query.newBuilder().setPattern(pattern).build();
     start(
+        space.holds.lastNumber(),
         mark -> {
           long awaited = space.holds.youngestOverlapping(query, mark);
           if (awaited == 0) {
@@ -177,7 +201,18 @@ final class SnapshotReader {
     closed = true;
   }
 
+  /** Learns of a commit, which its home has logged. */
+  void commits(Hold hold, Position position) {
+    decisions.put(hold.number(), position);
+    wakeReadersOf(hold);
+  }
+
   void released(Hold hold) {
+    decisions.remove(hold.number());
+    wakeReadersOf(hold);
+  }
+
+  private void wakeReadersOf(Hold hold) {
     var readers = byHold.remove(hold.number());
     if (readers == null) {
       return;
@@ -193,12 +228,16 @@ final class SnapshotReader {
     }
   }
 
+  private void startOnceConfirmed(Attempt attempt, Runnable giveUp) {
+    long mark = space.holds.lastNumber();
+    confirm.accept(() -> start(mark, attempt, giveUp));
+  }
+
   /**
    * Tries a read, and makes it wait for the youngest overlapping hold if there is one. Holds end
    * roughly in order, so a reader is seldom woken twice.
    */
-  private void start(Attempt attempt, Runnable giveUp) {
-    long mark = space.holds.lastNumber();
+  private void start(long mark, Attempt attempt, Runnable giveUp) {
     long awaited = attempt.tryUpTo(mark);
     if (awaited == 0) {
       return;
@@ -217,9 +256,9 @@ final class SnapshotReader {
   }
 
   private void scan(Scan<?> scan, Runnable giveUp) {
-    start(
+    startOnceConfirmed(
         mark -> {
-          long awaited = space.holds.youngestOverlapping(scan.query, mark);
+          long awaited = scan.awaitedUpTo.applyAsLong(mark);
           if (awaited == 0) {
             sliceSoon(scan);
           }

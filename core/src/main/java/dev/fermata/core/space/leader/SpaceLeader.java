@@ -89,7 +89,8 @@ public final class SpaceLeader {
         new Indexer(space.channels, new ExtraPlaces(space.channels, deadlines), scheduler, host);
     this.finder = new MatchFinder(space, deadlines, scheduler.budgets());
     this.timestampCache = new TimestampCache(sequencer);
-    this.snapshotReader = new SnapshotReader(space, deadlines, scheduler, timestampCache);
+    this.snapshotReader =
+        new SnapshotReader(space, deadlines, scheduler, timestampCache, host::confirm);
     this.changeWaiters = new ChangeWaiters(space, deadlines);
     this.watchers = new Watchers(space, deadlines, indexer, scheduler.memory());
     this.subscribers = new Subscribers(watchers, deadlines, loop);
@@ -153,25 +154,19 @@ public final class SpaceLeader {
     switch (request.getKindCase()) {
       case FIND -> find(request, reply);
       case CHECK ->
-          host.confirm(
-              () ->
-                  snapshotReader.check(
-                      request.getCheck(),
-                      it -> reply.accept(SpaceResponse.newBuilder().setChecked(it).build())));
+          snapshotReader.check(
+              request.getCheck(),
+              it -> reply.accept(SpaceResponse.newBuilder().setChecked(it).build()));
       case READ ->
-          host.confirm(
-              () ->
-                  snapshotReader.read(
-                      request.getRead(),
-                      timeoutMillis,
-                      it -> reply.accept(SpaceResponse.newBuilder().setPage(it).build())));
+          snapshotReader.read(
+              request.getRead(),
+              timeoutMillis,
+              it -> reply.accept(SpaceResponse.newBuilder().setPage(it).build()));
       case READ_CHANGES ->
-          host.confirm(
-              () ->
-                  snapshotReader.readChanges(
-                      request.getReadChanges(),
-                      timeoutMillis,
-                      it -> reply.accept(SpaceResponse.newBuilder().setChanges(it).build())));
+          snapshotReader.readChanges(
+              request.getReadChanges(),
+              timeoutMillis,
+              it -> reply.accept(SpaceResponse.newBuilder().setChanges(it).build()));
       case AWAIT_CHANGE ->
           changeWaiters.await(
               request.getAwaitChange(),
@@ -315,6 +310,14 @@ public final class SpaceLeader {
       host.proposeWithNext(command, _ -> applied.run());
     } else {
       host.proposeBatched(command, _ -> applied.run());
+    }
+    for (var decision : settle.getDecisionsList()) {
+      var hold = space.holds.get(decision.getAttempt());
+      // An abort counts only once it is logged here. A home presumes it of what it has forgotten,
+      // which includes a commit that this leader's successor has settled.
+      if (decision.hasPosition() && hold != null && !largeCommits.isLarge(hold.prepare())) {
+        snapshotReader.commits(hold, decision.getPosition());
+      }
     }
     if (snapshotReader.hasWaiting()
         || !watchers.isEmpty()

@@ -31,6 +31,7 @@ import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
@@ -194,7 +195,7 @@ class ArchiveTest {
   }
 
   private Page snapshot(Read.Builder read) {
-    var pageBuilder = new PageBuilder(space, read.build(), Budgets.DEFAULT);
+    var pageBuilder = new PageBuilder(space, read.build(), Budgets.DEFAULT, Map.of());
     Page page = null;
     while (page == null) {
       page = pageBuilder.advance();

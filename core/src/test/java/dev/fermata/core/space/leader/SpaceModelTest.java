@@ -253,7 +253,8 @@ class SpaceModelTest {
       var check = Check.newBuilder().setPosition(snapshot.position()).addClaims(claim).build();
       var answers = new ArrayList<Checked>();
       var scheduler = new LaneScheduler(0, new VirtualLoop(0), budgets, Monitor.NONE);
-      new SnapshotReader(eitherReplica(), deadlines(), scheduler, new TimestampCache(_ -> {}))
+      new SnapshotReader(
+              eitherReplica(), deadlines(), scheduler, new TimestampCache(_ -> {}), Runnable::run)
           .check(check, answers::add);
       if (!answers.isEmpty() && !hasExpired(snapshot, answers.getFirst().getExpired())) {
         settleBelow(snapshot);
@@ -280,7 +281,8 @@ class SpaceModelTest {
       }
       int limit = 1 + random.nextInt(2 + model.counts.size() / 4);
       var read = Read.newBuilder().setPosition(position).setQuery(open.query()).setLimit(limit);
-      var pageBuilder = new PageBuilder(space, read.setAfter(open.after()).build(), budgets);
+      var pageBuilder =
+          new PageBuilder(space, read.setAfter(open.after()).build(), budgets, Map.of());
       var page = pageBuilder.advance();
       for (; page == null; page = pageBuilder.advance()) {
         // Commits come between the slices too.
