@@ -6,7 +6,6 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -42,9 +41,6 @@ final class Tuning implements AutoCloseable {
   private final LRUCache cache = new LRUCache(64 * MB, 3);
   private final BloomFilter filter = new BloomFilter(10);
 
-  /** Level 1, since Zstandard's default takes 50% longer for files that are 1% smaller. */
-  private final CompressionOptions quickest = new CompressionOptions().setLevel(1).setEnabled(true);
-
   final Options state =
       common()
           // What is overwritten or deleted within a few seconds then never reaches the disk.
@@ -53,8 +49,6 @@ final class Tuning implements AutoCloseable {
           .setArenaBlockSize(MB / 4)
           .setMaxOpenFiles(128)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-          .setBottommostCompressionOptions(quickest)
           .setMemtablePrefixBloomSizeRatio(0.01)
           .setMemtableWholeKeyFiltering(true)
           // New keys land all over the key space, so levels would be rewritten whole again and
@@ -95,7 +89,8 @@ final class Tuning implements AutoCloseable {
           .setCreateIfMissing(true)
           .setMaxWriteBufferNumber(3)
           .setAllowConcurrentMemtableWrite(false)
-          .setMaxBackgroundJobs(3)
+          // One flush and one compaction at a time, for the whole node, or they come in storms.
+          .setMaxBackgroundJobs(2)
           .setMaxOpenFiles(512)
           .setMaxFileOpeningThreads(1)
           .setTableCacheNumshardbits(2)
@@ -123,6 +118,6 @@ final class Tuning implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(state, quickest, filter, cache, files).forEach(resource -> resource.close());
+    List.of(state, filter, cache, files).forEach(resource -> resource.close());
   }
 }
