@@ -15,6 +15,7 @@ public record Costs(Map<String, Double> totals) {
   private static final String WRITTEN = "diskBytesWritten";
   private static final List<Counter> COUNTERS =
       List.of(
+          new Counter("allocatedBytes", "fermata_allocated_bytes_total"),
           new Counter("commands", "fermata_commands_total"),
           new Counter("logBytes", "fermata_log_written_bytes_total"),
           new Counter("fsyncs", "fermata_log_syncs_total"),

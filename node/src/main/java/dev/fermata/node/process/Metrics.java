@@ -2,6 +2,7 @@ package dev.fermata.node.process;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.sun.management.ThreadMXBean;
 import dev.fermata.core.admission.Cause;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
@@ -22,6 +23,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -187,6 +189,10 @@ final class Metrics implements Monitor {
   }
 
   void watch(Storage storage) {
+    counter(
+        "fermata.allocated.bytes",
+        "Bytes allocated on the heap",
+        ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getTotalThreadAllocatedBytes);
     counter("fermata.log.syncs", "Syncs of the log", storage::logSyncs);
     FunctionCounter.builder("fermata.log.sync", storage, Storage::logSyncSeconds)
         .description("Time spent writing and syncing the log")
