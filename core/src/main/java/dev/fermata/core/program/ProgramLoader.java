@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,9 @@ public final class ProgramLoader {
   private final ProgramCache cache;
   private final Map<ByteString, List<Consumer<Program>>> waiting = new HashMap<>();
 
+  /** The program that this lane used last. It spares the lanes most turns at their cache's lock. */
+  private @Nullable Program latest;
+
   public ProgramLoader(Router router, Loop loop, ProgramCache cache) {
     this.router = router;
     this.loop = loop;
@@ -35,7 +39,7 @@ public final class ProgramLoader {
    * Calls back at once if the program is cached, and otherwise once it has been fetched and loaded.
    */
   public void load(ByteString hash, Consumer<Program> then) {
-    var program = hash.isEmpty() ? Program.TRANSACTIONS : cache.find(hash);
+    var program = hash.isEmpty() ? Program.TRANSACTIONS : find(hash);
     if (program != null) {
       then.accept(program);
       return;
@@ -65,6 +69,13 @@ public final class ProgramLoader {
     var download = new Download(router, loop, hash, then);
     download.fetch();
     return download::cancel;
+  }
+
+  private @Nullable Program find(ByteString hash) {
+    if (latest == null || !latest.hash().equals(hash)) {
+      latest = cache.find(hash);
+    }
+    return latest;
   }
 
   private void fetch(ByteString hash) {

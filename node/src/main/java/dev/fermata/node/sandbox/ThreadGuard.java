@@ -57,9 +57,6 @@ final class ThreadGuard implements Guard {
 
     long askedAtNanos;
 
-    /** For each line at which it was seen since the last forced error: its CPU time at first. */
-    final Map<StackTraceElement, Long> seenAtNanos = new HashMap<>();
-
     Call(String workflow, Limits limits, long bytesBefore) {
       this.workflow = workflow;
       this.limits = limits;
@@ -71,8 +68,16 @@ final class ThreadGuard implements Guard {
   final long handle;
   volatile @Nullable Call current;
 
+  /** True from before a call is published until after it has ended. */
+  volatile boolean needsWatching;
+
   /** The call that the watchdog saw at its last tick. */
   @Nullable Call seen;
+
+  /**
+   * For each line at which that call was seen since the last forced error: its CPU time at first.
+   */
+  final Map<StackTraceElement, Long> seenAtNanos = new HashMap<>();
 
   private final Watchdog watchdog;
   private final Oversight idle = new Oversight();
@@ -89,6 +94,8 @@ final class ThreadGuard implements Guard {
   public <T> T call(Usage usage, Limits limits, Supplier<T> code) {
     var call = new Call(usage.workflow(), limits, THREADS.getCurrentThreadAllocatedBytes());
     Frames.overseeBy(call.oversight);
+    needsWatching = true;
+    watchdog.wake();
     try {
       runPublished(call, code);
       if (call.forced) {
@@ -98,6 +105,7 @@ final class ThreadGuard implements Guard {
       current = null;
     }
     Frames.overseeBy(idle);
+    needsWatching = false;
     var value = result;
     var thrown = failure;
     result = failure = null;

@@ -88,6 +88,12 @@ public final class Watchdog implements AutoCloseable {
   private final List<ThreadGuard> guards = new CopyOnWriteArrayList<>();
   private final ThreadLocal<ThreadGuard> own = ThreadLocal.withInitial(this::register);
   private volatile long alertUntilNanos = System.nanoTime();
+  private final Thread thread;
+
+  /** Whether no call has begun since the last tick. */
+  private volatile boolean quiet;
+
+  private volatile boolean asleep;
   private volatile boolean closed;
   private List<String> slow = List.of();
 
@@ -103,7 +109,7 @@ public final class Watchdog implements AutoCloseable {
   private Watchdog(Listener listener, boolean isJvmSound) {
     this.listener = listener;
     this.isJvmSound = isJvmSound;
-    Thread.ofPlatform().daemon().name("watchdog").start(this::watch);
+    thread = Thread.ofPlatform().daemon().name("watchdog").start(this::watch);
   }
 
   /** Does the slow part of starting a watchdog, so that a process can do it ahead, in parallel. */
@@ -187,8 +193,31 @@ public final class Watchdog implements AutoCloseable {
     listener.overran(overrun);
   }
 
+  /** A guard calls this before each call. */
+  void wake() {
+    if (quiet) {
+      quiet = false;
+      if (asleep) {
+        LockSupport.unpark(thread);
+      }
+    }
+  }
+
+  /** On a node that runs no program, this thread does not tick. */
+  private void sleepWhileQuiet() {
+    if (quiet && slow.isEmpty() && guards.stream().noneMatch(guard -> guard.needsWatching)) {
+      asleep = true;
+      while (quiet && !closed) {
+        LockSupport.park();
+      }
+      asleep = false;
+    }
+    quiet = true;
+  }
+
   private void watch() {
     while (!closed) {
+      sleepWhileQuiet();
       LockSupport.parkNanos(
           alertUntilNanos - System.nanoTime() > 0 ? ALERT_TICK_NANOS : TICK_NANOS);
       try {
@@ -206,6 +235,7 @@ public final class Watchdog implements AutoCloseable {
       var call = guard.current;
       if (call != null && call != guard.seen) {
         call.firstSeenAtNanos = now;
+        guard.seenAtNanos.clear();
         call.fullCollectionsBefore = Shared.HEAP.fullCollections();
         call.firstCpuNanos = call.lastCpuNanos = guard.cpuNanos();
       } else if (call != null && now - call.firstSeenAtNanos > SLOW_NANOS) {
@@ -241,7 +271,7 @@ public final class Watchdog implements AutoCloseable {
     }
     call.lastCpuNanos = cpuNanos;
     call.location = Overrun.locationIn(stack, call.location);
-    var _ = isInLoop(call, stack);
+    var _ = isInLoop(guard, call, stack);
 
     var limits = call.limits;
     long maxMillis =
@@ -273,11 +303,11 @@ public final class Watchdog implements AutoCloseable {
   }
 
   /** Notes where the call is, and returns whether it was there {@link #LOOP_NANOS} ago. */
-  private static boolean isInLoop(Call call, StackTraceElement[] stack) {
+  private static boolean isInLoop(ThreadGuard guard, Call call, StackTraceElement[] stack) {
     if (stack.length == 0) {
       return false;
     }
-    Long first = call.seenAtNanos.putIfAbsent(stack[0], call.chargedNanos);
+    Long first = guard.seenAtNanos.putIfAbsent(stack[0], call.chargedNanos);
     return first != null && call.chargedNanos - first >= LOOP_NANOS;
   }
 
@@ -302,11 +332,12 @@ public final class Watchdog implements AutoCloseable {
       var stack = guard.thread.getStackTrace();
       boolean due =
           guard.allocatedBytes() - bytesAtTick >= HUGE_BYTES
-              || (isInLoop(call, stack) && call.chargedNanos - call.askedAtNanos >= GRACE_NANOS);
+              || (isInLoop(guard, call, stack)
+                  && call.chargedNanos - call.askedAtNanos >= GRACE_NANOS);
       boolean safe = guard.current == call && due && StackSample.of(stack) == StackSample.STOPPABLE;
       if (safe) {
         call.forced = true;
-        call.seenAtNanos.clear();
+        guard.seenAtNanos.clear();
         jvmti.stop(guard.handle);
       }
       return safe;
@@ -318,5 +349,6 @@ public final class Watchdog implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    LockSupport.unpark(thread);
   }
 }
