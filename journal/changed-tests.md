@@ -524,3 +524,15 @@ These changed then:
 | --- | --- | --- |
 | `PipelineTest.nearReplicasStillShareAnEntryForEachRoundTrip` | `aWriteBetweenNearReplicasDoesNotWaitForTheOneBefore`, `theWritesOfOneTurnShareAnEntry` | It demanded the wait that was removed. The new ones state the latency, and the batching that is left. |
 | `PipelineTest.aWriteTakesLittleMoreThanOneRoundTrip` bounded the entries sent by the writes | It bounds them by the entries in the log | Writes used to share entries, so the old bound let each be sent nearly twice. The new one is exact. |
+## One admission at the door, and one at the home
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `LaneSchedulerTest.aFewStartsGetPastABacklogOfChildrenAndAFloodDoesNot` | `aBacklogOfChildrenHoldsBackOnlyChildren`, `twoBusyTenantsGetHalfOfTheLaneEach` | The put must now start at once, and not after 2 s. A flood beside children may have half of the lane, by design, and no more |
+| `aFloodKeepsAShortQueueAndLeavesNoTrace` | `DoorTest.aFloodKeepsAShortQueueAtTheHomeAndLeavesNoTrace` | The door now keeps that queue short. The bound is still a tenth of a second of what is offered, at three times the capacity |
+| `childStartsKeepUpDuringAFloodOfClientsStarts` bounded all waiting tasks | It counts the waiting children | At most 100 may wait, where about 300 could |
+| `newWorkWaitsWhileOneFlowsBacklogStands` waited 2.1 s for the refusal | It waits for the class's longest wait, now 4 s | The start is held back for longer |
+| `RunPermitTest.childrenAreStartedNoFasterThanTheLaneRunsThem` | Its starts go to the children's tenant, as a home's do | The same bounds |
+| Three tests of `MemoryBudgetTest` expected that a full backlog for a dead shard refuses more of its kind | All starts must be accepted, the backlog's memory must stay within its ceilings, and bystanders must commit | The refusal was bug 97. What it protected is now asserted directly |
+| `StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` was expected to fail | It must pass, and the workflow must also commit | Stricter |
+| `LedgerTest.greedyHoldersPassACeilingByOneItemEachAtMost` | Leaves out the new `WAITING_STARTS` | That has no ceiling of its own. The first test checks that it lies within that of open requests |

@@ -19,6 +19,8 @@ public class Rush {
   static final AtomicInteger open = new AtomicInteger();
   static final String SUPPLIERS =
       IntStream.range(0, 10).mapToObj(n -> "{'name':'s" + n + "','keyed':true}").collect(Collectors.joining(","));
+  static final Semaphore pool = new Semaphore(18_000, true);
+  static final long PATIENCE_MILLIS = Long.parseLong(System.getenv().getOrDefault("PATIENCE_MS", "3000"));
   static int[] ports;
 
   public static void main(String[] args) throws Exception {
@@ -41,12 +43,11 @@ public class Rush {
     }
   }
 
-  /** A client gives up after three seconds of refusals. */
   static void buy(int number) {
     var path = "/v1/workflows/po" + number;
     var body = "{'type':'purchase','input':{'buyer':'b" + number % 200 + "','lines':[{'item':'i" + number % 2
         + "','quantity':1,'price':1250}],'suppliers':[" + SUPPLIERS + "],'minQuotes':1,'quoteTimeoutMs':5000,'approvalTimeoutMs':86400000}}";
-    for (long first = now(); now() - first < 3000; ) {
+    for (long first = now(); now() - first < PATIENCE_MILLIS; ) {
       long sent = now();
       int status = ask("PUT", path, body).status;
       note("put" + status, sent);
@@ -90,7 +91,18 @@ public class Rush {
     times.computeIfAbsent(what, _ -> new ConcurrentLinkedQueue<>()).add(now() - since);
   }
 
+  /** Like a client's pool, it waits for a connection rather than run out of descriptors. */
   static Reply ask(String method, String path, String body) {
+    pool.acquireUninterruptibly();
+    var reply = exchange(method, path, body);
+    pool.release();
+    if (reply.status == 0) {
+      java.util.concurrent.locks.LockSupport.parkNanos(500_000_000);
+    }
+    return reply;
+  }
+
+  static Reply exchange(String method, String path, String body) {
     var connection = idle.pollFirst();
     try {
       if (connection == null) {
@@ -111,7 +123,11 @@ public class Rush {
       idle.addFirst(connection);
       return reply;
     } catch (IOException _) {
-      return new Reply(0, "");
+      try (var _ = connection == null ? null : connection.socket) {
+        return new Reply(0, "");
+      } catch (IOException _) {
+        return new Reply(0, "");
+      }
     }
   }
 

@@ -387,6 +387,11 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public boolean holdsItsConnection() {
+      return true;
+    }
+
+    @Override
     public void hangUp() {
       takeBody().cut();
       writeBuffer.closeAfterWrites();

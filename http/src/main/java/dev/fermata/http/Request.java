@@ -73,6 +73,11 @@ public interface Request {
     hangUp();
   }
 
+  /** Whether its connection can serve no other request until this one is answered. */
+  default boolean holdsItsConnection() {
+    return false;
+  }
+
   /** Whether the client is known to have gone. */
   default boolean isAbandoned() {
     return false;

@@ -16,13 +16,14 @@ import java.util.List;
  * <p>The door measures nothing. It keeps a window of starts in flight to each home, as in
  * credit-based flow control, and the home's answers make that wider or narrower. A start waits for
  * {@link AdmissionTimings#doorWaitMillis}, in order of arrival, which outlasts a burst, an election
- * or cold code. Once one has been refused, the home is <i>flooded</i>: the newest goes first, and
- * the others are refused soon, as in Maurer's "Fail at Scale".
+ * or cold code. Once one has been refused, or its queue has helped to fill half of the room for
+ * waiting, the home is <i>flooded</i>: the newest goes first, and the others are refused soon, as
+ * in Maurer's "Fail at Scale".
  *
  * <p>Invariant: each start is let in or refused, exactly once. See journal/admission.md.
  */
 public final class Door {
-  /** About what a waiting request keeps in its node, besides its body. */
+
   private static final int REQUEST_BYTES = 2 << 10;
 
   /**
@@ -60,14 +61,18 @@ public final class Door {
 
     private Window() {}
 
-    /** Lets a start in when there is room, which may be at once, or refuses it. */
+    /**
+     * Lets a start in when there is room, which may be at once, or refuses it.
+     *
+     * @param bytes what it is charged while it waits
+     */
     public void enter(int bytes, Visitor visitor) {
       if (waiting.isEmpty() && hasRoom()) {
         visitor.letIn();
         return;
       }
-      waiting.add(new Waiting(visitor, bytes + REQUEST_BYTES, loop.millis()));
-      memory.add(bytes + REQUEST_BYTES);
+      waiting.add(new Waiting(visitor, bytes, loop.millis()));
+      memory.add(bytes);
       while (memory.isSpent() && !memory.isEmpty()) {
         Collections.max(windows, LONGEST).refuseOldest(Cause.QUEUE_FULL);
       }
@@ -115,6 +120,10 @@ public final class Door {
       return loop.millis() < floodedUntil;
     }
 
+    private void markFlooded() {
+      floodedUntil = loop.millis() + timings.doorWaitMillis;
+    }
+
     private void letInMore() {
       if (lettingIn) {
         return; // A start has ended while it was being let in.
@@ -136,7 +145,7 @@ public final class Door {
       if (waiting.isEmpty() || loop.millis() - waiting.getFirst().sinceMillis < maxMillis) {
         return false;
       }
-      floodedUntil = loop.millis() + timings.doorWaitMillis;
+      markFlooded();
       earlyRefusals = Math.max(0, earlyRefusals - 1);
       refuseOldest(Cause.QUEUE_DELAY);
       return true;
@@ -172,6 +181,11 @@ public final class Door {
     this.firstWidth = Math.ceilDiv(scheduler.budgets().idleLimit(), FIRST_WINDOWS_IN_A_LIMIT);
   }
 
+  /** About what a waiting start with a body of this size keeps in its node. */
+  public static int bytesOf(int bodyBytes) {
+    return REQUEST_BYTES + bodyBytes;
+  }
+
   public Window to(int home) {
     while (windows.size() <= home) {
       windows.add(new Window());
@@ -190,6 +204,10 @@ public final class Door {
    * The first refusals of a flood are seconds' worth of starts, so they are made in time slices.
    */
   private void expire() {
+    if (memory.isHalfSpent()) {
+      int longest = Collections.max(windows, LONGEST).waiting.size();
+      windows.stream().filter(it -> it.waiting.size() > longest / 2).forEach(Window::markFlooded);
+    }
     long endMicros = loop.micros() + timings.timeSliceMicros;
     for (int home = 0; home < windows.size(); home++) {
       while (windows.get(home).expireOne()) {

@@ -198,6 +198,8 @@ public final class ClientService {
 
   /**
    * Calls {@code next} once the home of this id has room for a start, or answers with a refusal.
+   *
+   * @param bytes what it is charged while it waits
    */
   public void admit(String id, int bytes, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
     if (mayAskAbout(id, then)) {
@@ -209,7 +211,7 @@ public final class ClientService {
   /** Starts a workflow, and answers once it is durable. */
   public void start(
       String id, String type, ByteString input, String trace, Consumer<Outcome<Status>> then) {
-    admit(id, input.size(), then, admitted -> admitted.start(type, input, trace));
+    admit(id, Door.bytesOf(input.size()), then, admitted -> admitted.start(type, input, trace));
   }
 
   /** Starts a trigger's workflow. It takes a tuple, if one is named, before its program runs. */
@@ -225,7 +227,7 @@ public final class ClientService {
     start.getStarterBuilder().setTrigger(trigger);
     admit(
         id,
-        input.size(),
+        Door.bytesOf(input.size()),
         then,
         admitted -> admitted.start(take == null ? start : start.setTake(take)));
   }
@@ -260,7 +262,7 @@ public final class ClientService {
   public void transact(String id, ByteString body, Consumer<Outcome<Status>> then) {
     admit(
         id,
-        body.size(),
+        Door.bytesOf(body.size()),
         then,
         admitted -> admitted.transact(checkTransaction(new TransactionBody(body, List.of()))));
   }

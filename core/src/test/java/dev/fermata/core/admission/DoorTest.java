@@ -63,6 +63,15 @@ class DoorTest {
     assertThat(acceptedAfter).hasSize(1_000);
   }
 
+  @Test
+  void aFloodIsRefusedEarlyBeforeItHasUsedUpTheRoomForWaiting() {
+    var use = MemoryBudget.Use.WAITING_STARTS;
+    home.memory().open(use).add(home.memory().share(use) / 2);
+    loop.setLagMillis(30);
+    trade(2_000, 2);
+    assertThat(refusedAfter).isNotEmpty().allMatch(millis -> millis < 1_000);
+  }
+
   private void trade(long millis, int startsInAMilli) {
     for (long i = 0; i < millis; i++) {
       IntStream.range(0, startsInAMilli).forEach(_ -> start(0));
@@ -81,7 +90,7 @@ class DoorTest {
           window.answered(home.clients().hasEnoughStarts());
         };
     window.enter(
-        100,
+        Door.bytesOf(100),
         new Door.Visitor() {
           @Override
           public void letIn() {

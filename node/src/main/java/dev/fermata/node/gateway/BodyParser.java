@@ -3,6 +3,7 @@ package dev.fermata.node.gateway;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Door;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;
@@ -35,8 +36,10 @@ final class BodyParser {
 
   private final Executor lane;
   private final ClientService clientService;
+  private final int connectionBytes;
 
-  BodyParser(Executor lane, ClientService clientService) {
+  BodyParser(Executor lane, ClientService clientService, int connectionBytes) {
+    this.connectionBytes = connectionBytes;
     this.lane = lane;
     this.clientService = clientService;
   }
@@ -73,11 +76,13 @@ final class BodyParser {
       BiConsumer<ClientService.Admitted, T> then) {
     var id = exchange.subject();
     var body = exchange.body();
+    int bytes =
+        Math.max(Door.bytesOf(body.size()), exchange.holdsItsConnection() ? connectionBytes : 0);
     Consumer<Supplier<T>> admit =
         parsed ->
             clientService.admit(
                 id,
-                body.size(),
+                bytes,
                 answer,
                 admitted -> exchange.handle(body, _ -> then.accept(admitted, parsed.get())));
     if (isLarge(exchange)) {

@@ -52,6 +52,10 @@ final class Exchange {
     observer = observer.andThen(newObserver);
   }
 
+  boolean holdsItsConnection() {
+    return request.holdsItsConnection();
+  }
+
   boolean isAbandoned() {
     return request.isAbandoned();
   }

@@ -56,7 +56,8 @@ public final class Gateway implements Request.Handler {
     this.memory = memory;
     bodies = memory.bodies();
     bodiesOfStrangers = memory.bodiesOfStrangers();
-    routes.addAll(new ClientRoutes(clientService, new BodyParser(loop, clientService)).routes());
+    var parser = new BodyParser(loop, clientService, memory.bytesOfAWaitingConnection());
+    routes.addAll(new ClientRoutes(clientService, parser).routes());
     var stamping = new Stamping(admin, loop);
     routes.add(stamping.route());
     routes.addAll(new AdminRoutes(admin).routes(stamping));

@@ -2,6 +2,7 @@ package dev.fermata.node.gateway;
 
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.admission.MemoryBudget.Use;
+import dev.fermata.node.transport.Descriptors;
 
 /**
  * What one lane's HTTP clients may take of the node's {@link MemoryBudget}. Each limit has a floor,
@@ -39,6 +40,14 @@ public record RequestMemory(MemoryBudget budget, int lanes) {
   /** The limit for connections on which no token has been shown. */
   int connectionsOfStrangers() {
     return Math.clamp(partOf(Use.CONNECTIONS_OF_STRANGERS) / CONNECTION_BYTES, 64, 4_096);
+  }
+
+  /**
+   * What a start is charged for holding a connection while it waits. It is the same part of the
+   * door's memory as that connection is of the node's, so one bound serves for both.
+   */
+  int bytesOfAWaitingConnection() {
+    return (int) (partOf(Use.WAITING_STARTS) / Descriptors.forOneLane(lanes));
   }
 
   private long partOf(Use use) {
