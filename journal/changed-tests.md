@@ -492,7 +492,7 @@ These changed then:
 | --- | --- | --- |
 | `KnownWaitBugsTest` (250, 251), and `TimedOutWaitsTest.aChoiceThatIsServedAfterAllGetsItsFirstAlternative` | `aLateTupleGoesToTheWaitThatFollowsTheSameCall`, `aChangedWaitIgnoresTheReplyToADeedThatItOwes`, `aChoiceGetsItsSpareAlternativeAndNotTheOneThatCameLate` | They demand the right answers that the known bugs' tests did. The old test of the choice demanded the wrong one. |
 | `aRewindToAnEarlierMatchLeavesATupleWithTheWaitThatTookIt`, `aRestartedWaitTakesAnyOtherTupleAtOnce`, `aTupleThatNoLaterWaitTakesAnyMoreIsSpare` | The same results, but only after a conflict and a waiver | Their waits have no call between them, so the old results were guesses. They now also show that a plain resume is not enough. They are weaker on progress. |
-| `ImprovisationModel.judgeSignals`, and no conflict for a tame score | Listeners also move, narrow their pattern, lose their first wait and choose. A waiver after the signal excuses, and a tame score with several waits may pause over a late tuple | More programs are judged. The two allowances are the new rule's. |
+| `ImprovisationModel.judgeSignals`, and no conflict for a tame score | Listeners also move, narrow their pattern, lose their first wait and choose. A waiver after the signal excuses, and a tame score with several waits may pause over a late tuple | More programs are judged. The two allowances are the new rule's. A later take counts only in a run in which the earlier wait had timed out: without that, seed 67 blamed a wait for a signal that it had itself been the first to take, and that a run with one wait fewer had then given to the next. |
 ## A consumer's attempts share their keys' lifetime
 
 `KnownKeyBugsTest` is now `SharedKeyLifetimeTest`. Its two cases are unchanged but for the mark of known issue 220, and three are new.

@@ -72,11 +72,13 @@ Without proof, a wait passes over the tuple while that deed is owed, or while ti
 
 A choice that passes over a late tuple and gets another alternative claims what a timeout claims. Its finding says so, since a replay must claim the same.
 
+A rewind that loads its history used to forget the memos that the home did not have yet. The check that follows a take comes before its append, so that was the *usual* case for a long or sandboxed workflow. The worker now carries them over.
+
 On the way, a test found an older fault. A checkpoint that was taken after the root had returned forgot that, and the workflow then aborted as `deadlock`. None is taken there now.
 
 ## What is left
 
 - Equal calls are told apart by their order. If a new run adds an equal call and a wait before the others, the tuple goes to the wait after the same *number* of them.
-- A take that has not reached the home is forgotten if the rewind has to load the history. Nothing outside has learned of such a take, and if a deed came between the waits, the rule for owed deeds covers it.
+- A take that has not reached the home is forgotten if its worker dies. Nothing outside has learned of such a take, and if a deed came between the waits, the rule for owed deeds covers it.
 - The memos are evicted with other unused entries, from 30,000 on.
 - A wait that timed out before a checkpoint of format 8 keeps its strict claim.

@@ -3,6 +3,7 @@ package dev.fermata.core.sandbox;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
@@ -70,6 +71,8 @@ public interface ExecutionHandle {
   long firstEventBehind(List<Claim> stale);
 
   @Nullable ExecutionHandle rewind(long event);
+
+  List<Intent> undrainedMemos();
 
   int replayed();
 

@@ -3,6 +3,7 @@ package dev.fermata.core.sandbox;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
@@ -79,6 +80,11 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
   @Override
   public long firstEventBehind(List<Claim> stale) {
     return execution.firstEventBehind(stale);
+  }
+
+  @Override
+  public List<Intent> undrainedMemos() {
+    return execution.undrainedMemos();
   }
 
   @Override

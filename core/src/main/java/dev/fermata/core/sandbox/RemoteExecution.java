@@ -194,6 +194,13 @@ final class RemoteExecution implements ExecutionHandle {
   }
 
   @Override
+  public List<Intent> undrainedMemos() {
+    return undrained.getIntentsList().stream()
+        .filter(it -> it.getKind() == Intent.Kind.MEMO)
+        .toList();
+  }
+
+  @Override
   public int replayed() {
     return replayed;
   }

@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Paused;
@@ -102,6 +103,10 @@ final class Run {
 
   private State state = State.READY;
   private @Nullable ExecutionHandle execution;
+
+  /** Those of the execution before a rewind, while the next one is loaded. */
+  private List<Intent> unsentMemos = List.of();
+
   private Origin origin = new Origin(Load.getDefaultInstance(), 0);
   private int refusalsInARow;
 
@@ -405,6 +410,7 @@ final class Run {
     conflictRetry.takeConflict();
     execution = from.rewind(event);
     if (execution == null) {
+      unsentMemos = from.undrainedMemos();
       load(Load.newBuilder().setUntil(event));
     }
   }
@@ -500,6 +506,7 @@ final class Run {
       // Another worker may have rewound it.
       checker.forgetView();
       retrial.abandon();
+      unsentMemos = List.of();
       if (load.hasUntil()) {
         return;
       }
@@ -522,6 +529,9 @@ final class Run {
       worker.converter.convert(id, home.revision(), () -> loadAgain.accept(true));
       return;
     }
+    if (!unsentMemos.isEmpty()) {
+      loaded.addAllUnsentMemos(unsentMemos);
+    }
     var history = loaded.setMaxCheckpointBytes(supervision.maxCheckpointBytes()).build();
     permit.startedBy(start);
     memory.opened(history);
@@ -538,6 +548,7 @@ final class Run {
       retrial.loadedEvents();
     }
     execution = supervision.open(program, history);
+    unsentMemos = List.of();
     if (resumes) {
       home.pending.resumed(execution.replayed());
     }

@@ -167,6 +167,13 @@ final class Questions {
   }
 
   @Workflow
+  static String isBusyAboutAPrice(Flow flow, Text unused) {
+    var heard = pass(flow, flow.read(PRICES).text() + " " + reply(flow)) + " " + reply(flow);
+    flow.call(MAIL, new Text("thanks"));
+    return heard;
+  }
+
+  @Workflow
   static String putsADefault(Flow flow, Text unused) {
     var reply = reply(flow);
     flow.put(REPLIES, new Text(reply.equals("none") ? "default" : reply));

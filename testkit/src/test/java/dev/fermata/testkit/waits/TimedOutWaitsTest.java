@@ -335,6 +335,18 @@ class TimedOutWaitsTest {
     assertThat(mail.requests()).hasSize(3);
   }
 
+  /** The check that finds the new price is the one that follows the take, before any append. */
+  @Test
+  void aTakeThatItsHomeHasNotHeardOfIsLateToo() {
+    var run = atTheOldPrice("isBusyAboutAPrice", 1);
+    changeThePrice();
+    reply("yes");
+    gate.next().answer(new Text(""));
+    cluster.skip(ofMinutes(11));
+
+    assertThat(run.result(String.class)).isEqualTo("new none yes");
+  }
+
   @Test
   void aRewindThatUndoesNoTimeoutPausesNothing() {
     var run = afterTimeouts("collects", 1);

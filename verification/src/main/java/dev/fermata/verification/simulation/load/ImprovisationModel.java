@@ -124,25 +124,21 @@ final class ImprovisationModel implements Model {
   private static void judgeSignals(WorkflowEvidence ended, List<Long> signals) {
     for (int wait = 0; wait < signals.size(); wait++) {
       long signal = signals.get(wait);
-      var timeouts = heard(ended, Improvisations.HEARD + wait, 0);
-      if (timeouts.isEmpty() || timeouts.getFirst().arrivedAt() >= signal) {
-        continue;
-      }
-      for (int later = wait + 1; later < signals.size(); later++) {
-        var takes = new ArrayList<>(heard(ended, Improvisations.HEARD + later, signal));
-        if (wait > 0) {
-          takes.addAll(heard(ended, Improvisations.HEARD_SOONER + later, signal));
-        }
-        if (!takes.isEmpty() && ended.waiversBy(Long.MAX_VALUE) == ended.waiversBy(signal)) {
-          ended.violates(Rule.TRUE_RESULT, "wait %d has the signal of %s", wait, takes);
-        }
+      var timeout = Improvisations.HEARD + wait + "=0";
+      var after = Improvisations.AFTER + wait;
+      boolean cameLate =
+          ended.calls().stream()
+              .anyMatch(it -> it.subject().equals(timeout) && it.arrivedAt() < signal);
+      var takes =
+          ended.calls().stream()
+              .filter(it -> slotOf(it).contains(after) && numberIn(it) == signal)
+              .toList();
+      if (cameLate
+          && !takes.isEmpty()
+          && ended.waiversBy(Long.MAX_VALUE) == ended.waiversBy(signal)) {
+        ended.violates(Rule.TRUE_RESULT, "wait %d has the signal of %s", wait, takes);
       }
     }
-  }
-
-  private static List<Call> heard(WorkflowEvidence ended, String slot, long signal) {
-    var subject = slot + "=" + signal;
-    return ended.calls().stream().filter(call -> call.subject().equals(subject)).toList();
   }
 
   /**

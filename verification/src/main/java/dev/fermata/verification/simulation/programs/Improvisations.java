@@ -125,8 +125,8 @@ public final class Improvisations {
 
   public static final String HEARD = "heard";
 
-  /** Takes the place of that where a run without the first wait has got a signal. */
-  public static final String HEARD_SOONER = "sooner";
+  /** Follows that for a signal, with each wait that has timed out in the same run. */
+  public static final String AFTER = "-after-";
 
   private static final Channels<Cue> CUES = Channels.named("cues", Cue.class);
   private static final Channels<Signal> SIGNALS = Channels.named("signals", Signal.class);
@@ -176,13 +176,14 @@ public final class Improvisations {
     var signals =
         new ArrayList<Long>(skipsFirst && score.waits() > 0 ? List.of(LEFT_OUT) : List.of());
     var line = new Line(new Knowledge(new Cue("", 0, 0), 0, 0));
+    var timeouts = "";
     for (int wait = signals.size(); wait < score.waits(); wait++) {
       var patience = Duration.ofMillis((long) score.patienceMillis() << (3 * wait));
       var matched = flow.await(score.chooses() ? first.or(second) : first, patience);
       long signal = matched.map(it -> it.get(it.has(first) ? first : second).madeAt()).orElse(0L);
       signals.add(signal);
-      line.call(
-          flow, ASK_ONCE, (skipsFirst && signal > 0 ? HEARD_SOONER : HEARD) + wait + "=" + signal);
+      line.call(flow, ASK_ONCE, HEARD + wait + (signal > 0 ? timeouts : "") + "=" + signal);
+      timeouts += signal == 0 ? AFTER + wait : "";
     }
     return signals;
   }
