@@ -151,7 +151,7 @@ final class AnswerLog {
     var entry = answered.get(index);
     var answer = pages.answerOf(entry);
     history.addAnswers(answer);
-    if (entry.kind == Intent.Kind.MEMO) {
+    if (entry.kind == Intent.Kind.MEMO && !entry.waived) {
       return answer.getSerializedSize();
     }
     var facts = entry.allFacts();
