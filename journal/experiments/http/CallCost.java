@@ -1,52 +1,86 @@
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport.*;
+import dev.fermata.http.*;
 import dev.fermata.node.calls.*;
 import dev.fermata.node.loop.Threads;
-import io.vertx.core.Vertx;
-import io.vertx.core.http.*;
+import io.netty.handler.ssl.*;
+import io.netty.handler.ssl.ApplicationProtocolConfig.*;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.*;
+import java.util.*;
 import java.util.concurrent.*;
+import java.util.function.Consumer;
+import one.profiler.AsyncProfiler;
 
 /**
- * What an HTTP/2 call costs its lane: bursts of twelve calls, as a purchase makes them, each
- * millisecond. Arguments: how many other calls hang meanwhile.
+ * What a call costs its lane, from the transport to the socket and back. Calls come in bursts of
+ * twelve, as a purchase makes them, with four bursts under way. See the script call-cost.
  */
 public class CallCost {
   public static void main(String[] args) throws Exception {
-    var options = new HttpServerOptions().setInitialSettings(new Http2Settings().setMaxConcurrentStreams(10_000));
-    int port = Vertx.vertx().createHttpServer(options).exceptionHandler(_ -> {})
-        .requestHandler(request -> {
-          if (request.path().equals("/echo")) request.body().onSuccess(request.response()::end);
-        }).listen(0, "127.0.0.1").await().actualPort();
+    var out = Path.of(args[0]);
+    var scheme = args[1];
+    var answer = ByteString.copyFromUtf8("y".repeat(Integer.parseInt(args[2])));
+    int bursts = Integer.parseInt(args[3]);
+    boolean secure = scheme.equals("https") || scheme.equals("h2");
+    var tls = SslContextBuilder.forServer(out.resolve("c.pem").toFile(), out.resolve("c.key").toFile())
+        .applicationProtocolConfig(new ApplicationProtocolConfig(Protocol.ALPN, SelectorFailureBehavior.NO_ADVERTISE,
+            SelectedListenerFailureBehavior.ACCEPT, "h2", "http/1.1")).build();
+    var far = Netty.eventLoops("service", 1).next();
+    var handler = new Request.Handler() {
+      public Request.Body begin(Request request) {
+        return new Request.Body() {
+          public void end() { request.respond(new Response(200, "application/json", List.of(), answer)); }
+        };
+      }
+      public void refuse(Request request, int status) { throw new AssertionError(status); }
+    };
+    var server = new Server(ConnectionLoop.on(far), handler,
+        secure ? () -> tls.newHandler(io.netty.buffer.ByteBufAllocator.DEFAULT) : null, Server.Limits.lenient(1000));
+    int port = Port.open(far, new InetSocketAddress("127.0.0.1", 0), List.of(server)).getPort();
+    var url = scheme + "://127.0.0.1:" + port + "/supplier";
+    var credentials = Files.writeString(out.resolve("credentials"), secure ? url + " tls authority=c.pem" : "");
     var loop = new Threads(1, Throwable::printStackTrace).loops().getFirst();
-    var transport = new HttpCallTransport(loop, ServiceCredentials.NONE, 1000);
-    var url = "h2c://127.0.0.1:" + port;
+    var transport = new HttpCallTransport(loop, ServiceCredentials.read(credentials), 1000);
     var body = ByteString.copyFromUtf8("x".repeat(150));
-    for (int i = Integer.parseInt(args[0]); i > 0; i--) {
-      loop.execute(() -> transport.send(new Post("s", url, "hang", "w", "k", "t", "", body, 0), _ -> {}));
-    }
+    var posts = new Post[1200];
+    Arrays.setAll(posts, i -> new Post("s", url, "quote", text(27), text(16), text(52), "", body, 30_000));
     var beans = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     long lane = CompletableFuture.supplyAsync(() -> Thread.currentThread().threadId(), loop).join();
-    for (int bursts : new int[] {10_000, 6_000}) {
+    var profile = System.getProperty("profile");
+    var micros = new ArrayList<Double>();
+    long allocated = 0;
+    for (int round = 0; round < 12; round++) {
+      if (round == 7 && profile != null) AsyncProfiler.getInstance().execute("start,threads," + profile);
       long cpu = beans.getThreadCpuTime(lane), bytes = beans.getThreadAllocatedBytes(lane);
-      var left = new CountDownLatch(12 * bursts);
-      for (int i = 0; i < bursts; i++) {
-        var key = Long.toHexString(ThreadLocalRandom.current().nextLong());
-        loop.execute(() -> {
-          for (int j = 0; j < 12; j++) {
-            transport.send(new Post("s", url, "echo", "po-" + key, key + key + j, key + key + key + j, "", body, 0), result -> {
-              if (!(result instanceof Responded answer && answer.body().equals(body))) throw new AssertionError(result);
-              left.countDown();
-            });
-          }
-        });
-        Thread.sleep(1);
-      }
-      left.await();
-      System.out.printf("%.1f us and %d bytes a call; ", (beans.getThreadCpuTime(lane) - cpu) / 12e3 / bursts,
-          (beans.getThreadAllocatedBytes(lane) - bytes) / 12 / bursts);
+      var done = new CountDownLatch(1);
+      var driver = new Consumer<Result>() {
+        int sent, answered;
+        void burst() {
+          for (int j = 0; j < 12 && sent < 12 * bursts; j++) transport.send(posts[sent++ % posts.length], this);
+        }
+        public void accept(Result result) {
+          if (!(result instanceof Responded it && it.body().equals(answer))) throw new AssertionError(result);
+          if (++answered == 12 * bursts) done.countDown();
+          if (answered % 12 == 0) burst();
+        }
+      };
+      for (int i = 0; i < 4; i++) loop.execute(driver::burst);
+      done.await();
+      if (round >= 7) micros.add((beans.getThreadCpuTime(lane) - cpu) / 12e3 / bursts);
+      allocated = (beans.getThreadAllocatedBytes(lane) - bytes) / 12 / bursts;
     }
-    System.out.println("the second is warm");
+    if (profile != null) AsyncProfiler.getInstance().execute("stop,total,collapsed,file=" + out.resolve("stacks"));
+    Collections.sort(micros);
+    System.out.printf("%s, %d bytes: %.1f us (%.1f to %.1f) and %d bytes a call%n", scheme, answer.size(),
+        micros.get(2), micros.getFirst(), micros.getLast(), allocated);
     System.exit(0);
+  }
+
+  static String text(int bytes) {
+    var random = new byte[bytes];
+    ThreadLocalRandom.current().nextBytes(random);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(random);
   }
 }
