@@ -240,7 +240,7 @@ public final class ClientSession extends Http2ConnectionHandler {
       breakOff(stream.id, String.valueOf(written.cause().getMessage()));
     } else if (!body.isEmpty()) {
       unflushedBodyBytes += body.size();
-      var bytes = Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer());
+      var bytes = out.alloc().ioBuffer(body.size()).writeBytes(body.asReadOnlyByteBuffer());
       var _ = encoder().writeData(out, stream.id, bytes, 0, true, out.newPromise());
     }
     flushSoon();

@@ -2,12 +2,13 @@ package dev.fermata.http;
 
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 import static io.netty.handler.codec.http2.Http2CodecUtil.streamableBytes;
+import static java.util.Comparator.comparingInt;
 
 import io.netty.handler.codec.http2.StreamByteDistributor;
 import java.util.HashSet;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntSupplier;
 
 /**
@@ -24,7 +25,8 @@ final class OldestFirst implements StreamByteDistributor {
   private final IntSupplier initialWindow;
 
   /** The streams that have bytes to send and an open window, by their ids. */
-  private final NavigableMap<Integer, StreamState> ready = new TreeMap<>();
+  private final NavigableSet<StreamState> ready =
+      new TreeSet<>(comparingInt(state -> state.stream().id()));
 
   /** The streams that had only a sliver, and have sent nothing since. */
   private final Set<Integer> held = new HashSet<>();
@@ -52,9 +54,9 @@ final class OldestFirst implements StreamByteDistributor {
   public void updateStreamableBytes(StreamState state) {
     int id = state.stream().id();
     if (state.hasFrame() && streamableBytes(state) > 0) {
-      ready.put(id, state);
+      ready.add(state);
     } else {
-      ready.remove(id);
+      ready.remove(state);
       letGo(id);
     }
   }
@@ -72,10 +74,10 @@ final class OldestFirst implements StreamByteDistributor {
   @Override
   public boolean distribute(int maxBytes, Writer writer) {
     int left = maxBytes;
-    var next = ready.firstEntry();
+    var next = ready.isEmpty() ? null : ready.first();
     while (next != null && left > 0) {
-      int id = next.getKey();
-      var state = next.getValue();
+      var state = next;
+      int id = state.stream().id();
       long least =
           Math.min(state.pendingBytes(), Math.min(SLIVER_BYTES, initialWindow.getAsInt() / 2));
       int bytes = Math.min(Math.min(left, streamableBytes(state)), DEFAULT_MAX_FRAME_SIZE);
@@ -83,13 +85,13 @@ final class OldestFirst implements StreamByteDistributor {
         letGo(id);
         left -= bytes;
         writer.write(state.stream(), bytes);
-        next = ready.ceilingEntry(id);
+        next = ready.ceiling(state);
       } else {
         held.add(id);
         if (bytes == left) {
           break;
         }
-        next = ready.higherEntry(id);
+        next = ready.higher(state);
       }
     }
     return next != null && left < maxBytes;

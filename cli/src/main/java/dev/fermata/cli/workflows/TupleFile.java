@@ -1,8 +1,8 @@
 package dev.fermata.cli.workflows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.fermata.cli.options.Output;
 import dev.fermata.client.Transaction;
@@ -24,11 +24,14 @@ record TupleFile(Path path, String channel, String key, @Nullable String keyFiel
   private static final int BATCH_TUPLES = 1_000;
   private static final int BATCH_BYTES = 256 << 10;
 
+  private static final ObjectMapper SORTED =
+      new ObjectMapper().configure(JsonNodeFeature.WRITE_PROPERTIES_SORTED, true);
+
   static final class Batch {
     final int number;
     final Transaction transaction = new Transaction();
 
-    /** What is put, whatever the file's spaces, line ends and comments. */
+    /** What is put, whatever the file's spaces, line ends, comments and order of fields. */
     final ByteArrayOutputStream content = new ByteArrayOutputStream();
 
     int tuples;
@@ -56,7 +59,7 @@ record TupleFile(Path path, String channel, String key, @Nullable String keyFiel
       }
       var itsKey = keyOf(tuple, number);
       var put = JsonNodeFactory.instance.arrayNode().add(channel).add(itsKey).add(tuple).add(count);
-      var bytes = put.toString().getBytes(UTF_8);
+      var bytes = SORTED.writeValueAsBytes(put);
       boolean isFull =
           batch.tuples == BATCH_TUPLES || batch.content.size() + bytes.length > BATCH_BYTES;
       if (isFull && batch.tuples > 0) {

@@ -47,6 +47,9 @@ final class TupleImport {
     this.total =
         file.forEachBatch(
             batch -> hashes.add(Digests.sha256(ByteString.copyFrom(batch.content.toByteArray()))));
+    if (total == 0) {
+      throw new IOException(file.path() + " holds no tuples.");
+    }
     var hash = Digests.sha256(ByteString.copyFrom(hashes)).toByteArray();
     this.id = givenId != null ? givenId : "put-" + HexFormat.of().formatHex(hash, 0, 12);
   }

@@ -139,7 +139,10 @@ class CompanyIT {
     assertThat(client.read(Query.of("offers")).count(0)).isEqualTo(2_500);
 
     put("bids", Files.writeString(dir.resolve("clean"), offers(3)), "--json").succeeds();
-    put("bids", save("saved", "# May\n\n" + offers(3).replace("\n", " # seen\n")), "--json")
+    put(
+            "bids",
+            save("saved", "# May\n\n" + offers(3).replaceAll("\\{(.*), (.*)}", "{$2,$1} # seen")),
+            "--json")
         .succeeds();
     assertThat(client.read(Query.of("bids")).count(0)).isEqualTo(3);
   }
@@ -151,6 +154,7 @@ class CompanyIT {
         .contains("Line 1501 of " + cut + " is not JSON");
     var wide = Files.writeString(dir.resolve("wide"), offers(1), UTF_16);
     assertThat(put("never", wide, "--json").fails()).contains(wide + " is not text in UTF-8");
+    assertThat(put("never", save("empty", ""), "--json").fails()).contains("holds no tuples");
     assertThat(client.read(Query.of("never")).count(0)).isZero();
   }
 

@@ -25,7 +25,10 @@ public final class DeclaredCharsets {
    * declared, or nothing, or a name that Java does not know.
    */
   public static String of(@Nullable CharSequence contentType) {
-    var parameter = PARAMETER.matcher(contentType == null ? "" : contentType);
+    if (contentType == null || contentType.toString().indexOf(';') < 0) {
+      return "";
+    }
+    var parameter = PARAMETER.matcher(contentType);
     var charset = parameter.lookingAt() ? Charset.forName(parameter.group(1), UTF_8) : UTF_8;
     return charset.equals(UTF_8) || charset.equals(US_ASCII) ? "" : charset.name();
   }

@@ -42,6 +42,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private final Set<ServiceConnection> unready = new HashSet<>();
 
   private int dialling;
+  private boolean needsSuccessor;
   private boolean dispatchIsDue;
 
   ConnectionPool(
@@ -77,7 +78,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private void dispatch() {
     while (backlog() > 0 && !withRoom.isEmpty()) {
       var connection = withRoom.getLast();
-      if (connection.isDone(loop.millis())) {
+      if (connection.isDone()) {
         hangUp(connection);
       } else if (connection.hasRoom()) {
         sendNext(connection);
@@ -86,7 +87,8 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       }
     }
     int connecting = dialling + unready.size();
-    int wanted = Math.min(backlog(), mayConnectAtOnce()) - connecting;
+    int wanted = Math.min(backlog() + (needsSuccessor ? 1 : 0), mayConnectAtOnce()) - connecting;
+    needsSuccessor = false;
     // A pool takes no more sockets than remain free, so a service that hangs cannot starve others.
     for (; wanted > 0 && sockets() < spareSockets.getAsInt(); wanted--) {
       dialling++;
@@ -120,6 +122,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
         unready.remove(connection);
         pendingCall.markSent();
         connection.send(pendingCall);
+        needsSuccessor |= connection.asksForSuccessor();
       } else {
         queue.addFirst(pendingCall);
         var _ = connection.isSpent() ? unready.remove(connection) : unready.add(connection);
@@ -182,7 +185,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
         loop.soon(() -> unready.removeIf(ServiceConnection::hasRoom));
       }
       withRoom.addLast(connection);
-    } else if (connection.isDone(loop.millis())) {
+    } else if (connection.isDone()) {
       hangUp(connection);
     }
     dispatchSoon();
@@ -216,7 +219,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     for (var connection : List.copyOf(connections)) {
       connection.expire(now);
       connection.retireIfOld(now);
-      if (connection.isDone(now)) {
+      if (connection.isDone()) {
         hangUp(connection);
       }
     }

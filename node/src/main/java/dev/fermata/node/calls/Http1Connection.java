@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -111,8 +112,8 @@ final class Http1Connection extends ServiceConnection {
   @Override
   boolean getReadyFor(PendingCall next) {
     if (!accepted && next.post.once() && channel instanceof EpollSocketChannel socket) {
-      knock = RequestHeaders.methodOf(next.post);
-      writeBuffer.buffer().writeCharSequence(knock + " ", US_ASCII);
+      writeMethod(next);
+      knock = next.post.method();
       writeBuffer.flush();
       accepted = socket.isActive() && isAcknowledged(socket);
       if (!accepted) {
@@ -122,6 +123,12 @@ final class Http1Connection extends ServiceConnection {
     }
     spent |= knock != null && !knock.equals(next.post.method());
     return hasRoom();
+  }
+
+  private void writeMethod(PendingCall next) {
+    var method = RequestHeaders.methodOf(next.post);
+    writeBuffer.buffer().writeCharSequence(method, US_ASCII);
+    writeBuffer.buffer().writeByte(' ');
   }
 
   private void awaitAcknowledgement(EpollSocketChannel socket, long pollMillis) {
@@ -144,10 +151,11 @@ final class Http1Connection extends ServiceConnection {
 
   @Override
   void send(PendingCall next) {
-    var head = next.requestHeaders.text(next);
+    if (knock == null) {
+      writeMethod(next);
+    }
     pendingCall = next;
-    int knocked = knock == null ? 0 : knock.length() + 1;
-    writeBuffer.buffer().writeBytes(head, knocked, head.length - knocked);
+    next.requestHeaders.writeAfterMethod(next, writeBuffer.buffer());
     writeBuffer.add(next.post.body());
     if (knock != null) {
       knock = null;
@@ -178,7 +186,9 @@ final class Http1Connection extends ServiceConnection {
     if (part instanceof HttpResponse response) {
       accepted = true;
       status = response.status().code();
-      current.begin(status, response.headers());
+      var headers = response.headers();
+      Iterable<Map.Entry<CharSequence, CharSequence>> all = headers::iteratorCharSequence;
+      current.begin(status, headers.get(HttpHeaderNames.CONTENT_TYPE), all);
       readKeepAlive(response);
       boolean framed = current.isHead() || isFramed(response);
       unframedType = framed ? null : response.headers().get(HttpHeaderNames.CONTENT_TYPE, "");

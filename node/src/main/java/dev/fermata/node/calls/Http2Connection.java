@@ -5,6 +5,7 @@ import dev.fermata.http.Stream;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2Headers;
 
 /** An HTTP/2 connection, which carries many calls at once. */
@@ -24,6 +25,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
   /** No call is sent before the server's stream limit is known: a call beyond it would be lost. */
   private boolean hasSettings;
 
+  private boolean hasSuccessor;
   private long answers;
   private int silentSweeps;
   private long requestsAtLastPing;
@@ -131,6 +133,14 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
   }
 
   @Override
+  boolean asksForSuccessor() {
+    boolean asks =
+        !hasSuccessor && (retiresSoon() || streamLimit.isNearlyUsedUpBy(session.requestCount()));
+    hasSuccessor |= asks;
+    return asks;
+  }
+
+  @Override
   boolean isIdle() {
     return session.size() == 0;
   }
@@ -172,7 +182,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
     @Override
     protected void begin(int status, Http2Headers headers) {
       answers++;
-      pendingCall.begin(status, headers);
+      pendingCall.begin(status, headers.get(HttpHeaderNames.CONTENT_TYPE), headers);
     }
 
     @Override
@@ -187,7 +197,9 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
     @Override
     protected void end() {
       pendingCall.answered(_ -> false);
-      heardFromServer();
+      if (isIdle()) {
+        heardFromServer();
+      }
     }
 
     @Override

@@ -131,11 +131,12 @@ final class PendingCall {
   /** Records the status, and the headers if the call failed or the program reads them. */
   void begin(
       int status,
+      @Nullable CharSequence type,
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
     this.status = status;
     compressed = isCompressed(all);
     boolean wanted = !Retries.isSuccess(status) || post.http().getReadsHeaders();
-    var headers = wanted ? recordable(all) : typeWithCharset(all);
+    var headers = wanted ? recordable(all) : typeWithCharset(type);
     if (!headers.isEmpty()) {
       hold(Answer.newBuilder().addAllHeaders(headers).build().toByteString());
       headerBytes = answer.size();
@@ -166,18 +167,12 @@ final class PendingCall {
     return false;
   }
 
-  private static List<HttpHeader> typeWithCharset(
-      Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
-    for (var header : all) {
-      if (AsciiString.contentEqualsIgnoreCase(header.getKey(), DeclaredCharsets.CONTENT_TYPE)) {
-        var charset = DeclaredCharsets.of(header.getValue());
-        if (!charset.isEmpty()) {
-          var type = HttpHeader.newBuilder().setName(DeclaredCharsets.CONTENT_TYPE);
-          return List.of(type.setValue(header.getValue().toString()).build());
-        }
-      }
+  private static List<HttpHeader> typeWithCharset(@Nullable CharSequence type) {
+    if (type == null || DeclaredCharsets.of(type).isEmpty()) {
+      return List.of();
     }
-    return List.of();
+    var header = HttpHeader.newBuilder().setName(DeclaredCharsets.CONTENT_TYPE);
+    return List.of(header.setValue(type.toString()).build());
   }
 
   /** The body has ended. Its connection can no longer fail the call, though its result may wait. */

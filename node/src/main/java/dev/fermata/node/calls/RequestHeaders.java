@@ -1,10 +1,10 @@
 package dev.fermata.node.calls;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.workflow.binding.HttpRequests;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -14,22 +14,22 @@ import io.netty.util.AsciiString;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the request line and headers for one service, for HTTP/1.1 and for HTTP/2. */
 final class RequestHeaders {
   /** A header's name, in the usual HTTP/1.1 spelling and in the lower case that HTTP/2 requires. */
-  private record Name(String spelled, AsciiString lowerCase) {
+  private record Name(AsciiString spelled, AsciiString lowerCase) {
     Name(String spelled) {
-      this(spelled, AsciiString.of(spelled.toLowerCase(Locale.ROOT)));
+      this(ascii(spelled), ascii(spelled).toLowerCase());
     }
   }
 
-  static final String AGENT_NAME = "Fermata";
+  static final AsciiString AGENT_NAME = ascii("Fermata");
 
+  private static final AsciiString IDENTITY = ascii("identity");
+  private static final AsciiString JSON = ascii("application/json");
   private static final Name KEY = new Name("Idempotency-Key");
   private static final Name CALL = new Name("Fermata-Call");
   private static final Name WORKFLOW = new Name("Fermata-Workflow");
@@ -41,13 +41,25 @@ final class RequestHeaders {
   private static final Name AGENT = new Name("User-Agent");
   private static final Name CODINGS = new Name("Accept-Encoding");
   private static final Set<String> BODILESS = Set.of("GET", "HEAD", "DELETE");
+  private static final int LINE_END = '\r' << 8 | '\n';
+  private static final int COLON = ':' << 8 | ' ';
 
   final Target target;
-  private final @Nullable Signer signer;
-  private final @Nullable Proxy forwarder;
   private final AsciiString scheme;
   private final AsciiString authority;
   private final List<ServiceCredentials.Header> credentials;
+  private final List<Name> credentialNames;
+  private final @Nullable Signer signer;
+
+  /** What stands before and after the path in HTTP/1.1. */
+  private final AsciiString beforePath;
+
+  private final AsciiString afterPath;
+
+  /** The headers of the request that is being built. */
+  private final List<Name> names = new ArrayList<>();
+
+  private final List<AsciiString> values = new ArrayList<>();
 
   /** Caches the last path, since most services have only one operation. */
   private String lastTarget = "";
@@ -63,13 +75,17 @@ final class RequestHeaders {
       List<ServiceCredentials.Header> credentials,
       @Nullable Signer signer,
       @Nullable Proxy forwarder) {
-    this.signer = signer;
-    this.forwarder = forwarder;
     this.target = target;
     this.scheme = (target.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
-    this.authority = AsciiString.of(target.authority());
+    this.authority = ascii(target.authority());
     this.credentials = credentials;
-    this.lastPath = AsciiString.of(target.pathOf(lastTarget));
+    this.credentialNames = credentials.stream().map(header -> new Name(header.name())).toList();
+    this.signer = signer;
+    this.lastPath = ascii(target.pathOf(lastTarget));
+    this.beforePath = ascii(forwarder == null ? "" : "http://" + authority);
+    var password = forwarder == null ? null : forwarder.authorization();
+    var forProxy = password == null ? "" : "Proxy-Authorization: " + password + "\r\n";
+    this.afterPath = ascii(" HTTP/1.1\r\nHost: " + authority + "\r\n" + forProxy);
   }
 
   /**
@@ -78,101 +94,9 @@ final class RequestHeaders {
    */
   static boolean isUnindexed(CharSequence name, CharSequence value) {
     return !PseudoHeaderName.hasPseudoHeaderFormat(name)
-        && !AsciiString.contentEquals(CONTENT_TYPE, name)
-        && !AsciiString.contentEquals(AGENT.lowerCase, name)
-        && !AsciiString.contentEquals(CODINGS.lowerCase, name);
-  }
-
-  /** Encodes the request line and headers for HTTP/1.1. */
-  byte[] text(PendingCall pendingCall) {
-    var text = new StringBuilder(320).append(methodOf(pendingCall.post)).append(' ');
-    text.append(forwarder == null ? "" : "http://" + authority)
-        .append(pathOf(pendingCall.post).toString())
-        .append(" HTTP/1.1\r\nHost: ")
-        .append(authority.toString());
-    if (forwarder != null && forwarder.authorization() != null) {
-      text.append("\r\nProxy-Authorization: ").append(forwarder.authorization());
-    }
-    forEachHeader(
-        pendingCall,
-        (name, value) -> text.append("\r\n").append(name.spelled).append(": ").append(value));
-    return text.append("\r\n\r\n").toString().getBytes(US_ASCII);
-  }
-
-  /** Builds the headers for HTTP/2. */
-  Http2Headers fields(PendingCall pendingCall) {
-    var fields = new ArrayList<AsciiString>(16);
-    forEachHeader(
-        pendingCall,
-        (name, value) -> {
-          fields.add(name.lowerCase);
-          fields.add(new AsciiString(value.getBytes(US_ASCII), false));
-        });
-    return ReadOnlyHttp2Headers.clientHeaders(
-        false,
-        HttpMethod.valueOf(methodOf(pendingCall.post)).asciiName(),
-        pathOf(pendingCall.post),
-        scheme,
-        authority,
-        fields.toArray(AsciiString[]::new));
-  }
-
-  /** Visits the headers. A configured credential replaces the call's own header of that name. */
-  private void forEachHeader(PendingCall pendingCall, BiConsumer<Name, String> add) {
-    var post = pendingCall.post;
-    boolean typed = false;
-    for (var header : post.http().getHeadersList()) {
-      typed |= CONTENT_TYPE.contentEquals(header.getName());
-      if (!isCredential(header.getName(), pendingCall)) {
-        add.accept(new Name(header.getName()), header.getValue());
-      }
-    }
-    var signed =
-        signer == null ? credentials : signer.fill(credentials, target, post, Instant.now());
-    signed.forEach(header -> add.accept(new Name(header.name()), header.value()));
-    if (pendingCall.accessToken != null) {
-      add.accept(AUTHORIZATION, "Bearer " + pendingCall.accessToken);
-    }
-    // Firewalls refuse a request that names no agent, and without the second any coding is allowed.
-    if (!isGiven(AGENT, pendingCall)) {
-      add.accept(AGENT, AGENT_NAME);
-    }
-    if (!isGiven(CODINGS, pendingCall)) {
-      add.accept(CODINGS, "identity");
-    }
-    if (!post.trace().isEmpty()) {
-      add.accept(TRACE, Target.printable(post.trace()));
-    }
-    // A request for an access token is no workflow's call, and gets none of these headers.
-    if (!post.call().isEmpty()) {
-      // Go's HTTP client, and so many a proxy, repeats a request that has a key and no body.
-      if (!post.once() || !post.body().isEmpty()) {
-        add.accept(KEY, post.idempotencyKey());
-      }
-      add.accept(CALL, post.call());
-      add.accept(WORKFLOW, Target.printable(post.workflow().replace("%", "%25")));
-      add.accept(TOKEN, post.replyToken());
-    }
-    if (!typed && !post.body().isEmpty()) {
-      add.accept(TYPE, "application/json");
-    }
-    if (!post.body().isEmpty() || !BODILESS.contains(post.method())) {
-      add.accept(LENGTH, Integer.toString(post.body().size()));
-    }
-  }
-
-  private boolean isGiven(Name name, PendingCall pendingCall) {
-    for (var header : pendingCall.post.http().getHeadersList()) {
-      if (name.lowerCase.contentEquals(header.getName())) {
-        return true;
-      }
-    }
-    return !credentials.isEmpty() && isCredential(name.spelled, pendingCall);
-  }
-
-  private boolean isCredential(String name, PendingCall pendingCall) {
-    return (pendingCall.accessToken != null && name.equals("authorization"))
-        || credentials.stream().anyMatch(header -> header.name().equalsIgnoreCase(name));
+        && !TYPE.lowerCase.contentEquals(name)
+        && !AGENT.lowerCase.contentEquals(name)
+        && !CODINGS.lowerCase.contentEquals(name);
   }
 
   /** An older version may have stored a call without checking its method. */
@@ -181,11 +105,113 @@ final class RequestHeaders {
     return post.method();
   }
 
+  /** Writes all that follows the method and its space in HTTP/1.1, up to the body. */
+  void writeAfterMethod(PendingCall pendingCall, ByteBuf out) {
+    collect(pendingCall);
+    write(beforePath, out);
+    write(pathOf(pendingCall.post), out);
+    write(afterPath, out);
+    for (int i = 0; i < names.size(); i++) {
+      write(names.get(i).spelled, out).writeShort(COLON);
+      write(values.get(i), out).writeShort(LINE_END);
+    }
+    out.writeShort(LINE_END);
+  }
+
+  private static ByteBuf write(AsciiString text, ByteBuf out) {
+    return out.writeBytes(text.array(), text.arrayOffset(), text.length());
+  }
+
+  /** Builds the headers for HTTP/2. */
+  Http2Headers fields(PendingCall pendingCall) {
+    collect(pendingCall);
+    var fields = new AsciiString[2 * names.size()];
+    for (int i = 0; i < names.size(); i++) {
+      fields[2 * i] = names.get(i).lowerCase;
+      fields[2 * i + 1] = values.get(i);
+    }
+    var method = HttpMethod.valueOf(methodOf(pendingCall.post)).asciiName();
+    return ReadOnlyHttp2Headers.clientHeaders(
+        false, method, pathOf(pendingCall.post), scheme, authority, fields);
+  }
+
+  /** A configured credential replaces the call's own header of that name. */
+  private void collect(PendingCall pendingCall) {
+    var post = pendingCall.post;
+    names.clear();
+    values.clear();
+    var signed =
+        signer == null ? credentials : signer.fill(credentials, target, post, Instant.now());
+    for (int i = 0; i < signed.size(); i++) {
+      add(credentialNames.get(i), ascii(signed.get(i).value()));
+    }
+    if (pendingCall.accessToken != null) {
+      add(AUTHORIZATION, ascii("Bearer " + pendingCall.accessToken));
+    }
+    int configured = names.size();
+    for (var header : post.http().getHeadersList()) {
+      var name = new Name(header.getName());
+      if (!isAmongFirst(configured, name)) {
+        add(name, ascii(header.getValue()));
+      }
+    }
+    int given = names.size();
+    // Firewalls refuse a request that names no agent, and without the second any coding is allowed.
+    if (!isAmongFirst(given, AGENT)) {
+      add(AGENT, AGENT_NAME);
+    }
+    if (!isAmongFirst(given, CODINGS)) {
+      add(CODINGS, IDENTITY);
+    }
+    // A request for an access token is no workflow's call.
+    if (!post.call().isEmpty()) {
+      identify(post);
+    }
+    if (!post.body().isEmpty() && !isAmongFirst(given, TYPE)) {
+      add(TYPE, JSON);
+    }
+    if (!post.body().isEmpty() || !BODILESS.contains(post.method())) {
+      add(LENGTH, ascii(Integer.toString(post.body().size())));
+    }
+  }
+
+  private void identify(Post post) {
+    if (!post.trace().isEmpty()) {
+      add(TRACE, ascii(Target.printable(post.trace())));
+    }
+    var call = ascii(post.call());
+    // Go's HTTP client, and so many a proxy, repeats a request that has a key and no body.
+    if (!post.once() || !post.body().isEmpty()) {
+      add(KEY, post.idempotencyKey().equals(post.call()) ? call : ascii(post.idempotencyKey()));
+    }
+    add(CALL, call);
+    add(WORKFLOW, ascii(Target.printable(post.workflow().replace("%", "%25"))));
+    add(TOKEN, ascii(post.replyToken()));
+  }
+
+  private void add(Name name, AsciiString value) {
+    names.add(name);
+    values.add(value);
+  }
+
+  private boolean isAmongFirst(int count, Name name) {
+    for (int i = 0; i < count; i++) {
+      if (names.get(i).lowerCase.equals(name.lowerCase)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private AsciiString pathOf(Post post) {
     if (!post.target().equals(lastTarget)) {
       lastTarget = post.target();
-      lastPath = AsciiString.of(target.pathOf(lastTarget));
+      lastPath = ascii(target.pathOf(lastTarget));
     }
     return lastPath;
+  }
+
+  private static AsciiString ascii(String text) {
+    return new AsciiString(text.getBytes(US_ASCII), false);
   }
 }

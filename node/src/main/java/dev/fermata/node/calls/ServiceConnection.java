@@ -23,6 +23,8 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
    */
   static final long RETIREMENT_MILLIS = 30_000;
 
+  private static final long NOTICE_MILLIS = 1_000;
+
   /** The pool that assigns calls to connections. */
   interface Owner {
     /** Signals that the connection may have room for a call, or may be ready to close. */
@@ -38,6 +40,7 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   final LaneLoop loop;
   private long idleDeadlineMillis;
   private final long retiresAtMillis;
+  private boolean retiresSoon;
   private boolean retired;
   private boolean closeNotified;
 
@@ -51,6 +54,11 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
 
   final void retireIfOld(long nowMillis) {
     retired |= nowMillis >= retiresAtMillis;
+    retiresSoon |= nowMillis + NOTICE_MILLIS >= retiresAtMillis;
+  }
+
+  final boolean retiresSoon() {
+    return retiresSoon;
   }
 
   final boolean isRetired() {
@@ -63,6 +71,11 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   abstract boolean isSpent();
 
   abstract boolean isIdle();
+
+  /** True once, when all calls would soon have to wait for the connection that replaces this. */
+  boolean asksForSuccessor() {
+    return false;
+  }
 
   /** Prepares to carry this call. If that cannot be done at once, the connection has no room. */
   boolean getReadyFor(PendingCall pendingCall) {
@@ -77,8 +90,8 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
 
   abstract void hangUp();
 
-  final boolean isDone(long nowMillis) {
-    return isIdle() && (isSpent() || nowMillis > idleDeadlineMillis);
+  final boolean isDone() {
+    return isIdle() && (isSpent() || loop.millis() > idleDeadlineMillis);
   }
 
   /** Restarts the idle timeout, after something was received from the server. */

@@ -19,6 +19,11 @@ final class StreamLimit {
     return asked >= calls;
   }
 
+  /** Whether a connection that has carried so many calls has a quarter left at most. */
+  boolean isNearlyUsedUpBy(int asked) {
+    return asked >= calls - calls / 4;
+  }
+
   /** To be called once for a connection whose GOAWAY has refused calls, after it took so many. */
   void learn(int taken) {
     if (taken >= MIN_LIMIT || (taken > 0 && taken == lastTaken)) {

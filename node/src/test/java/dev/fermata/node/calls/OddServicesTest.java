@@ -684,6 +684,22 @@ class OddServicesTest {
   }
 
   @Test
+  void theNextConnectionIsOpenedBeforeAnyCallNeedsIt() throws InterruptedException {
+    var url =
+        serveFrames(
+            io.netty.handler.codec.http2.Http2Settings.defaultSettings(),
+            (context, request) -> {
+              var end = new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("204"), true);
+              var _ = context.writeAndFlush(end.stream(request.stream()));
+            });
+
+    for (int i = 0; i < 899; i++) {
+      assertThat(call(url, "any", ByteString.EMPTY).join()).isInstanceOf(Responded.class);
+    }
+    assertThat(accepted).hasSize(2);
+  }
+
+  @Test
   void aServerThatAllowsNoStreamsGetsNoFloodOfConnections() throws InterruptedException {
     var none = io.netty.handler.codec.http2.Http2Settings.defaultSettings().maxConcurrentStreams(0);
     var url = serveFrames(none, (_, _) -> {});

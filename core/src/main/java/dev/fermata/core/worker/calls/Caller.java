@@ -383,7 +383,7 @@ public final class Caller {
     boolean truncated = response.truncated() && Retries.isSuccess(status);
 
     var body = response.body();
-    var answer = answer(call, status, body).toBuilder();
+    var answer = draft(call, status, body);
     if (!Retries.isSuccess(status) || grant.intent.getHttp().getReadsHeaders()) {
       answer.addAllHeaders(response.headers());
     }
@@ -420,8 +420,12 @@ public final class Caller {
 
   /** Builds an answer from a service's response, or from a reply that the service posted later. */
   public static Answer answer(ByteString call, int status, ByteString body) {
+    return draft(call, status, body).build();
+  }
+
+  private static Answer.Builder draft(ByteString call, int status, ByteString body) {
     var kind = Retries.isSuccess(status) ? Answer.Kind.VALUE : Answer.Kind.FAILED;
     var answer = Answer.newBuilder().setCall(call).setKind(kind).setBody(body);
-    return answer.setStatus(status == OK ? 0 : status).build();
+    return answer.setStatus(status == OK ? 0 : status);
   }
 }
