@@ -73,6 +73,8 @@ that was busy with other work; the pages say which.
 | [Fewer hops](fewer-hops.md) | Guessed takes, and a position that is fetched while preparing |
 | [Fewer steps](fewer-steps.md) | Three log entries fewer for a purchase, which helps a light load and not the peak |
 | [HTTP beneath the framework](http.md) | Fifteen exchanges a purchase, the interpreter's garbage, and a driver that keeps up |
+| [The cost of a call](cost-of-a-call.md) | Less garbage, the floor that Netty sets, and a handshake that all calls waited for |
+| [Calls in a company's network](calls-in-a-company.md) | A rate for the whole cluster, signatures, proxies, DNS, and loading a file twice |
 | [The light load](light-load.md) | Where 29 ms a purchase go at 25 a second, six small steps, and a target that was missed |
 | [Waking less](waking-less.md) | Resting under load, and what held up the syncs |
 | [Shorter tails](shorter-tails.md) | What the slowest purchases wait for: a core, the end of a turn, a save, the collector |
