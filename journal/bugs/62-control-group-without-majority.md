@@ -35,7 +35,7 @@ it is placed by where the shards are, and not by where they will be (`RebalanceP
 The property can lapse from a shard's arrival until the control group has followed. That is a moment, unless a node that the control group would move to is down, or all that would do are draining.
 It can also lapse while a lost node is replaced.
 The planner restores it by itself. A second loss in that time can still stop the cluster, until one of the nodes is back
-(`KnownClusterBugsTest.aShardThatHasMovedCanBeReadBeforeTheControlGroupHasFollowed`, expected to fail). Two groups cannot change their voters in one step, so one of them is always first.
+(`ShardStallsTest.aShardThatHasMovedCanBeReadBeforeTheControlGroupHasFollowed`, expected to fail). Two groups cannot change their voters in one step, so one of them is always first.
 
 The control group is no harder to lose than before: three nodes of five still stop everything. But one shard has then lost its majority too.
 

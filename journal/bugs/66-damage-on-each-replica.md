@@ -27,9 +27,9 @@ A cure needs the keys that each save wrote to be kept, or a checksum of each ran
 ## Test
 
 `DamageEverywhereTest`, and `DamagedFilesTest.aDamagedStateTakesWritesWhileItWaitsForItsRepair`. Both failed before the fix. `ReproductionsIT` runs [damage_on_each_replica.py](../../verification/reproductions/damage_on_each_replica.py) on real nodes.
-`KnownClusterBugsTest.aShardOutlivesDamageOnEachReplicaThoughTwoNoLongerTakeWrites`, `DamageEverywhereTest.soTheyAreIfCompactionsMeetTheDamageUnderLoad` and, with a real compaction,
+`ShardStallsTest.aShardOutlivesDamageOnEachReplicaThoughTwoNoLongerTakeWrites`, `DamageEverywhereTest.soTheyAreIfCompactionsMeetTheDamageUnderLoad` and, with a real compaction,
 `DamagedFilesTest.aStateTakesWritesAgainAfterACompactionHasMetItsDamage` failed without the reopening.
-`KnownClusterBugsTest.aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs` shows what is left, and is expected to fail.
+`ShardStallsTest.aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs` shows what is left, and is expected to fail.
 
 ## Cost
 

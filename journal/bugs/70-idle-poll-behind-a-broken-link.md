@@ -16,7 +16,7 @@ A route with a relay is kept for 30 minutes, which is longer than any poll.
 
 ## Test
 
-`KnownClusterBugsTest.anIdlePollOfTheFeedReturnsBehindABrokenLink`.
+`ShardStallsTest.anIdlePollOfTheFeedReturnsBehindABrokenLink`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Commits that an earlier version made keep their positions.
 
 ## Test
 
-`KnownClusterBugsTest.aPageOfTheFeedEndsWithTheCommitThatReachesItsLimit`.
+`ShardStallsTest.aPageOfTheFeedEndsWithTheCommitThatReachesItsLimit`.
 
 ## Cost
 

@@ -22,6 +22,7 @@ final class Regions implements Scenario {
   private static final int NEAR_ROUND_TRIP_MILLIS = 20;
   private static final int FAR_ROUND_TRIP_MILLIS = 80;
   private static final int LOST_PER_MILLE = 1;
+  private static final Duration BETWEEN_PHASES = Duration.ofSeconds(2);
 
   /** Each way takes up to this much longer, as a share of its usual time. */
   private static final double JITTER = 0.2;
@@ -52,7 +53,9 @@ final class Regions implements Scenario {
     run.awaitCalmEnd();
     run.rig.preferZones(REGIONS.subList(0, 2));
     Await.require("the leads to leave the far region", () -> isLedFromNearby(run));
+    Await.sleep(BETWEEN_PHASES);
     var preferred = run.pass(phase);
+    Await.sleep(BETWEEN_PHASES);
     var outage = loseRegion(run, nodesIn("east", run), phase);
     var recovery = run.pass(phase);
     boolean stayedNear = isLedFromNearby(run);

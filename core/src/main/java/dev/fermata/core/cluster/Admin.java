@@ -336,6 +336,8 @@ public final class Admin {
     var reasons = new ArrayList<String>();
     if (!hasJoined()) {
       reasons.add(NOT_JOINED);
+    } else if (!jobs.nodeState.isInTouch() && !jobs.nodeState.wasMember()) {
+      reasons.add(Membership.NOT_ADMITTED);
     } else if (!jobs.nodeState.isInTouch()) {
       reasons.add(
           jobs.nodeState

@@ -29,7 +29,10 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
-  private static final int TICKS_BETWEEN_DUPLICATE_WARNINGS = 40;
+  private static final int TICKS_BETWEEN_WARNINGS = 40;
+
+  static final String NOT_ADMITTED =
+      "the cluster has not admitted this node yet. If all the nodes that it knows have left, start it with a live one in --seeds";
 
   private final NodeState nodeState;
   private final Machine machine;
@@ -74,7 +77,10 @@ public final class Membership {
     nodeState.setInTouch(++silentTicks < timings.outOfTouchMemberTicks);
     unbrokenTicks = nodeState.isInTouch() ? unbrokenTicks + 1 : 0;
     nodeState.setViewCurrent(unbrokenTicks >= timings.viewCurrentMemberTicks);
-    if (silentTicks % TICKS_BETWEEN_DUPLICATE_WARNINGS == 0) {
+    if (silentTicks % TICKS_BETWEEN_WARNINGS == 0) {
+      if (Views.isBootstrapped(nodeState.view()) && !nodeState.wasMember()) {
+        LOG.warn("Waiting, since {}", NOT_ADMITTED);
+      }
       nodeState
           .duplicateNodeAddress()
           .ifPresent(

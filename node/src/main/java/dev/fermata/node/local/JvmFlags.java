@@ -36,13 +36,14 @@ public final class JvmFlags {
   static List<String> forOneOf(int nodes, int cores, List<String> own) {
     long percentOfMemory =
         Math.clamp(Math.min(60 / nodes, 100 * MAX_HEAP_BYTES / memoryBytes()), 2, 40);
+    long heapBytes = memoryBytes() / 100 * percentOfMemory;
     var flags =
         new ArrayList<>(
             List.of(
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:MaxRAMPercentage=" + percentOfMemory,
                 // The first touch of a page is expensive, so the heap should not shrink and grow.
-                "-Xms" + Math.clamp(192L * cores / nodes, 64, 768) + "m",
+                "-Xms" + Math.min(heapBytes >> 20, Math.clamp(192L * cores / nodes, 64, 768)) + "m",
                 "-XX:CICompilerCount=" + Math.clamp(cores / nodes, 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 // With compact headers, JDK 25's optimizer can corrupt a copied array: JDK-8380060.
@@ -64,7 +65,6 @@ public final class JvmFlags {
     // ExitOnOutOfMemoryError is not set: a program that gets that error only moves to a sandbox.
     flags.addAll(WatchdogFlags.ALL);
     if (own.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
-      long heapBytes = memoryBytes() / 100 * percentOfMemory;
       boolean roomy =
           cores / nodes >= 3
               && heapBytes >= 2L << 30
@@ -80,6 +80,7 @@ public final class JvmFlags {
     return flags;
   }
 
+  /** The container's limit, or else the machine's memory. */
   private static long memoryBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }

@@ -3,6 +3,7 @@ package dev.fermata.node.process;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Timings;
@@ -38,6 +39,7 @@ import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.host.TokenStore;
 import dev.fermata.warmup.Warmup;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -121,7 +123,8 @@ final class Node {
     replicaMetrics = new ReplicaMetrics(outcomeOf(metering).registry());
     StorageMetrics.register(outcomeOf(metering).registry(), storage);
     containment =
-        new Containment(options.data, options.sandboxes(), outcomeOf(metering).registry());
+        new Containment(
+            options.data, options.sandboxes(planMemory()), outcomeOf(metering).registry());
     settings = settings.withShard(settings.shard().watchedBy(metrics));
     directory = new Directory(options.id, options.peer());
     nodeState =
@@ -170,6 +173,19 @@ final class Node {
           }
         };
     Thread.ofPlatform().daemon().name("file-watcher").start(keepPolling);
+  }
+
+  private MemoryPlan planMemory() {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    var plan = options.memoryPlan(system.getTotalMemorySize(), Runtime.getRuntime().maxMemory());
+    if (plan.bytesWith(1) > plan.limitBytes()) {
+      LOG.warn(
+          "At its peak this node can need {} MiB of memory, and it has {}. Give it more, or fewer"
+              + " --lanes, or a smaller heap",
+          plan.bytesWith(1) >> 20,
+          plan.limitBytes() >> 20);
+    }
+    return plan;
   }
 
   private String clusterId() {

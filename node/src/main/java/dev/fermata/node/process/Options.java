@@ -324,16 +324,18 @@ final class Options {
     return (long) scrubMib << 20;
   }
 
-  /**
-   * Allows at least two sandboxes, so that one runaway program does not block all other workflows.
-   */
-  SandboxPool.Limits sandboxes() {
-    int usual = Math.clamp((Runtime.getRuntime().maxMemory() >> 20) / 4, 256, 1024);
-    int heap = sandboxHeap == null ? usual : sandboxHeap;
+  /** Allows two or more if they fit, so that one runaway program does not block all others. */
+  SandboxPool.Limits sandboxes(MemoryPlan memory) {
+    int count = memory.sandboxes(Math.clamp(cores() / 4, 2, 4));
+    return new SandboxPool.Limits(count, memory.sandboxHeapMebibytes(), sandboxCpu);
+  }
+
+  MemoryPlan memoryPlan(long limitBytes, long heapBytes) {
+    int heap = sandboxHeap == null ? Math.clamp((heapBytes >> 20) / 4, 256, 1024) : sandboxHeap;
     if (heap < 64 || sandboxCpu.toSeconds() < 1) {
       throw new IllegalArgumentException("A sandbox needs at least 64 MiB of heap and 1s of CPU.");
     }
-    return new SandboxPool.Limits(Math.clamp(cores() / 4, 2, 4), heap, sandboxCpu);
+    return new MemoryPlan(limitBytes, heapBytes, lanes().count(), heap);
   }
 
   /** Returns 0 if a disk is never trusted without proof. */

@@ -77,6 +77,11 @@ public final class Storage implements NodeRecords, AutoCloseable {
     stateFlushes = new DiskThread<>("state-flush", folder, this::flush, _ -> {});
   }
 
+  /** How much memory outside the heap the replicas' states get, all together. */
+  public static long memoryBytes(long heapBytes) {
+    return Math.clamp(heapBytes / 3, 128L << 20, 4L << 30);
+  }
+
   private void flush(List<Integer> groups) {
     groups.stream().distinct().forEach(state::flush);
   }

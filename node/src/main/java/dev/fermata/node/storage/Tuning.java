@@ -9,15 +9,17 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
+import org.rocksdb.WriteBufferManager;
 
 /**
- * RocksDB's settings. Its native memory is at most three memtables of 32 MB for each busy replica's
- * state, one cache of 64 MB, and about 2 bytes of filter and index for each key of the state.
+ * RocksDB's settings. The memtables, filters, indexes and blocks of all replicas are charged to one
+ * cache, so their memory depends neither on the number of replicas nor on their size.
  */
 final class Tuning implements AutoCloseable {
   /**
@@ -37,35 +39,54 @@ final class Tuning implements AutoCloseable {
   /** Deletion is no longer rate-limited once obsolete files are this many times the live ones. */
   private static final double MAX_TRASH = 3;
 
+  /** Most reads are of absent keys, so blocks of data cannot drive this share of filters out. */
+  private static final double FILTERS_SHARE = 0.8;
+
   private final SstFileManager files = rateLimitedDeletions();
-  private final LRUCache cache = new LRUCache(64 * MB, 3);
+  private final LRUCache cache;
+  private final WriteBufferManager memtables;
   private final BloomFilter filter = new BloomFilter(10);
 
-  final Options state =
-      common()
-          // What is overwritten or deleted within a few seconds then never reaches the disk.
-          .setWriteBufferSize(32 * MB)
-          // There is one such database for each replica, so an idle one must be small.
-          .setArenaBlockSize(MB / 4)
-          .setMaxOpenFiles(128)
-          .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setMemtablePrefixBloomSizeRatio(0.01)
-          .setMemtableWholeKeyFiltering(true)
-          // New keys land all over the key space, so levels would be rewritten whole again and
-          // again.
-          .setCompactionStyle(CompactionStyle.UNIVERSAL)
-          .setLevel0FileNumCompactionTrigger(6)
-          // Large values are written once and seldom read. Kept apart from the keys, they are not
-          // copied by every compaction. The record of a usual running workflow stays below the
-          // size, since it is soon overwritten, and space in a blob file is freed only much later.
-          .setEnableBlobFiles(true)
-          .setMinBlobSize(MIN_BLOB_BYTES)
-          .setBlobCompressionType(BLOB_COMPRESSION)
-          .setEnableBlobGarbageCollection(true)
-          .setBlobGarbageCollectionAgeCutoff(REWRITTEN_BLOB_FILES)
-          .setTableFormatConfig(
-              // Most reads are of absent keys, and filters kept in memory answer those cheaply.
-              table().setFilterPolicy(filter).setCacheIndexAndFilterBlocks(false));
+  final Options state;
+
+  Tuning() {
+    this(Storage.memoryBytes(Runtime.getRuntime().maxMemory()));
+  }
+
+  /**
+   * Memtables may take half of the memory. Beyond that, each is flushed when it is next written.
+   */
+  Tuning(long memoryBytes) {
+    cache = new LRUCache(memoryBytes, 3, false, FILTERS_SHARE);
+    memtables = new WriteBufferManager(memoryBytes / 2, cache);
+    state = forState();
+  }
+
+  private Options forState() {
+    return common()
+        .setWriteBufferManager(memtables)
+        // What is overwritten or deleted within a few seconds then never reaches the disk.
+        .setWriteBufferSize(32 * MB)
+        // There is one such database for each replica, so an idle one must be small.
+        .setArenaBlockSize(MB / 4)
+        .setMaxOpenFiles(128)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setMemtablePrefixBloomSizeRatio(0.01)
+        .setMemtableWholeKeyFiltering(true)
+        // New keys land all over the key space, so levels would be rewritten whole again and
+        // again.
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(6)
+        // Large values are written once and seldom read. Kept apart from the keys, they are not
+        // copied by every compaction. The record of a usual running workflow stays below the
+        // size, since it is soon overwritten, and space in a blob file is freed only much later.
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(MIN_BLOB_BYTES)
+        .setBlobCompressionType(BLOB_COMPRESSION)
+        .setEnableBlobGarbageCollection(true)
+        .setBlobGarbageCollectionAgeCutoff(REWRITTEN_BLOB_FILES)
+        .setTableFormatConfig(table());
+  }
 
   /**
    * Rate-limits the deletion of files that a compaction leaves behind, because a file system that
@@ -112,12 +133,19 @@ final class Tuning implements AutoCloseable {
         // Compression has a cost for each block, and finds more repeats in a larger one.
         .setBlockSize(16 << 10)
         .setBlockCache(cache)
+        .setFilterPolicy(filter)
         .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        // In parts, so that one which is not cached costs the read of a block, and not of a
+        // megabyte.
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
+        .setPinTopLevelIndexAndFilter(true)
         .setPinL0FilterAndIndexBlocksInCache(true);
   }
 
   @Override
   public void close() {
-    List.of(state, filter, cache, files).forEach(resource -> resource.close());
+    List.of(state, filter, memtables, cache, files).forEach(resource -> resource.close());
   }
 }

@@ -27,7 +27,8 @@ final class Links implements Link.Owner {
   private static final long CONGESTED_BYTES = 4 << 20;
 
   /**
-   * Beyond this, new packets are dropped. Earlier ones are still sent, so a burst makes progress.
+   * Beyond this on all of a lane's links, new packets for congested ones are dropped. Earlier ones
+   * are still sent, so a burst makes progress.
    */
   private static final long MAX_UNSENT_BYTES = 64 << 20;
 
@@ -77,7 +78,9 @@ final class Links implements Link.Owner {
     if (size > Frame.MAX_PACKET_BYTES) {
       counters.dropped().increment();
       LOG.error("Dropped a {} of {} bytes", packet.getBodyCase(), size);
-    } else if (link != null && link.unsentBytes() + size > MAX_UNSENT_BYTES) {
+    } else if (link != null
+        && link.unsentBytes() >= CONGESTED_BYTES
+        && unsentBytes() + size > MAX_UNSENT_BYTES) {
       counters.dropped().increment();
       warnOfCongestion(link);
     } else {
@@ -94,6 +97,10 @@ final class Links implements Link.Owner {
   Network.Traffic takeTraffic(String node) {
     var link = ordinary.get(node);
     return link == null ? Network.Traffic.NONE : link.takeTraffic();
+  }
+
+  private long unsentBytes() {
+    return open.stream().mapToLong(Link::unsentBytes).sum();
   }
 
   private void warnOfCongestion(Link link) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,27 @@ class TransportTest {
 
   private static Packet packet(int lane, long id) {
     return Packet.newBuilder().setLane(lane).setId(id).build();
+  }
+
+  /** Nothing leaves within one turn, so all that is sent in it waits. */
+  @Test
+  void theLinksOfALaneShareOneLimitButEachKeepsALittleRoom() throws Exception {
+    var large = Packet.newBuilder().setReplication(ByteString.copyFrom(new byte[1 << 20])).build();
+    try (var c = new Peer("c", Peer.freeAddress())) {
+      a.on(
+          0,
+          network -> {
+            for (var node : List.of(c.address.toString(), "b")) {
+              IntStream.range(0, 80).forEach(_ -> network.send(node, large));
+            }
+          });
+      for (int i = 0; i < 4; i++) {
+        b.arrivals.take();
+      }
+
+      a.send("b", large.toBuilder().setId(7).build());
+      assertThat(b.arrivals.take().packet().getId()).isEqualTo(7);
+    }
   }
 
   @Test

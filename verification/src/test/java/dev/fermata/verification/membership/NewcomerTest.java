@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
-import dev.fermata.verification.known.KnownBug;
+import dev.fermata.verification.known.Assumption;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -57,12 +58,27 @@ class NewcomerTest {
   }
 
   @Test
-  @KnownBug(number = 71, failsWith = "the new node is admitted")
+  @Assumption(that = "A new node reaches a member", failsWith = "the new node is admitted")
   void itAlsoJoinsIfItIsCutOffForLongerThanItIsSought() {
     fleet.cutOff.add("n3");
     replaceN1();
     fleet.scheduler.runFor(1_500_000);
     fleet.cutOff.clear();
+    expectAdmitted();
+  }
+
+  @Test
+  void oneThatIsStrandedSaysWhatItNeedsAndJoinsWithThat() {
+    fleet.cutOff.add("n3");
+    replaceN1();
+    fleet.scheduler.runFor(1_500_000);
+    fleet.cutOff.clear();
+    List<String> reasons = fleet.await(fleet.admin("n3")::whyNotReady);
+    assertThat(reasons).anyMatch(reason -> reason.contains("a live one in --seeds"));
+
+    fleet.kill("n3");
+    fleet.machines.get("n3").seeds = Fleet.peers("n2");
+    fleet.start("n3");
     expectAdmitted();
   }
 

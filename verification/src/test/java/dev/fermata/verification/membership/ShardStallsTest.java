@@ -23,14 +23,14 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.replication.schema.Envelope;
-import dev.fermata.verification.known.KnownBug;
+import dev.fermata.verification.known.Assumption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues that need several nodes, in virtual time. */
-class KnownClusterBugsTest {
+/** Rare combinations of faults that stall a shard or a reader, in virtual time. */
+class ShardStallsTest {
   private static final int SHARDS = 6;
 
   private static final String UNREADABLE = "an acknowledged put can be read within a minute";
@@ -38,7 +38,7 @@ class KnownClusterBugsTest {
       List.of(Query.newBuilder().setPattern(Patterns.any(Limits.channel("notes", "k"))).build());
 
   @Test
-  @KnownBug(number = 62, failsWith = UNREADABLE)
+  @Assumption(that = "The control group keeps its majority", failsWith = UNREADABLE)
   void aShardThatHasMovedCanBeReadBeforeTheControlGroupHasFollowed() {
     var fleet = Fleet.founded(1, 3, 1, 3);
     put(fleet, "saved");
@@ -71,7 +71,7 @@ class KnownClusterBugsTest {
 
   /** Each follower stops at the entry that takes the tuple which it cannot read. */
   @Test
-  @KnownBug(number = 66, failsWith = "all damage is repaired")
+  @Assumption(that = "Some replica stays undamaged", failsWith = "all damage is repaired")
   void aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs() {
     var fleet = damagedOnEachReplica();
     var leader = fleet.overview().shards().getFirst().leader();
@@ -90,6 +90,8 @@ class KnownClusterBugsTest {
 
     fleet.dropped = (_, _) -> false;
     fleet.machines.values().forEach(machine -> machine.disk.scrub(false));
+    fleet.scheduler.runFor(5_000);
+    assertThat(fleet.overview().shards().getFirst().damage()).containsOnlyKeys("n1", "n2", "n3");
     expectRepair(fleet);
   }
 
