@@ -130,8 +130,8 @@ final class OutlierDetector {
       if (status.verdict != null) {
         changed |= releaseIfHealthy(node, status);
       } else if (worst != null && points >= POINTS_TO_SET_ASIDE && maySetAside(node, view)) {
-        LOG.warn("{} is set aside as slow: {}", node, Views.describe(worst));
-        status.verdict = worst;
+        status.verdict = causeOf(worst, report.getValue(), sorted);
+        LOG.warn("{} is set aside as slow: {}", node, Views.describe(status.verdict));
         changed = true;
       } else if (status.healthyMillis >= timings.detector().forgetRelapseMillis) {
         status.healthyMillis = 0;
@@ -182,6 +182,15 @@ final class OutlierDetector {
         Indicator.STEAL, (_, all) -> 2 * all.size() > reports.size() ? all : null);
     values.values().forEach(Collections::sort);
     return values;
+  }
+
+  /** A node that lags also answers pings late, so its network is blamed only if it does not lag. */
+  private static Slowness causeOf(
+      Slowness worst, List<Measurement> report, Map<Indicator, List<Integer>> sorted) {
+    var lag =
+        worstOutlier(
+            report.stream().filter(it -> it.getIndicator() == Indicator.LAG).toList(), sorted);
+    return lag != null && worst.getIndicator() == Indicator.ROUND_TRIP ? lag : worst;
   }
 
   /** The measurement that is furthest over its limit, if any is. */

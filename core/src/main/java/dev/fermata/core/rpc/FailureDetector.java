@@ -156,18 +156,25 @@ public final class FailureDetector {
     peer.confirmed = true;
   }
 
-  /** Every lane calls this at its own tick, with the clock that they share. */
-  synchronized void tick(long millis) {
+  /**
+   * Every lane calls this at its own tick, with the clock that they share. Returns the time until
+   * the next peer is suspected, if that stays silent.
+   */
+  synchronized long tick(long millis) {
     long elapsed = Math.clamp(millis - tickedAtMillis, 0, DetectorTimings.TICK_MILLIS);
     tickedAtMillis = Math.max(tickedAtMillis, millis);
     now += elapsed;
     double decay = StrictMath.pow(0.5, (double) elapsed / timings.detector().waitHalfLifeMillis);
     boolean changed = false;
+    double untilNext = Double.MAX_VALUE;
     for (var entry : peers.entrySet()) {
       var peer = entry.getValue();
       peer.longestWaitMillis *= decay;
       if (!clearIfHeard(peer)) {
         countSilence(peer, elapsed);
+      }
+      if (peer.awaited && !peer.suspect) {
+        untilNext = Math.min(untilNext, peer.timeoutMillis() - peer.unansweredMillis);
       }
       changed |= peer.suspect != suspects.contains(entry.getKey());
     }
@@ -176,6 +183,7 @@ public final class FailureDetector {
       names.removeIf(name -> !peer(name).suspect);
       suspects = names;
     }
+    return (long) Math.ceil(untilNext);
   }
 
   private boolean clearIfHeard(Peer peer) {

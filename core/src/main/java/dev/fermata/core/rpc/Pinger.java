@@ -162,8 +162,10 @@ public final class Pinger {
     long late = Math.max(0, now - tickedAtMillis - DetectorTimings.TICK_MILLIS);
     tickedAtMillis = now;
     measurements.onTick(lane, late, syncMillis.getAsLong());
-    detector.tick(now);
-    announceSuspects();
+    long untilSuspicion = detect();
+    if (untilSuspicion < DetectorTimings.TICK_MILLIS) {
+      loop.after(untilSuspicion, this::detect); // An election need not wait for the next tick.
+    }
     if (ticks % timings.pingTicks == 0 && ticks / timings.pingTicks % laneCount == lane) {
       sampled().forEach(this::sample);
     }
@@ -175,7 +177,9 @@ public final class Pinger {
     interests.forEach(this::pingIfDue);
   }
 
-  private void announceSuspects() {
+  /** Announces new suspects, and returns the time until there may be another. */
+  private long detect() {
+    long untilSuspicion = detector.tick(loop.millis());
     var before = suspects;
     suspects = detector.suspects();
     for (var node : suspects) {
@@ -183,6 +187,7 @@ public final class Pinger {
         onSuspicion.accept(node);
       }
     }
+    return untilSuspicion;
   }
 
   /** The peers to measure. A node without replicas uses leaders that it has recently kept busy. */
