@@ -120,4 +120,5 @@ that was busy with other work; the pages say which.
 | [Deeds made twice](deeds-made-twice.md) | 409 after an unknown outcome, keys that change or expire, the pause after a restore, and unreadable replies |
 | [Collecting JARs](collecting-jars.md) | Close, survey twice, remove; the fence is at the home, so no sender changed |
 | [Backup](backup.md) | A cut at one position |
+| [The archive](archive.md) | A backup that goes on, a standby, and deeds that wait for a cut |
 | [Rehearsals](rehearsals.md) | The README, the runbook and the alerts, followed to the letter |

@@ -183,6 +183,14 @@ groups:
           summary: "{{ $labels.instance }} has not verified all of its files for a week."
           description: Raise its --scrub-rate, or look for 'Cannot scrub' in its log.
 
+      - alert: FermataArchiveBehind
+        expr: max(fermata_shard_archive_lag_seconds) > 15
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive is {{ $value | humanizeDuration }} behind, and deeds wait for it."
+          description: "'fermata archive' says why its last cut failed."
+
       - alert: FermataReadOnly
         expr: max(fermata_cluster_read_only) > 0
         for: 15m

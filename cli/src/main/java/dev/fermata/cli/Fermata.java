@@ -3,7 +3,9 @@ package dev.fermata.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.cli.backup.ArchiveCommand;
 import dev.fermata.cli.backup.BackupCommand;
+import dev.fermata.cli.backup.PromoteCommand;
 import dev.fermata.cli.backup.RestoreCommand;
 import dev.fermata.cli.backup.UpgradeCommand;
 import dev.fermata.cli.cluster.CertifyCommand;
@@ -99,7 +101,9 @@ import picocli.CommandLine.ScopeType;
       PreferZonesCommand.class,
       TrustDiskCommand.class,
       BackupCommand.class,
+      ArchiveCommand.class,
       RestoreCommand.class,
+      PromoteCommand.class,
       UpgradeCommand.class,
       NodeCommand.class,
       InitCommand.class,

@@ -45,7 +45,7 @@ class DocumentsIT {
         jdk) echo "$JAVA_HOME"; exit ;;
         new | down | token | revoke) ;;
         up) set -- "$@" --port 0 --jvm-flag=-XX:TieredStopAtLevel=1 ;;
-        restore) set -- "$@" --port 0 ;;
+        restore | promote) set -- "$@" --port 0 ;;
         *) set -- "$@" --cluster "$(grep -om1 'http://[0-9.:]*' "$(ls -t ../*/cluster.json | head -1)")" ;;
       esac
       exec "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC dev.fermata.cli.Fermata "$@"
@@ -95,6 +95,11 @@ class DocumentsIT {
   @Test
   void theGuideLeadsThroughABackupAndARestore() throws IOException {
     assertThat(follow("Backing up")).containsSubsequence("is restored", "i7").contains("100");
+  }
+
+  @Test
+  void theGuideLeadsThroughAnArchiveAndAPromotion() throws IOException {
+    assertThat(follow("A drill")).containsSubsequence("is fenced", "serves", "i7").contains("100");
   }
 
   @Test

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -218,6 +219,43 @@ public final class Admin {
   public void setReadOnly(boolean readOnly) {
     requests.change(
         readOnly ? "PUT" : "DELETE", "/v1/admin/read-only", null, TO_ANSWER, JsonNode.class);
+  }
+
+  /**
+   * Starts archiving to a {@code file:} or {@code s3:} URL, or changes how. A null leaves a setting
+   * as it is.
+   *
+   * @param url where the archive is
+   * @param every the time between two cuts
+   * @param retention how far back it can be restored
+   * @param waived all the services whose deeds do not wait for a cut
+   */
+  public void startArchive(
+      String url,
+      @Nullable Duration every,
+      @Nullable Duration retention,
+      @Nullable List<String> waived) {
+    var body = new HashMap<String, Object>(Map.of("url", url));
+    if (every != null) {
+      body.put("cutMillis", every.toMillis());
+    }
+    if (retention != null) {
+      body.put("retentionSeconds", retention.toSeconds());
+    }
+    if (waived != null) {
+      body.put("waived", waived);
+    }
+    requests.change("PUT", "/v1/admin/archive", body, TO_ANSWER, JsonNode.class);
+  }
+
+  /** Ends the archive. With {@code force} the archive is not told, and must never be promoted. */
+  public void stopArchive(boolean force) {
+    requests.change("DELETE", "/v1/admin/archive?force=" + force, null, TO_ANSWER, JsonNode.class);
+  }
+
+  /** The archive's state, its settings and its latest cut. */
+  public JsonNode archive() {
+    return requests.ask("GET", "/v1/admin/archive", null, TO_ANSWER, JsonNode.class);
   }
 
   /** Has the cluster raise its number of shards, and says how many serve so far. */

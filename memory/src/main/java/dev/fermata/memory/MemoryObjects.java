@@ -6,7 +6,6 @@ import dev.fermata.core.port.ObjectStores;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,13 +16,20 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryObjects implements ObjectStore {
   private static final int MAX_LATE_MILLIS = 3_000;
 
-  private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final NavigableMap<String, byte[]> objects;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private int maxDelayMillis = 20;
   private double failureRate;
 
   public MemoryObjects(Scheduler scheduler, RandomGenerator random) {
+    this(scheduler, random, new TreeMap<>());
+  }
+
+  /** The map may be shared with clusters of other schedulers, or be damaged by a test. */
+  public MemoryObjects(
+      Scheduler scheduler, RandomGenerator random, NavigableMap<String, byte[]> objects) {
+    this.objects = objects;
     this.scheduler = scheduler;
     this.random = random;
   }
@@ -37,8 +43,8 @@ public final class MemoryObjects implements ObjectStore {
     this.failureRate = failureRate;
   }
 
-  public NavigableSet<String> names() {
-    return objects.navigableKeySet();
+  public MemoryObjects copy() {
+    return new MemoryObjects(scheduler, random, new TreeMap<>(objects));
   }
 
   /** The port for one loop. Work that is on its way is done even if the loop dies. */

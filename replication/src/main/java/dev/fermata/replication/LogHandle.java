@@ -2,21 +2,25 @@ package dev.fermata.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.StateHead;
 import dev.fermata.replication.store.Recovery;
 import dev.fermata.replication.store.StateStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   private boolean retired;
 
   private String awaited = "";
+  private ToLongFunction<Store> keepsAbove = _ -> Long.MAX_VALUE;
 
   LogHandle(
       Host host,
@@ -60,7 +65,8 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
     host.loop.soon(
         () -> {
           if (!retired) {
-            replica = new Replica<>(host, group, recovery, filling, applier, this::applierOn);
+            replica =
+                new Replica<>(host, group, recovery, filling, applier, this::applierOn, keepsAbove);
             // The machine may have retired its group while the log was replayed.
             if (retired) {
               replica.close();
@@ -245,6 +251,25 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   @Override
   public List<C> heldCommands() {
     return replica == null ? List.of() : replica.uncommittedCommands();
+  }
+
+  @Override
+  public long appliedIndex() {
+    return replica == null ? 0 : replica.appliedIndex();
+  }
+
+  @Override
+  public void readApplied(long after, long upTo, Consumer<List<List<ByteString>>> then) {
+    Objects.requireNonNull(replica)
+        .readApplied(
+            after + 1,
+            upTo,
+            entries -> then.accept(entries.stream().map(Entry::getCommandsList).toList()));
+  }
+
+  @Override
+  public void keepsAbove(ToLongFunction<Store> index) {
+    keepsAbove = index;
   }
 
   @Override

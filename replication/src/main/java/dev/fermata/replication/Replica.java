@@ -5,12 +5,14 @@ import static java.util.function.Predicate.not;
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Store;
 import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Append;
+import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.Point;
@@ -22,7 +24,9 @@ import dev.fermata.replication.store.Keys;
 import dev.fermata.replication.store.Recovery;
 import dev.fermata.replication.store.StateStore;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +56,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final CopySender sender;
   private final CopyIntake copies;
   private final Filling filling;
+  private final ToLongFunction<Store> keepsAbove;
 
   private Guard guard;
   private @Nullable ProposalBatcher<C, R> batcher;
@@ -72,10 +77,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       Recovery recovery,
       Filling filling,
       Applier<C, R> applier,
-      Function<StateHead, Applier<C, R>> appliers) {
+      Function<StateHead, Applier<C, R>> appliers,
+      ToLongFunction<Store> keepsAbove) {
     this.host = host;
     this.group = group;
     this.filling = filling;
+    this.keepsAbove = keepsAbove;
     postponeCampaignWithoutState();
     state =
         new LocalState<>(
@@ -378,7 +385,24 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private void trim() {
     if (!copies.needsTheLog()) {
-      state.trim(Math.min(sender.wantedAbove(), guard.wantedAbove));
+      long wanted = Math.min(sender.wantedAbove(), guard.wantedAbove);
+      withState(() -> state.trim(Math.min(wanted, keepsAbove.applyAsLong(state.store()))));
+    }
+  }
+
+  long appliedIndex() {
+    return state.applier().index();
+  }
+
+  /** An entry that has left the heap is durable. */
+  void readApplied(long first, long last, Consumer<List<Entry>> then) {
+    if (log.recent().has(first)) {
+      var entries = log.recent().from(first, host.settings.batchBytes(), (int) (last - first + 1));
+      host.loop.soon(() -> then.accept(entries));
+    } else {
+      long durable = Math.min(last, log.durableIndex());
+      boolean trimmed = first <= log.floor();
+      host.loop.offload(() -> trimmed ? List.<Entry>of() : log.read(first, durable), then);
     }
   }
 

@@ -116,7 +116,7 @@ class RestoreTest {
   @Test
   void soIsAUrlThatADeployWouldRefuse(@TempDir Path dir) {
     var manifest = Manifest.newBuilder().putServices("bank", "https://bank").build();
-    var restore = new Restore(dir, manifest);
+    var restore = new FileRestore(dir, manifest);
 
     assertThatThrownBy(() -> restore.requireSound(Map.of("bank", "127.0.0.1:8080")))
         .isInstanceOf(IllegalArgumentException.class);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.cli.Fermata;
+import dev.fermata.verification.driver.S3Server;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ record Cli(int exitCode, String output) {
   static Cli fermata(Object... arguments) {
     var java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     var command = new ArrayList<>(List.of(java, "-XX:TieredStopAtLevel=1"));
+    command.addAll(S3Server.JVM_FLAGS);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Fermata.class.getName()));
     List.of(arguments).forEach(argument -> command.add(argument.toString()));
     return run(command);

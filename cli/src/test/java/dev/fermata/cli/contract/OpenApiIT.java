@@ -10,10 +10,12 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The OpenAPI file says what the nodes do. */
 @ExtendWith(Rig.Shared.class)
 class OpenApiIT {
+  @TempDir private static Path archive;
   private static final Path GATEWAY = Path.of("../node/src/main/java/dev/fermata/node/gateway");
   private static final Pattern ROUTE =
       Pattern.compile("new Route\\([^\";]*?(GET|PUT|POST|DELETE)[^\";]*\"(/[^\"]*)\"");
@@ -62,6 +64,10 @@ class OpenApiIT {
     ask(409, "PUT /v1/admin/drains/{node}", "n9");
     ask(200, "DELETE /v1/admin/drains/{node}", "n1");
     ask(200, "POST /v1/stamps", "");
+    ask(400, "PUT /v1/admin/archive", "", "{'url': 'ftp://nowhere'}");
+    ask(200, "PUT /v1/admin/archive", "", "{'url': '%s'}".formatted(archive.toUri()));
+    ask(200, "GET /v1/admin/archive", "");
+    ask(200, "DELETE /v1/admin/archive", "");
     ask(200, "PUT /v1/admin/read-only", "");
     ask(200, "DELETE /v1/admin/read-only", "");
     ask(200, "PUT /v1/admin/preferred-zones", "", "{'zones': []}");

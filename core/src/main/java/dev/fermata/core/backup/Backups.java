@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Restored;
+import dev.fermata.core.schema.View;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.Map;
 import java.util.TreeMap;
@@ -99,11 +100,13 @@ public final class Backups {
     var view = router.view();
     if (step.hasFinish()) {
       onceAllAreLoaded(() -> finish(step.getFinish()));
-    } else if (step.hasLoad() && step.getLoad().getNumber() == 0) {
+    } else if (step.hasLoad() && step.getLoad().getNumber() <= 0) {
       // This node may not have heard that an earlier restore has finished.
       await(ControlRequests.refresh(router, () -> load(step)));
     } else if (step.hasLoad()) {
       load(step);
+    } else if (step.hasGrow()) {
+      askControl(ControlRequest.newBuilder().setRestoredShards(step.getGrow()));
     } else if (view.getRestoring()) {
       refuse(Why.CONFLICT, RESTORING);
     } else if (step.hasDescribe()) {
@@ -125,13 +128,13 @@ public final class Backups {
         ControlRequests.refresh(
             router,
             () -> {
-              var manifest = manifest();
+              var manifest = manifest(router.view());
               positions.next(position -> describe(manifest, position));
             }));
   }
 
-  private Manifest.Builder manifest() {
-    var view = router.view();
+  /** All that a backup takes from the view. */
+  public static Manifest.Builder manifest(View view) {
     var manifest = Manifest.newBuilder();
     if (view.getCounterOffset() != 0) {
       manifest.setOffset(RestoredPositions.offset(view));
@@ -195,6 +198,17 @@ public final class Backups {
             .filter(it -> it.getValue().hasRefusal())
             .map(Map.Entry::getKey)
             .toList();
+    if (refused.isEmpty()
+        && answers.values().stream()
+                .map(it -> it.getProgress().getBookmark().getCut())
+                .distinct()
+                .count()
+            > 1) {
+      refuse(
+          Why.CONFLICT,
+          "Two restores have led the shards to different points. Begin again, with blank nodes.");
+      return;
+    }
     if (refused.isEmpty()) {
       next.run();
       return;
@@ -224,10 +238,17 @@ public final class Backups {
     if (manifest.hasOffset()) {
       restored.setBackupOffset(manifest.getOffset());
     }
+    if (manifest.getOrigin().hasPosition()) {
+      restored.setPosition(manifest.getOrigin().getPosition());
+    }
+    askControl(ControlRequest.newBuilder().setRestored(restored));
+  }
+
+  private void askControl(ControlRequest.Builder request) {
     await(
         ControlRequests.control(
             router,
-            ControlRequest.newBuilder().setRestored(restored),
+            request,
             response -> {
               if (response.hasRefusal()) {
                 refuse(Why.CONFLICT, response.getRefusal());

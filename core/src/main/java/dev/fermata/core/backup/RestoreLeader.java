@@ -7,6 +7,7 @@ import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Command;
+import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
@@ -78,7 +79,7 @@ public final class RestoreLeader implements Server {
   private void load(Piece piece, Consumer<BackupResponse> reply) {
     long loaded = progress.loaded();
     if (piece.getNumber() < loaded) {
-      Runnable done = () -> reply.accept(BackupResponse.getDefaultInstance());
+      Runnable done = () -> reply.accept(report());
       if (piece.equals(AFTER_THE_LAST)) {
         discardQuietTime(done); // Another leader may be the one that opens the shard.
       } else {
@@ -87,12 +88,22 @@ public final class RestoreLeader implements Server {
     } else if (piece.getNumber() > loaded || loaded == RestoreProgress.ALL) {
       // A deposed leader has not seen the pieces that its successor took.
       log.confirm(() -> reply.accept(Backups.refusal("it waits for piece " + loaded)));
+    } else if (progress.isClearing()) {
+      var command = Command.newBuilder().setRestore(Piece.newBuilder().setNumber(-1));
+      log.propose(command.build(), _ -> load(piece, reply));
     } else {
       var command = Command.newBuilder().setRestore(piece);
       if (piece.getLast() && !piece.getLastState()) {
         command.getRestoreBuilder().setRestoredWallMillis(Math.max(1, loop.wallMillis()));
       }
-      log.propose(command.build(), _ -> reply.accept(BackupResponse.getDefaultInstance()));
+      log.propose(command.build(), _ -> reply.accept(report()));
     }
+  }
+
+  private BackupResponse report() {
+    var reached = LoadProgress.newBuilder().setPieces(progress.loaded());
+    return BackupResponse.newBuilder()
+        .setProgress(reached.setBookmark(progress.bookmark()))
+        .build();
   }
 }

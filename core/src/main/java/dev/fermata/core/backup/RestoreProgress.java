@@ -3,9 +3,12 @@ package dev.fermata.core.backup;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Bookmark;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.StoreEntry;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -15,6 +18,12 @@ import java.util.function.Consumer;
  */
 public final class RestoreProgress {
   private static final byte[] LOADED = {0x02};
+  private static final byte[] BOOKMARK = {0x05};
+
+  /** Holds the key at which the deletion of what was loaded goes on, until it is done. */
+  private static final byte[] CLEAR_FROM = {0x06};
+
+  private static final int CLEARED_AT_ONCE = 4_096;
 
   /** The count of loaded pieces once the last one is among them. */
   static final long ALL = Long.MAX_VALUE;
@@ -30,7 +39,16 @@ public final class RestoreProgress {
    * for its commands. Each value is passed to {@code written} once all its parts are there.
    */
   public void load(Piece piece, BiConsumer<byte[], byte[]> written, Consumer<Piece> shard) {
-    if (piece.getNumber() == loaded()) {
+    var clearFrom = store.get(CLEAR_FROM);
+    if (clearFrom != null) {
+      clearSome(clearFrom);
+    } else if (piece.getNumber() == loaded() && piece.getFollows().equals(bookmark())) {
+      if (piece.hasBookmark()) {
+        store.put(BOOKMARK, piece.getBookmark().toByteArray());
+      }
+      if (piece.getClear()) {
+        store.put(CLEAR_FROM, FrozenShard.FIRST);
+      }
       for (var entry : piece.getEntriesList()) {
         put(entry, written);
       }
@@ -38,6 +56,27 @@ public final class RestoreProgress {
       long loaded = piece.getLast() ? ALL : piece.getNumber() + 1;
       store.put(LOADED, ByteBuffer.allocate(Long.BYTES).putLong(loaded).array());
     }
+  }
+
+  private void clearSome(byte[] from) {
+    var keys = new ArrayList<byte[]>();
+    store.scan(from, FrozenShard.END, (key, _) -> keys.add(key) && keys.size() < CLEARED_AT_ONCE);
+    keys.forEach(store::delete);
+    if (keys.size() < CLEARED_AT_ONCE) {
+      store.delete(CLEAR_FROM);
+    } else {
+      store.put(CLEAR_FROM, keys.getLast());
+    }
+  }
+
+  /** While it is, any piece only deletes some more. */
+  boolean isClearing() {
+    return store.get(CLEAR_FROM) != null;
+  }
+
+  Bookmark bookmark() {
+    var stored = store.get(BOOKMARK);
+    return stored == null ? Bookmark.getDefaultInstance() : Stored.parse(Bookmark.parser(), stored);
   }
 
   private void put(StoreEntry entry, BiConsumer<byte[], byte[]> written) {

@@ -213,6 +213,10 @@ public final class Admin {
     }
   }
 
+  public ArchiveAdmin archive() {
+    return new ArchiveAdmin(jobs);
+  }
+
   /** Reports the state of the cluster within a second, even if some groups have no leader. */
   public void cluster(Consumer<ClusterOverview> then) {
     ReplicaSurvey.ofCluster(jobs, then);

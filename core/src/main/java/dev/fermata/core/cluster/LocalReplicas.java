@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.archive.StoredMark;
 import dev.fermata.core.backup.Images;
 import dev.fermata.core.control.Control;
 import dev.fermata.core.control.ControlRequests;
@@ -260,6 +261,9 @@ public final class LocalReplicas {
             commands,
             machines.andThen(reconciler::watching));
     log.holdLoneVoter("the other nodes");
+    if (group != Groups.CONTROL) {
+      log.keepsAbove(StoredMark::keepsLogAbove);
+    }
     if (info.getBootstrapVersion() > 0) {
       log.fillsUntil(state -> Shard.hasKeys(Groups.shardOfGroup(group), state));
     }

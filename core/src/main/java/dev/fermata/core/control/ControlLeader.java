@@ -74,6 +74,8 @@ final class ControlLeader implements Server {
           RESTORED,
           WRITE_MODE,
           PREFER_ZONES,
+          RESTORED_SHARDS,
+          ARCHIVE,
           RESHARD,
           SERVING_SHARDS,
           SPLIT_SHARD -> {
@@ -241,6 +243,9 @@ final class ControlLeader implements Server {
           case WRITE_MODE -> draft.setWriteMode(request.getWriteMode());
           case PREFER_ZONES -> draft.preferZones(request.getPreferZones().getNamesList());
           case RESHARD -> Resharding.begin(draft, request.getReshard(), heartbeats.starts());
+          case ARCHIVE -> draft.setArchive(request.getArchive());
+          case RESTORED_SHARDS ->
+              Resharding.growRestore(draft, request.getRestoredShards(), heartbeats.starts());
           case RESTORED -> draft.endRestore(request.getRestored());
           default -> draft.drainOnce(request);
         };

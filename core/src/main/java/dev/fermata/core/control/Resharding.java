@@ -39,6 +39,21 @@ final class Resharding {
     if (shards > present && obstacle != null) {
       return obstacle;
     }
+    return addShards(draft, shards, starts);
+  }
+
+  /** Adds shards to a standby. They need no split, since their archive brings their keys. */
+  static @Nullable String growRestore(ViewBuilder draft, int shards, Map<String, Long> starts) {
+    if (!draft.isRestoring() || shards > ShardMap.MAX_SHARDS) {
+      return "The cluster is not being restored, or cannot have so many shards.";
+    }
+    var refusal = addShards(draft, shards, starts);
+    draft.noteServingShards(ShardMap.MAX_SHARDS, 0);
+    return refusal;
+  }
+
+  private static @Nullable String addShards(
+      ViewBuilder draft, int shards, Map<String, Long> starts) {
     while (draft.groups().size() - 1 < shards) {
       var initialMembers = initialMembers(draft, draft.groups().size(), List.of(), starts);
       if (initialMembers.size() < draft.replicasPerShard()) {

@@ -101,6 +101,9 @@ public final class Stamps {
     if (request.hasDrain()) {
       return List.of("drain " + request.getDrain().getNode());
     }
+    if (request.hasArchive()) {
+      return List.of("archive");
+    }
     if (request.hasWriteMode()) {
       return List.of("write mode");
     }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Created;
 import dev.fermata.core.schema.Deploy;
@@ -247,6 +248,9 @@ final class ViewBuilder {
   @Nullable String endRestore(Restored restored) {
     if (next.getRestoring()) {
       next.setRestoring(false).setDeployedIn(version);
+      if (restored.hasPosition()) {
+        next.getOriginBuilder().setPosition(restored.getPosition());
+      }
       if (restored.hasBackupOffset()) {
         next.setBackupOffset(restored.getBackupOffset());
       }
@@ -256,6 +260,26 @@ final class ViewBuilder {
       next.putAllServiceUsers(restored.getServiceUsersMap());
     }
     return next.hasOrigin() ? null : "this cluster was not restored from a backup";
+  }
+
+  boolean isRestoring() {
+    return next.getRestoring();
+  }
+
+  /** Changes the archive's settings. Returns the reason for a refusal, or null. */
+  @Nullable String setArchive(ArchiveSettings asked) {
+    var present = next.getArchive();
+    if (asked.toBuilder().setSince(present.getSince()).build().equals(present)) {
+      return null;
+    }
+    if (asked.getSince() != present.getSince()) {
+      return "Another change of the archive overtook this one. Ask again if this one should stand.";
+    }
+    next.setArchive(asked.toBuilder().setSince(version));
+    if (asked.getState() == ArchiveSettings.State.FENCED) {
+      next.setWriteMode(WriteMode.newBuilder().setReadOnly(true).setSince(version));
+    }
+    return null;
   }
 
   /** Sets or clears the read-only mode. Returns the reason for a refusal, or null. */

@@ -1,9 +1,11 @@
 package dev.fermata.core.port;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +106,22 @@ public interface Log<C, R> {
   default List<String> votersWithoutRoomFor(long bytes) {
     return List.of();
   }
+
+  /** On the leader, between two entries: the index of the last one that it has applied. */
+  default long appliedIndex() {
+    return report().appliedIndex();
+  }
+
+  /**
+   * On the leader: calls back later with the commands of a batch of applied entries, from the one
+   * after {@code after}. It gives none if the log no longer has that one.
+   */
+  default void readApplied(long after, long upTo, Consumer<List<List<ByteString>>> then) {
+    then.accept(List.of());
+  }
+
+  /** Has the replica keep the entries above the index that its state names, while it has room. */
+  default void keepsAbove(ToLongFunction<Store> index) {}
 
   /** About how much of the disk this replica's state takes. */
   default long stateBytes() {

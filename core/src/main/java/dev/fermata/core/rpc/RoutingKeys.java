@@ -18,6 +18,8 @@ public final class RoutingKeys {
           request.getInspect().hasExtract()
               ? request.getInspect().getExtract().getWorkflow()
               : null;
+      case ARCHIVE ->
+          request.getArchive().hasAwait() ? request.getArchive().getAwait().getWorkflow() : null;
       default -> null;
     };
   }

@@ -4,6 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.archive.StoredMark;
 import dev.fermata.core.backup.Cuts;
 import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.backup.Images;
@@ -17,6 +18,7 @@ import dev.fermata.core.home.state.ImageConverter;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.port.ObjectStores;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
@@ -43,7 +45,11 @@ import org.jspecify.annotations.Nullable;
 /** A shard's state machine. While its replica leads, it also has a {@link ShardLeader}. */
 public final class Shard implements StateMachine<Command, Object> {
   /** What an operator can choose about shards. */
-  public record Settings(HomePolicy homes, ChangeRetention changes, Monitor monitor) {
+  public record Settings(
+      HomePolicy homes,
+      ChangeRetention changes,
+      Monitor monitor,
+      Function<Loop, ObjectStores> stores) {
     public static final ChangeRetention DEFAULT_CHANGES =
         ChangeRetention.newBuilder()
             .setMillis(Duration.ofDays(1).toMillis())
@@ -53,15 +59,20 @@ public final class Shard implements StateMachine<Command, Object> {
     public static final Settings DEFAULT = new Settings(HomePolicy.DEFAULT);
 
     public Settings(HomePolicy homes) {
-      this(homes, DEFAULT_CHANGES, Monitor.NONE);
+      this(homes, DEFAULT_CHANGES, Monitor.NONE, _ -> ObjectStores.NONE);
     }
 
     public Settings withChanges(ChangeRetention other) {
-      return new Settings(homes, other, monitor);
+      return new Settings(homes, other, monitor, stores);
     }
 
     public Settings watchedBy(Monitor other) {
-      return new Settings(homes, changes, other);
+      return new Settings(homes, changes, other, stores);
+    }
+
+    /** With a way for each lane to reach the archive. */
+    public Settings withStores(Function<Loop, ObjectStores> other) {
+      return new Settings(homes, changes, monitor, other);
     }
   }
 
@@ -88,6 +99,7 @@ public final class Shard implements StateMachine<Command, Object> {
   private final CopyTarget copyTarget;
   final Images images;
   final RestoreProgress progress;
+  final StoredMark archiveMark;
 
   /** These three fields are rebuilt when a backup or a copy has been loaded into the store. */
   OwnedKeys owned;
@@ -95,6 +107,9 @@ public final class Shard implements StateMachine<Command, Object> {
   Space space;
 
   Home home;
+
+  /** Whether they have been built on a restore's whole image. */
+  private boolean replaying;
 
   /** Those of its ordinary leader, if it has one. */
   @Nullable Cuts cuts;
@@ -133,6 +148,7 @@ public final class Shard implements StateMachine<Command, Object> {
     this.copyTarget = new CopyTarget(store);
     this.images = images;
     this.jarStore = new JarStore(this.store);
+    this.archiveMark = new StoredMark(store);
     this.progress = new RestoreProgress(store);
     load(copyTarget.isLoading() || progress.isLoading() ? CopyTarget.EMPTY : this.store);
   }
@@ -185,6 +201,10 @@ public final class Shard implements StateMachine<Command, Object> {
         yield NOTHING;
       }
       case SPLIT -> split(command.getSplit());
+      case ARCHIVE -> {
+        archiveMark.apply(command.getArchive());
+        yield NOTHING;
+      }
       case WRITE_MODE -> {
         store.put(WRITE_MODE, command.getWriteMode().toByteArray());
         yield NOTHING;
@@ -261,6 +281,7 @@ public final class Shard implements StateMachine<Command, Object> {
           .getDefaultInstance(); // Most disks of the copy were lost, so the shard must not serve.
     }
     copyTarget.finish();
+    archiveMark.apply(step.getArchive());
     clock.advanceTo(step.getShardTime());
     load(store);
     owned.split(step.getActivate());
@@ -273,22 +294,26 @@ public final class Shard implements StateMachine<Command, Object> {
     if (piece.getEntriesCount() > 0) {
       return;
     }
-    save();
-    load(store);
+    if (piece.getClear() || !replaying) {
+      save();
+      replaying = !piece.getClear();
+      load(replaying ? store : CopyTarget.EMPTY);
+    }
     piece.getCommandsList().forEach(it -> replay(Stored.parse(Command.parser(), it.toByteArray())));
     if (piece.getLast()) {
       space.dropAttempts();
       home.dropAttempts();
       if (piece.getRestoredWallMillis() != 0) {
-        home.markRestored(piece.getRestoredWallMillis());
+        home.markRestored(piece.getRestoredWallMillis(), piece.getWaivedList());
       }
     }
   }
 
+  /** Applies another cluster's command, unless it is about that cluster itself. */
   private void replay(Command command) {
     if (command.hasProgram()) {
       jarStore.restore(command.getProgram());
-    } else {
+    } else if (!command.hasWriteMode() && !command.hasArchive()) {
       execute(command);
     }
   }

@@ -1,5 +1,6 @@
 package dev.fermata.core.shard;
 
+import dev.fermata.core.archive.ArchiveLeader;
 import dev.fermata.core.backup.BackupLeader;
 import dev.fermata.core.backup.Cuts;
 import dev.fermata.core.home.leader.HomeLeader;
@@ -9,6 +10,7 @@ import dev.fermata.core.program.JarCollector;
 import dev.fermata.core.program.JarStoreLeader;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.ProgramResponse;
 import dev.fermata.core.schema.Request;
@@ -36,6 +38,7 @@ final class ShardLeader implements Server {
   private final WriteGate gate;
   private final Server front;
   private final Loop.Timer ticker;
+  private @Nullable ArchiveLeader archive;
   private long ticks;
   private boolean hasLoggedRetention;
 
@@ -100,7 +103,8 @@ final class ShardLeader implements Server {
               r -> reply.accept(Response.newBuilder().setSpace(r).build()));
       case HOME ->
           programs.serve(
-              request.getHome(), r -> reply.accept(Response.newBuilder().setHome(r).build()));
+              request.getHome(),
+              r -> reply.accept(Response.newBuilder().setHome(withDeedRule(r)).build()));
       case PROGRAM ->
           servePrograms(
               request.getProgram(), r -> reply.accept(Response.newBuilder().setProgram(r).build()));
@@ -113,6 +117,11 @@ final class ShardLeader implements Server {
       case BACKUP ->
           backup.serve(
               request.getBackup(), r -> reply.accept(Response.newBuilder().setBackup(r).build()));
+      case ARCHIVE ->
+          archive()
+              .serve(
+                  request.getArchive(),
+                  r -> reply.accept(Response.newBuilder().setArchive(r).build()));
       case CENSUS -> reply.accept(Response.newBuilder().setCensus(census()).build());
       case CONTROL, COPY, KIND_NOT_SET -> reply.accept(Response.getDefaultInstance());
     }
@@ -124,6 +133,30 @@ final class ShardLeader implements Server {
     } else {
       jarStore.serve(request, reply);
     }
+  }
+
+  /** The sender of calls hears of the archive with their grant, since its own view may be old. */
+  private HomeResponse withDeedRule(HomeResponse response) {
+    var mark = shard.archiveMark.get();
+    return mark.hasRule() && (response.hasSends() || response.getAppended().getCallsCount() > 0)
+        ? response.toBuilder().setDeedRule(mark.getRule()).build()
+        : response;
+  }
+
+  private ArchiveLeader archive() {
+    if (archive == null) {
+      archive =
+          new ArchiveLeader(
+              shard.number,
+              new ArchiveHost(shard, term, home),
+              shard.log,
+              cuts,
+              shard.router,
+              shard.loop,
+              shard.positions,
+              shard.settings.stores().apply(shard.loop));
+    }
+    return archive;
   }
 
   boolean hasSettledItsAttempts() {
@@ -140,6 +173,9 @@ final class ShardLeader implements Server {
     shard.cuts = null;
     cuts.close();
     backup.close();
+    if (archive != null) {
+      archive.close();
+    }
     cleaner.close();
     programs.close();
     if (collector != null) {
@@ -148,6 +184,7 @@ final class ShardLeader implements Server {
   }
 
   private Census census() {
+    var mark = shard.archiveMark.get();
     return Census.newBuilder()
         .setQuietSince(gate.quietSince(home.committing()))
         .setCommitting(home.committing())
@@ -158,6 +195,7 @@ final class ShardLeader implements Server {
         .setJournalBytes(shard.home.retention().journalBytes())
         .setOutcomeBytes(shard.home.retention().outcomeBytes())
         .setChangeBytes(shard.space.recent.archive.bytes())
+        .setArchiveLagMillis(mark.hasRule() ? shard.loop.wallMillis() - mark.getWallMillis() : 0)
         .setHolds(shard.space.holds())
         .setReplicationLag(shard.log.replicationLag())
         .build();
@@ -188,6 +226,9 @@ final class ShardLeader implements Server {
       home.tick();
     }
     programs.tick();
+    if (archive != null || shard.router.view().hasArchive()) {
+      archive().tick();
+    }
     if (ticks++ % TICKS_BETWEEN_REPORTS == 0) {
       shard.settings.monitor().leading(shard.number, census());
     }

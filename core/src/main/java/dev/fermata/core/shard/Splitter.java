@@ -317,6 +317,7 @@ final class Splitter implements Server {
   private void activateChild() {
     var half = ownership(child()).setCopied(shard.owned.copied());
     var step = CopyStep.newBuilder().setActivate(half).setShardTime(shard.clock.applied());
+    step.setArchive(shard.archiveMark.get().toBuilder().clearKeepAbove());
     var request = Request.newBuilder().setCopy(step).build();
     pending = shard.router.ask(Groups.ofShard(child()), request, _ -> report());
   }

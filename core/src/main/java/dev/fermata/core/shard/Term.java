@@ -4,6 +4,7 @@ import dev.fermata.core.home.leader.HomeLog;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.JarStoreLeader;
+import dev.fermata.core.schema.ArchiveMark;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
@@ -168,6 +169,10 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   /** Calls back once all that has been proposed so far is applied. */
   void flush(Runnable applied) {
     propose(Command.newBuilder(), _ -> applied.run());
+  }
+
+  void propose(ArchiveMark mark, Runnable applied) {
+    propose(Command.newBuilder().setArchive(mark), _ -> applied.run());
   }
 
   void propose(WriteMode mode) {

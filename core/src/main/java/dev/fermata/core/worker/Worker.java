@@ -210,6 +210,7 @@ public final class Worker {
   /** Stops all runs, and calls back once the calls that this worker is sending have completed. */
   public void leave(Runnable then) {
     leaving = true;
+    caller.beginToStop();
     runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
     awaitCalls(loop.millis(), then);
   }

@@ -90,6 +90,7 @@ final class Requests {
             key ->
                 intent
                     .setSharedKey(true)
+                    .setBusinessKey(true)
                     .setIdempotencyKey(businessKey(operation, key.apply(request))));
     return options.retry().equals(Retry.standard())
         ? intent

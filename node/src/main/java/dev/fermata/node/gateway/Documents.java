@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.backup.Backups;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.feed.ChangeFeed;
@@ -201,6 +202,8 @@ final class Documents {
           json.writeNumberField("format", view.getFormat());
           json.writeBooleanField("readOnly", view.getWriteMode().getReadOnly());
           writeTexts(json, "preferredZones", view.getPreferredZonesList());
+          json.writeBooleanField("restoring", view.getRestoring());
+          writeIfAny(json, "origin", view.hasOrigin() ? Backups.text(view.getOrigin()) : "");
           json.writeArrayFieldStart("nodes");
           for (var node : view.getNodesList()) {
             json.writeStartObject();

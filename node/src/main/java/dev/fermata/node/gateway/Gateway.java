@@ -61,6 +61,7 @@ public final class Gateway implements Request.Handler {
     var stamping = new Stamping(admin, loop);
     routes.add(stamping.route());
     routes.addAll(new AdminRoutes(admin).routes(stamping));
+    routes.addAll(new ArchiveRoutes(admin).routes(stamping));
     var inspectionExecutor = new InspectionExecutor(loop);
     routes.addAll(new InspectRoutes(inspector, inspectionExecutor, guards).routes());
     routes.addAll(new CallRoutes(clientService, inspector).routes(stamping));

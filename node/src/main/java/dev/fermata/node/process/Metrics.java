@@ -424,6 +424,11 @@ final class Metrics implements Monitor {
             "replication.lag",
             "Committed entries that the furthest follower lacks",
             Census::getReplicationLag),
+        gauge(
+            shard,
+            "archive.lag.seconds",
+            "The age of the archive's latest cut",
+            census -> census.getArchiveLagMillis() / 1e3),
         gauge(shard, "holds", "Holds that wait for a decision", Census::getHolds));
   }
 

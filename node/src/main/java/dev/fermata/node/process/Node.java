@@ -22,6 +22,7 @@ import dev.fermata.node.gateway.Meters;
 import dev.fermata.node.gateway.RequestMemory;
 import dev.fermata.node.loop.BatchWindow;
 import dev.fermata.node.loop.Halt;
+import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.objects.StoreClients;
 import dev.fermata.node.sandbox.Containment;
@@ -125,7 +126,12 @@ final class Node {
     containment =
         new Containment(
             options.data, options.sandboxes(planMemory()), outcomeOf(metering).registry());
-    settings = settings.withShard(settings.shard().watchedBy(metrics));
+    settings =
+        settings.withShard(
+            settings
+                .shard()
+                .watchedBy(metrics)
+                .withStores(loop -> stores.on(((LaneLoop) loop)::execute)));
     directory = new Directory(options.id, options.peer());
     nodeState =
         new NodeState(

@@ -112,7 +112,7 @@ final class Options {
   @Option(
       names = "--rebuild-after",
       paramLabel = "TIME",
-      converter = Times.class,
+      converter = Durations.class,
       description = "How long a node may be down before its replicas are rebuilt elsewhere.")
   Duration rebuildAfter = Duration.ofMillis(ControlTimings.REBUILD_AFTER_MILLIS);
 
@@ -139,7 +139,7 @@ final class Options {
   @Option(
       names = "--trust-disk-after",
       paramLabel = "TIME",
-      converter = Times.class,
+      converter = Durations.class,
       description = {
         "After a reboot, count an undamaged disk once this long has passed without proof that it"
             + " is current. If it is an old copy, acknowledged commits can be lost.",
@@ -150,14 +150,14 @@ final class Options {
   @Option(
       names = "--journal-retention",
       paramLabel = "TIME",
-      converter = Times.class,
+      converter = Durations.class,
       description = "How long a finished workflow's journal is kept, such as 90s, 15m, 6h or 2d.")
   Duration journalRetention = HomePolicy.DEFAULT.journalRetention();
 
   @Option(
       names = "--outcome-retention",
       paramLabel = "TIME",
-      converter = Times.class,
+      converter = Durations.class,
       description =
           "How long a finished workflow's outcome is kept. After that, its id starts a new workflow.")
   Duration outcomeRetention = HomePolicy.DEFAULT.outcomeRetention();
@@ -198,7 +198,7 @@ final class Options {
   @Option(
       names = "--change-retention",
       paramLabel = "TIME",
-      converter = Times.class,
+      converter = Durations.class,
       description = "How long the change feed keeps a change. It is at least 45 seconds.")
   Duration changeRetention = Duration.ofMillis(Shard.Settings.DEFAULT_CHANGES.getMillis());
 
@@ -253,7 +253,7 @@ final class Options {
   @Option(
       names = "--sandbox-cpu",
       paramLabel = "TIME",
-      converter = Times.class,
+      converter = Durations.class,
       description =
           "The CPU time that a heavy workflow gets in a child process, before it is paused.")
   Duration sandboxCpu = Duration.ofSeconds(15);
@@ -422,14 +422,6 @@ final class Options {
       int power =
           size.group(2) == null ? 0 : "KMGT".indexOf(size.group(2).toUpperCase(Locale.ROOT)) + 1;
       return Math.multiplyExact(Long.parseLong(size.group(1)), 1L << (10 * power));
-    }
-  }
-
-  /** Reads 90s, 15m, 6h and 2d, and also ISO 8601, in which the defaults are shown. */
-  static final class Times implements ITypeConverter<Duration> {
-    @Override
-    public Duration convert(String text) {
-      return Duration.parse(text.startsWith("P") ? text : (text.endsWith("d") ? "P" : "PT") + text);
     }
   }
 }

@@ -748,6 +748,50 @@ paths:
         '200': { $ref: '#/components/responses/Drain' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/admin/archive:
+    get:
+      operationId: getArchive
+      summary: Show how the continuous archive stands
+      responses:
+        '200': { $ref: '#/components/responses/Archive' }
+        default: { $ref: '#/components/responses/Problem' }
+    put:
+      operationId: startArchive
+      summary: Start archiving, or change how
+      description: A setting that is left out stays as it is. It can be restored once a GET shows `latest`.
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              additionalProperties: false
+              properties:
+                url: { type: string, examples: ['s3://tidewell/archive?region=eu-west-1'] }
+                cutMillis: { type: integer, minimum: 50, maximum: 5000, description: At first 500. }
+                retentionSeconds: { type: integer, minimum: 10, description: At first a week. }
+                waived:
+                  type: array
+                  items: { type: string }
+                  description: All the services whose deeds do not wait for a cut.
+      responses:
+        '200': { $ref: '#/components/responses/Archive' }
+        default: { $ref: '#/components/responses/Problem' }
+    delete:
+      operationId: stopArchive
+      summary: Stop archiving
+      parameters:
+        - { $ref: '#/components/parameters/Stamp' }
+        - name: force
+          in: query
+          description: Stops at once, without telling the archive, which must then never be promoted.
+          schema: { type: boolean }
+      responses:
+        '200': { $ref: '#/components/responses/Archive' }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/admin/read-only:
     put:
       operationId: makeReadOnly
@@ -875,6 +919,27 @@ components:
       content:
         application/json:
           schema: { $ref: '#/components/schemas/Status' }
+    Archive:
+      description: The archive. Only a GET has `latest` and `problem`.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [state]
+            properties:
+              state: { type: string, enum: ['off', running, stopping, fenced] }
+              url: { type: string }
+              cutMillis: { type: integer }
+              retentionSeconds: { type: integer }
+              waived: { type: array, items: { type: string } }
+              problem: { type: string, description: Why the last try at a cut failed. }
+              latest:
+                type: object
+                required: [cut, position, time]
+                properties:
+                  cut: { type: integer }
+                  position: { type: string }
+                  time: { type: string, format: date-time }
     WriteMode:
       description: The mode that is now in force.
       content:
@@ -1201,6 +1266,8 @@ components:
           type: array
           items: { type: string }
           description: The nodes for whose disks that resharding waits.
+        restoring: { type: boolean, description: "It is being restored, or is a standby, and serves nobody." }
+        origin: { type: string, description: The cluster and the position that it was restored from. }
         initialShards:
           type: integer
           description: The shards that it was founded with. Linear hashing needs this to find a key's shard.

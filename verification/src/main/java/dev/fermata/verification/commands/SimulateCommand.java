@@ -22,7 +22,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--seeds", description = "How many seeds to run.")
   long seeds = 200;
 
-  @Option(names = "--from", description = "The first of them.")
+  @Option(names = "--from", description = "The first of them. Those below 0 have an archive.")
   long from = 1;
 
   @Option(names = "--threads", description = "How many run at a time.")

@@ -1,11 +1,13 @@
 package dev.fermata.verification.simulation;
 
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.verification.checker.Checker;
 import dev.fermata.verification.checker.Limits;
 import dev.fermata.verification.history.History;
 import dev.fermata.verification.simulation.faults.FaultInjector;
+import dev.fermata.verification.simulation.load.ArchiveClient;
 import dev.fermata.verification.simulation.load.BackupClient;
 import dev.fermata.verification.simulation.load.ClientLoad;
 import dev.fermata.verification.simulation.load.LargeChannel;
@@ -49,6 +51,7 @@ public final class Simulation {
   private final FinalStateCheck finalStateCheck;
   private final Services services;
   private final BackupClient backup;
+  private final @Nullable ArchiveClient archive;
   private final ReadOnlyPeriod readOnly;
 
   private Simulation(World world, ClusterShape shape) {
@@ -65,6 +68,10 @@ public final class Simulation {
     this.triggers = new TriggerLoad(fleet, clients);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
+    this.archive =
+        shape.theme() == ClusterShape.Theme.ARCHIVE
+            ? new ArchiveClient(fleet, clients, services)
+            : null;
   }
 
   public static Report run(long seed) {
@@ -75,7 +82,7 @@ public final class Simulation {
   public static Report run(long seed, @Nullable Consumer<String> trace) {
     var world = new World(seed, trace);
     world.scheduler.setTimings(RandomTimings.draw(seed));
-    var simulation = new Simulation(world, ClusterShape.draw(SeededRandom.of(world)));
+    var simulation = new Simulation(world, ClusterShape.draw(SeededRandom.of(world), seed < 0));
     LogWatch.over(world, simulation::runPhases);
     return simulation.judge(seed);
   }
@@ -85,15 +92,29 @@ public final class Simulation {
     finish(this::open);
     finish(largeChannel::fill);
     finish(triggers::define);
+    if (archive != null) {
+      finish(archive::start);
+    }
     finish(this::work);
     finish(clientLoad::tail);
     finish(clientLoad::audit);
+    if (archive != null) {
+      finish(archive::verifyAndStop);
+    }
     if (!world.hasFailed()) {
       clientLoad.outcomes().forEach(readOnly::check);
       finalStateCheck.check(random.chance(0.05));
     }
     if (!world.hasFailed() && fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
-      restore();
+      restore(
+          backup.manifest(), backup.manifest(), backup.positionAskedAt(), backup::restoreThrough);
+    }
+    if (archive != null && !world.hasFailed()) {
+      restore(
+          archive.firstManifest(),
+          archive.manifest(),
+          archive.positionAskedAt(),
+          archive::promoteThrough);
     }
   }
 
@@ -101,19 +122,20 @@ public final class Simulation {
    * Discards the cluster, and restores another from its backup, perhaps under faults. The clients
    * go on there.
    */
-  private void restore() {
+  private void restore(
+      Manifest first, Manifest last, long positionAskedAt, Consumer<Clients> load) {
     fleet.all().forEach(Computer::retire);
     world.beginAnotherHistory();
-    var origin = backup.manifest().getOrigin();
+    var origin = last.getOrigin();
     var restored = new SimulatedCluster(world, fleet.shape, services::seenFrom);
     var newClients = new Clients(restored);
     services.moveTo(newClients);
     var newCheck = new FinalStateCheck(restored);
     Consumer<Runnable> finish = phase -> finish(phase, newClients, newCheck);
-    finish.accept(() -> restored.bootstrap(newClients, backup.manifest().getShards(), origin));
+    finish.accept(() -> restored.bootstrap(newClients, first.getShards(), first.getOrigin()));
     finish.accept(
         () -> {
-          backup.restoreThrough(newClients);
+          load.accept(newClients);
           if (random.chance(0.4)) {
             injectFaults(new FaultInjector(restored, newClients), random.between(200, 2_000));
           }
@@ -125,7 +147,7 @@ public final class Simulation {
       newCheck.check(false);
     }
     if (!world.hasFailed()) {
-      new RestoreCheck(world, SerialOrder.text(origin.getPosition()), backup.positionAskedAt())
+      new RestoreCheck(world, SerialOrder.text(origin.getPosition()), positionAskedAt)
           .judge(history, clientLoad.outcomes(), moved.outcomes());
     }
   }
@@ -145,6 +167,9 @@ public final class Simulation {
     triggers.useWithin(millis);
     if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       backup.backUpAfter(random.between(0, millis));
+    }
+    if (archive != null) {
+      archive.useWithin(millis);
     }
     if (fleet.shape.reshards()) {
       clients.later("the resharding", random.between(0, millis / 2), () -> reshard(clients));

@@ -28,6 +28,12 @@ class SimulationTest {
         .isSubsetOf(SEEDS < 1_000 ? List.of(CoveragePoint.PREPARE_AFTER_SETTLEMENT) : List.of());
   }
 
+  @Test
+  void everyPromiseHoldsWithAnArchiveAndAfterItsPromotion() {
+    int seeds = SEEDS / 16;
+    assertThat(SeedRunner.run(-seeds, seeds, CORES, 5, System.out::println).failed()).isEmpty();
+  }
+
   /** In this seed a run was loaded and refused for ever, and so no virtual time passed. */
   @Test
   @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -17,11 +17,13 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.service.ServiceLimits;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -74,6 +76,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private final class Service {
     final String name;
     final Permits permits;
+
+    /** Deeds that have waited for the archive, and need another permit. They count as in flight. */
+    final Queue<Runnable> releases = new ArrayDeque<>();
+
     final ServiceHealth health = new ServiceHealth(loop.timings().workflow(), loop.millis());
     final MostRetried mostRetried = new MostRetried();
     final Map<ByteString, Offer> offers = new HashMap<>();
@@ -237,6 +243,20 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     }
     long unoffered = service.count(Section.HELD) - service.offered(Section.HELD);
     return service.room() > Math.min(unoffered, MAX_OFFERS);
+  }
+
+  /** Calls back once these calls, which were granted a while ago, may leave by their rates. */
+  void pace(List<Intent> calls, Runnable then) {
+    for (int i = 0; i < calls.size(); i++) {
+      var name = calls.get(i).getService();
+      if (ServiceLimits.rate(router.view(), name).getCalls() > 0) {
+        var rest = calls.subList(i + 1, calls.size());
+        service(name).releases.add(() -> pace(rest, then));
+        dispatchSoon(service(name));
+        return;
+      }
+    }
+    then.run();
   }
 
   /** Whether any call waits in the queue, and so needs shard time to advance. */
@@ -438,12 +458,18 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     }
     var wakes = new LinkedHashMap<String, Wake.Builder>();
     for (var service : services.values()) {
+      while (!service.releases.isEmpty() && service.permits.left() > 0) {
+        service.permits.spend();
+        loop.soon(service.releases.remove());
+      }
       if (service.hasQueued() && hasAddress(service)) {
         offer(service, wakes);
       }
       if (service.permits.areNeeded()) {
         service.permits.update(
-            permitsWanted(service), (int) service.inFlight() + service.offers.size());
+            Math.min(MAX_OFFERS, permitsWanted(service) + service.releases.size()),
+            Math.max(0, (int) service.inFlight() - service.releases.size())
+                + service.offers.size());
       }
     }
     wakes.forEach((id, wake) -> workerPool.send(workerPool.workerFor(id), wake.setWorkflow(id)));

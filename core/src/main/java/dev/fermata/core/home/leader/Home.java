@@ -22,6 +22,7 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
@@ -172,6 +173,12 @@ public final class Home {
     return retention.endOfBatches();
   }
 
+  /** The calls that the request with this nonce gave to its sender, and that are still its own. */
+  public List<Intent> callsGivenBy(String id, long nonce) {
+    var workflow = workflows.find(id);
+    return workflow == null ? List.of() : workflow.calls().givenBy(nonce);
+  }
+
   public boolean hasAttempts() {
     return !attempts.isEmpty();
   }
@@ -193,8 +200,8 @@ public final class Home {
   }
 
   /** Has each of its workflows wait for an operator before its next deed. */
-  public void markRestored(long wallMillis) {
-    workflows.restores().add(wallMillis);
+  public void markRestored(long wallMillis, List<String> waived) {
+    workflows.restores().add(wallMillis, waived);
   }
 
   static HomeResponse statusOf(WorkflowState workflow) {
@@ -371,7 +378,9 @@ public final class Home {
     var sends =
         Sends.newBuilder()
             .setTrace(workflow.start().getTrace())
-            .addAllIntents(workflow.reclaim(reclaim, time, workflows.restores().marks(workflow)));
+            .addAllIntents(
+                workflow.reclaim(
+                    reclaim, time, service -> workflows.restores().stops(workflow, service)));
     return HomeResponse.newBuilder().setSends(sends).build();
   }
 

@@ -26,6 +26,7 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Inquiry;
 import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.InspectResponse;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListedCalls;
 import dev.fermata.core.schema.NodeInfo;
@@ -259,6 +260,11 @@ public final class HomeLeader implements Home.Listener {
   /** The number of workflows that are assigned to a worker. */
   public int active() {
     return scheduler.size();
+  }
+
+  /** See {@link CallDispatcher#pace}. */
+  public void pace(List<Intent> calls, Runnable then) {
+    dispatcher.pace(calls, then);
   }
 
   public List<ServiceCensus> services() {

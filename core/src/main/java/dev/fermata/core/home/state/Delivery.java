@@ -258,7 +258,7 @@ final class Delivery {
     }
     return past.reliesOnKey(intent)
         ? past.hasKeyExpired(intent, grant.wallMillis())
-        : grant.restored() && !detached;
+        : grant.restored().test(intent.getService()) && !detached;
   }
 
   private void withhold(long time) {

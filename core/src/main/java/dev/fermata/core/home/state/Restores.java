@@ -1,12 +1,16 @@
 package dev.fermata.core.home.state;
 
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Promotions;
 import dev.fermata.core.schema.Start;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +30,43 @@ public final class Restores {
   /** A wall time, or 0 if there has been no such restore. */
   private long latest;
 
+  /** Null unless the latest one was a promotion. It is stored after that time. */
+  private @Nullable Promotions promotions;
+
   Restores(Store store) {
     this.store = store;
     var stored = store.get(Table.RESTORE.first());
     latest = stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
+    if (stored != null && stored.length > Long.BYTES) {
+      promotions =
+          Stored.parse(Promotions.parser(), Arrays.copyOfRange(stored, Long.BYTES, stored.length));
+    }
   }
 
-  /** Marks all workflows that the home has now. */
-  public void add(long wallMillis) {
+  /**
+   * Marks all workflows that the home has now.
+   *
+   * @param waived for a promotion, the only services whose deeds may be repeats; otherwise empty
+   */
+  public void add(long wallMillis, List<String> waived) {
+    var earlier =
+        promotions == null
+            ? Promotions.newBuilder().setLastRestore(latest)
+            : promotions.toBuilder();
+    promotions = waived.isEmpty() ? null : earlier.addAllWaived(waived).build();
     latest = Math.max(latest + 1, wallMillis);
-    store.put(Table.RESTORE.first(), ByteBuffer.allocate(Long.BYTES).putLong(latest).array());
+    var rest = promotions == null ? new byte[0] : promotions.toByteArray();
+    store.put(
+        Table.RESTORE.first(),
+        ByteBuffer.allocate(Long.BYTES + rest.length).putLong(latest).put(rest).array());
+  }
+
+  /** Whether the workflow must pause before a deed of this service. */
+  public boolean stops(WorkflowState workflow, String service) {
+    return marks(workflow)
+        && (promotions == null
+            || workflow.knownRestore() < promotions.getLastRestore()
+            || promotions.getWaivedList().contains(service));
   }
 
   public boolean marks(WorkflowState workflow) {
@@ -59,7 +90,10 @@ public final class Restores {
       for (var intent : intents) {
         boolean call =
             intent.getKind() == Intent.Kind.ONCE || intent.getKind() == Intent.Kind.KEYED;
-        if (call && !intent.getQuestion() && !workflow.calls().isOpen(intent.getCall())) {
+        if (call
+            && stops(workflow, intent.getService())
+            && !intent.getQuestion()
+            && !workflow.calls().isOpen(intent.getCall())) {
           return pauseBefore(intent);
         }
       }

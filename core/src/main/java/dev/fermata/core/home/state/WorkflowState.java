@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -421,7 +422,7 @@ public final class WorkflowState {
   }
 
   /** Applies a reclaim, and returns the calls that the new sender must send. */
-  public List<Intent> reclaim(Reclaim reclaim, long time, boolean restored) {
+  public List<Intent> reclaim(Reclaim reclaim, long time, Predicate<String> restored) {
     var handover = new Handover(calls, reclaim, Grant.of(reclaim, time, restored));
     if (reclaim.getDueCount() > 0) {
       // The new sender is alive, so invalidate any reclaim that reported it as lost before this.

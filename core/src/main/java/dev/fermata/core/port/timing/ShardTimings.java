@@ -14,6 +14,9 @@ public final class ShardTimings extends TimingGroup {
   /** The period of the leader's checks of its home and its backup. */
   public static final long TICK_MILLIS = 100;
 
+  /** A cut of the archive keeps its tail in memory, so it is given up if its seal takes longer. */
+  public static final long MAX_OPEN_CUT_MILLIS = 5_000;
+
   /** How long a command that nobody waits for may wait for an entry to share. */
   public final long batchWindowMillis = vary(8);
 
@@ -85,6 +88,12 @@ public final class ShardTimings extends TimingGroup {
 
   /** How often the homes are asked whether their search for uses of those JARs has ended. */
   public final long surveyPollMillis = vary(2_000);
+
+  /** How long the long poll of deeds that wait for the archive is held. */
+  public final long awaitCutMillis = vary(3_000);
+
+  /** The pause before a piece of an image is written again. */
+  public final long archiveRetryMillis = vary(500);
 
   public ShardTimings(Variation variation) {
     super(variation);

@@ -130,6 +130,7 @@ public final class Caller {
   private int openRequests;
 
   private int inFlight;
+  private boolean stopping;
   private long lastFirstSendAt;
 
   /** For a caller whose memory is not limited. */
@@ -159,11 +160,13 @@ public final class Caller {
           // Send the calls even if their run has stopped, since nobody else will.
           var given = new HashSet<>(response.getAppended().getCallsList());
           var group = new Group(append.getWorkflow());
+          var grants = new ArrayList<Grant>(given.size());
           for (var intent : append.getProgress().getIntentsList()) {
             if (given.remove(intent.getCall())) {
-              send(new Grant(group, trace, intent, append.getNonce(), false), stale);
+              grants.add(new Grant(group, trace, intent, append.getNonce(), false));
             }
           }
+          send(grants, response, stale);
           then.accept(response.getAppended());
         });
   }
@@ -189,11 +192,13 @@ public final class Caller {
         HomeRequest.newBuilder().setReclaim(reclaim),
         (response, stale) -> {
           var sends = response.getSends();
+          var grants = new ArrayList<Grant>();
           for (var intent : sends.getIntentsList()) {
             boolean repeat = intent.getKind() != Intent.Kind.ONCE;
             // Each is a group of its own, since a call that has waited may be near its timeout.
-            send(new Grant(new Group(workflow), sends.getTrace(), intent, nonce, repeat), stale);
+            grants.add(new Grant(new Group(workflow), sends.getTrace(), intent, nonce, repeat));
           }
+          send(grants, response, stale);
         });
   }
 
@@ -215,6 +220,44 @@ public final class Caller {
                 then.accept(response, isStale.test(response));
               }
             }));
+  }
+
+  /** Sends the calls of one response, and its deeds only once the archive has them. */
+  private void send(List<Grant> grants, HomeResponse response, boolean stale) {
+    HeldDeeds held = null;
+    for (var grant : grants) {
+      if (stale || !CutWait.isNeededFor(grant.intent, response)) {
+        send(grant, stale);
+      } else {
+        held = held == null ? new HeldDeeds() : held;
+        held.grants.add(grant);
+      }
+    }
+    if (held != null) {
+      openRequests++;
+      var first = grants.getFirst();
+      new CutWait(router, loop, first.group.workflow, first.nonce, held).ask();
+    }
+  }
+
+  private final class HeldDeeds implements CutWait.Sender {
+    final List<Grant> grants = new ArrayList<>();
+
+    @Override
+    public void release(List<ByteString> calls, boolean archived) {
+      var own = new HashSet<>(calls);
+      for (var grant : grants) {
+        if (own.contains(grant.intent.getCall())) {
+          send(grant, !archived);
+        }
+      }
+      openRequests--;
+    }
+
+    @Override
+    public boolean isStopping() {
+      return stopping;
+    }
   }
 
   /**
@@ -274,6 +317,11 @@ public final class Caller {
       callback.accept(value);
       openRequests--;
     };
+  }
+
+  /** From now on, deeds that wait for the archive are handed back. */
+  public void beginToStop() {
+    stopping = true;
   }
 
   /**

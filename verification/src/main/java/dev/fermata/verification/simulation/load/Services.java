@@ -63,6 +63,9 @@ public final class Services {
   /** The workflows that an operator has set out to resume since the restore. */
   private final Set<String> resumed = new HashSet<>();
 
+  /** If the old cluster counts as lost earlier than it ends: the keys that had arrived by then. */
+  private @Nullable Set<String> keysAtLoss;
+
   private long forgottenBefore;
   private long refs;
 
@@ -200,6 +203,10 @@ public final class Services {
     resumed.add(workflow);
   }
 
+  void onLoss() {
+    keysAtLoss = Set.copyOf(keysSeen);
+  }
+
   void onReleased(String workflow) {
     purged.add(workflow);
   }
@@ -208,6 +215,9 @@ public final class Services {
   public void moveTo(Clients restored) {
     replyThrough(restored);
     resumed.clear();
+    if (keysAtLoss != null) {
+      keysSeen.retainAll(keysAtLoss);
+    }
     forgottenBefore = world.micros() + LATEST_ARRIVAL_MICROS;
   }
 

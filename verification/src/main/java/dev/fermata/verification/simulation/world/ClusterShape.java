@@ -38,15 +38,24 @@ public record ClusterShape(
     /** A backup is taken during the faults, and restored into another cluster at the end. */
     BACKUP,
     /** The number of shards is raised during the faults. */
-    RESHARDING
+    RESHARDING,
+    /**
+     * The cluster has an archive, and a standby is promoted from it. The negative seeds have it.
+     */
+    ARCHIVE
   }
 
   public static ClusterShape draw(SeededRandom random) {
+    return draw(random, false);
+  }
+
+  public static ClusterShape draw(SeededRandom random, boolean archives) {
     int replicas = random.pick(List.of(1, 3, 3, 3, 3, 5, 5));
     var theme =
         random.chance(0.5)
             ? Theme.PLAIN
             : random.pick(List.of(Theme.PURGING, Theme.BACKUP, Theme.RESHARDING));
+    theme = archives ? Theme.ARCHIVE : theme;
     var outcomeRetention = theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(7);
     var journalRetention =
         random.chance(0.5) || theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(1);

@@ -72,7 +72,8 @@ public final class Computer {
         Settings.of(info, fleet.addresses(), shape.lanes(random))
             .withRebuildAfterMillis(shape.rebuildAfterMillis())
             .withDropAbsentAfterMillis(shape.dropAbsentAfterMillis())
-            .withShard(new Shard.Settings(shape.homes()))
+            .withShard(
+                new Shard.Settings(shape.homes()).withStores(loop -> fleet.objects().on(loop)))
             .withSpeculateAfter(shape.speculateAfter())
             .withBudgets(shape.budgets())
             .withLoader(fleet::load);

@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import dev.fermata.memory.MemoryNetwork;
+import dev.fermata.memory.MemoryObjects;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class SimulatedCluster {
   private final List<Computer> twins = new ArrayList<>();
   private final Outages outages;
   private final Bounds bounds;
+  private @Nullable MemoryObjects objects;
   private View newest = View.getDefaultInstance();
 
   /** Starts the machines that the shape asks for. They are in no cluster yet. */
@@ -55,6 +57,14 @@ public final class SimulatedCluster {
       addMachine(n < shape.stores());
     }
     all().forEach(Computer::start);
+  }
+
+  /** The store of its archive. */
+  public MemoryObjects objects() {
+    if (objects == null) {
+      objects = new MemoryObjects(world.scheduler, world.scheduler.newRandom());
+    }
+    return objects;
   }
 
   /** Given an origin, the cluster waits to be loaded from that backup. */

@@ -1,0 +1,156 @@
+package dev.fermata.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.cli.options.Output;
+import dev.fermata.client.Client;
+import dev.fermata.node.process.Durations;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "archive",
+    description = {
+      "Starts archiving the cluster continuously, or changes how, and returns once the archive has",
+      "all that was committed before. From then on a deed leaves only when the archive has it.",
+      "Without a URL, it shows how the archive stands."
+    },
+    footer = {
+      "%nExamples:",
+      "  fermata archive 's3://tidewell/archive?region=eu-west-1' --retain 3d --waive supplier",
+      "  fermata archive file:/mnt/far/archive --verify"
+    })
+public final class ArchiveCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  record Verified(String url, String cluster, String from, String to) {}
+
+  @Parameters(
+      paramLabel = "URL",
+      arity = "0..1",
+      description =
+          "file:/FOLDER, which every node must see, or s3://BUCKET/PREFIX?region=R[&endpoint=URL]."
+              + " A parameter key=/FILE encrypts it.")
+  private @Nullable String url;
+
+  @Option(
+      names = "--retain",
+      converter = Durations.class,
+      description = "How far back it can be restored. Default: as it is, or 7d.")
+  private @Nullable Duration retention;
+
+  @Option(
+      names = "--every",
+      converter = Durations.class,
+      description = "The time between two cuts, up to 5s. Default: as it is, or 500ms.")
+  private @Nullable Duration every;
+
+  @Option(
+      names = "--waive",
+      split = ",",
+      paramLabel = "SERVICE",
+      description = "All the services whose deeds do not wait, or '' for none. Default: as it is.")
+  private @Nullable List<String> waived;
+
+  @Option(names = "--verify", description = "Only reads and checks all of it. It needs no cluster.")
+  private boolean verify;
+
+  @Option(names = "--stop", description = "Ends the archive. It can still be restored.")
+  private boolean stop;
+
+  @Option(
+      names = "--force",
+      description = "With --stop: does not wait for the store. NEVER promote that archive then.")
+  private boolean force;
+
+  @Mixin private ClusterUrls cluster = new ClusterUrls();
+  @Mixin private Output output = new Output();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    boolean sets = retention != null || every != null || waived != null;
+    if ((url == null ? verify || sets : stop) || (verify && sets) || (force && !stop)) {
+      throw new IllegalArgumentException(
+          "Give a URL with its settings, a URL with --verify, or --stop with no URL.");
+    }
+    if (url != null && verify) {
+      verify(url);
+      return 0;
+    }
+    try (var client = cluster.connect()) {
+      var status =
+          url != null ? start(client, url) : stop ? stop(client) : client.admin().archive();
+      output.print(status, ArchiveCommand::describe);
+      return url == null || status.path("state").asText().equals("running") ? 0 : 1;
+    }
+  }
+
+  private void verify(String archive) {
+    var restore = new ArchiveRestore(archive);
+    restore.verify();
+    var id = restore.manifest().getOrigin().getCluster();
+    var result = new Verified(archive, id, restore.oldestPoint(), restore.point());
+    output.print(
+        result,
+        _ ->
+            "Cluster %s can be restored%n  from %s%n  to   %s%n"
+                .formatted(id, result.from, result.to));
+  }
+
+  private JsonNode start(Client client, String archive) throws InterruptedException {
+    var services = waived == null ? null : waived.stream().filter(it -> !it.isEmpty()).toList();
+    client.admin().startArchive(archive, every, retention, services);
+    // The next cut may have been opened already.
+    long wanted = client.admin().archive().at("/latest/cut").asLong() + 2;
+    return await(client, "running", status -> status.at("/latest/cut").asLong() >= wanted);
+  }
+
+  private JsonNode stop(Client client) throws InterruptedException {
+    client.admin().stopArchive(force);
+    return await(client, "stopping", _ -> false);
+  }
+
+  private static JsonNode await(Client client, String whileState, Predicate<JsonNode> done)
+      throws InterruptedException {
+    for (var told = ""; ; Thread.sleep(POLL)) {
+      var status = client.admin().archive();
+      if (done.test(status) || !status.path("state").asText().equals(whileState)) {
+        return status;
+      }
+      var problem = status.path("problem").asText(told);
+      if (!problem.equals(told)) {
+        Output.tell("Waiting: %s", problem);
+        told = problem;
+      }
+    }
+  }
+
+  private static String describe(JsonNode status) {
+    var state = status.path("state").asText();
+    if (state.equals("off")) {
+      return "The cluster has no archive.\n";
+    }
+    var text = new StringBuilder();
+    text.append("The archive at %s is %s.%n".formatted(status.path("url").asText(), state));
+    if (status.has("latest")) {
+      text.append(
+          "It can be restored up to %s (%s).%n"
+              .formatted(
+                  status.at("/latest/position").asText(), status.at("/latest/time").asText()));
+    }
+    if (!status.path("waived").isEmpty()) {
+      text.append("The deeds of %s do not wait for it.%n".formatted(status.path("waived")));
+    }
+    if (status.has("problem")) {
+      text.append("Its last cut failed: %s%n".formatted(status.path("problem").asText()));
+    }
+    return text.toString();
+  }
+}

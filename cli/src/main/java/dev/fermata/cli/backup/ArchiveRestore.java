@@ -1,0 +1,191 @@
+package dev.fermata.cli.backup;
+
+import dev.fermata.client.Client;
+import dev.fermata.core.archive.Archive;
+import dev.fermata.core.archive.ArchiveReader;
+import dev.fermata.core.archive.PieceFeed;
+import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.Bookmark;
+import dev.fermata.core.schema.Manifest;
+import dev.fermata.core.schema.Piece;
+import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.node.objects.StoreClients;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A restore from an archive. It can move its goal, which makes its cluster a standby. */
+public final class ArchiveRestore extends Restore {
+  /** A standby that is far behind still tells of its progress. */
+  private static final int CUTS_AT_ONCE = 32;
+
+  private static final int SHARDS_AT_ONCE = 32;
+
+  private final Archive archive;
+  private final ArchiveReader reader;
+  private ArchiveCut goal;
+  private boolean fenced;
+
+  /** Prepares a restore to the latest cut. */
+  public ArchiveRestore(String url) {
+    archive = new Archive(StoreClients.open(url));
+    reader = new ArchiveReader(archive);
+    var latest = archive.latest();
+    if (!latest.hasManifest()) {
+      throw new IllegalArgumentException("There is no archive at " + url + ", or it has no cut.");
+    }
+    goal = archive.restorable(latest);
+  }
+
+  static boolean isUrl(String source) {
+    return source.startsWith("file:") || source.startsWith("s3:");
+  }
+
+  @Override
+  public Manifest manifest() {
+    return goal.getManifest();
+  }
+
+  /** The position and the time of its goal. */
+  String point() {
+    return pointOf(goal);
+  }
+
+  String oldestPoint() {
+    return pointOf(archive.cut(goal.getOldest()));
+  }
+
+  private static String pointOf(ArchiveCut cut) {
+    var position = SerialOrder.text(cut.getManifest().getOrigin().getPosition());
+    return position + " (" + Instant.ofEpochMilli(cut.getWallMillis()) + ")";
+  }
+
+  /** Goes back to the last cut that is not after a position or a time. */
+  public void goBackTo(String point) {
+    var found = archive.lastThat(goal, isNotAfter(point));
+    if (found == null) {
+      throw new IllegalArgumentException("The archive goes back only to " + oldestPoint() + ".");
+    }
+    goal = found;
+  }
+
+  private static Predicate<ArchiveCut> isNotAfter(String point) {
+    try {
+      if (point.contains(":")) {
+        long millis = OffsetDateTime.parse(point).toInstant().toEpochMilli();
+        return cut -> cut.getWallMillis() <= millis;
+      }
+      var position = SerialOrder.parse(point);
+      return cut -> !SerialOrder.isBefore(position, cut.getManifest().getOrigin().getPosition());
+    } catch (DateTimeParseException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "'" + point + "' is neither a position nor a time such as 2027-01-08T14:30:00Z.", e);
+    }
+  }
+
+  /** Moves the goal on, if there are later cuts. Returns false if there never will be. */
+  public boolean advance() {
+    var latest = archive.has(goal) ? archive.latestFrom(goal, CUTS_AT_ONCE) : archive.latest();
+    goal = archive.restorable(latest);
+    return latest.getEnd() == ArchiveCut.End.NONE;
+  }
+
+  /** Ends the archive for the cluster that writes it, and moves the goal to its last cut. */
+  public void fence() {
+    var last = archive.end(ArchiveCut.End.FENCED);
+    fenced = last.getEnd() == ArchiveCut.End.FENCED;
+    goal = archive.restorable(last);
+  }
+
+  /** Whether the goal has every deed that has left, but for those of {@link #waived} services. */
+  boolean isFenced() {
+    return fenced;
+  }
+
+  List<String> waived() {
+    return goal.getWaivedList();
+  }
+
+  /** Reads all that any cut up to the goal needs. */
+  public void verify() {
+    onEveryShard(shard -> reader.verify(shard, goal));
+  }
+
+  /** Unlike a file, an archive may have moved on since the cluster was founded for it. */
+  @Override
+  String name() {
+    return manifest().getOrigin().getCluster() + "@";
+  }
+
+  @Override
+  public String bootstrap(Client client, List<String> peers, int replicas) {
+    var cluster = client.cluster();
+    return cluster.path("origin").asText().startsWith(name())
+        ? cluster.path("id").asText()
+        : super.bootstrap(client, peers, replicas);
+  }
+
+  /** Brings a standby up to the goal. */
+  public void follow(Client client, LongConsumer progress) throws IOException {
+    feed(client, null, progress);
+  }
+
+  @Override
+  public void load(Client client, boolean lastState, LongConsumer progress) throws IOException {
+    var restore = Piece.newBuilder().setLastState(lastState).build();
+    feed(client, fenced ? PieceFeed.closingOfPromotion(goal) : restore, progress);
+  }
+
+  private void feed(Client client, @Nullable Piece closing, LongConsumer meter) throws IOException {
+    var cluster = client.cluster();
+    requireFormat(cluster);
+    var steps = new Steps(client);
+    int shards = cluster.path("shards").size();
+    if (shards > manifest().getShards()) {
+      throw new IllegalArgumentException("That point has fewer shards. Restore it on blank nodes.");
+    } else if (shards < manifest().getShards()) {
+      steps.take(BackupRequest.newBuilder().setGrow(manifest().getShards()));
+    }
+    onEveryShard(
+        shard -> {
+          var feed = reader.feed(shard);
+          for (var piece = feed.probe(); piece != null; ) {
+            var progress = steps.take(Steps.on(shard).setLoad(piece)).getProgress();
+            meter.accept(piece.getSerializedSize());
+            requireOpenOrAtGoal(progress.getBookmark(), closing != null);
+            piece = feed.next(progress, goal, closing);
+          }
+        });
+  }
+
+  private void requireOpenOrAtGoal(Bookmark at, boolean closes) {
+    if (closes && PieceFeed.isClosed(at) && at.getCut() != goal.getNumber()) {
+      throw new IllegalStateException(
+          "An earlier restore of this cluster got as far as its last step. Finish it with 'fermata restore --at %s'."
+              .formatted(
+                  SerialOrder.text(
+                      archive.cut(at.getCut()).getManifest().getOrigin().getPosition())));
+    }
+  }
+
+  private void onEveryShard(IntConsumer work) {
+    var threads = Executors.newFixedThreadPool(SHARDS_AT_ONCE, Thread.ofVirtual().factory());
+    try (threads) {
+      Steps.await(
+          CompletableFuture.allOf(
+              IntStream.range(0, manifest().getShards())
+                  .mapToObj(shard -> CompletableFuture.runAsync(() -> work.accept(shard), threads))
+                  .toArray(CompletableFuture[]::new)));
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package dev.fermata.core.archive;
+
+import dev.fermata.core.backup.Cuts;
+import dev.fermata.core.backup.FrozenShard;
+import dev.fermata.core.port.Log;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.ObjectStores;
+import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.port.timing.ShardTimings;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.ArchiveMark;
+import dev.fermata.core.schema.ArchiveRequest;
+import dev.fermata.core.schema.ArchiveResponse;
+import dev.fermata.core.schema.ArchiveSettings;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.OpenCut;
+import dev.fermata.core.schema.SealCut;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard leader's part in the archive. It is made only once the cluster has one. */
+public final class ArchiveLeader {
+  /** The shard, as the archive uses it. Nothing calls back once its leader has ended. */
+  public interface Host {
+    /** The mark that was last logged. */
+    ArchiveMark mark();
+
+    void log(ArchiveMark mark, Runnable applied);
+
+    void confirm(Runnable confirmed);
+
+    FrozenShard freeze();
+
+    /** The number of shards just after its last split, or 0. */
+    int shardsAtLastSplit();
+
+    List<Intent> callsGivenBy(String workflow, long nonce);
+
+    /** Calls back once their services' rates allow these calls. */
+    void pace(List<Intent> calls, Runnable then);
+  }
+
+  private record Round(OpenCut request, long ticket, long index, Cuts.Cut cut, long atMillis) {}
+
+  private final int shard;
+  private final Host host;
+  private final Log<?, ?> log;
+  private final Cuts cuts;
+  private final Router router;
+  private final Loop loop;
+  private final ArchiveAccess access;
+  private final DeedGate gate;
+  private final @Nullable Cutter cutter;
+  private @Nullable LogShipper shipper;
+  private @Nullable Round round;
+
+  public ArchiveLeader(
+      int shard,
+      Host host,
+      Log<?, ?> log,
+      Cuts cuts,
+      Router router,
+      Loop loop,
+      Sequencer positions,
+      ObjectStores stores) {
+    this.shard = shard;
+    this.host = host;
+    this.log = log;
+    this.cuts = cuts;
+    this.router = router;
+    this.loop = loop;
+    this.access = new ArchiveAccess(stores);
+    this.gate = new DeedGate(host, loop);
+    this.cutter = shard == 0 ? new Cutter(router, loop, positions, access, host::confirm) : null;
+  }
+
+  public void serve(ArchiveRequest request, Consumer<ArchiveResponse> reply) {
+    switch (request.getKindCase()) {
+      case OPEN -> open(request.getOpen(), reply);
+      case SEAL -> seal(request.getSeal(), reply);
+      case AWAIT -> gate.await(request.getAwait(), reply);
+      case WRITTEN -> {
+        gate.onWritten(request.getWritten());
+        reply.accept(problem(""));
+      }
+      case EXPLAIN, KIND_NOT_SET -> reply.accept(problem(cutter == null ? "" : cutter.problem()));
+    }
+  }
+
+  public void tick() {
+    var settings = router.view().getArchive();
+    if (settings.getState() == ArchiveSettings.State.OFF
+        && settings.getSince() > host.mark().getSettingsSince()) {
+      host.log(ArchiveMark.newBuilder().setSettingsSince(settings.getSince()).build(), this::rest);
+    }
+    if (round != null && loop.millis() - round.atMillis > ShardTimings.MAX_OPEN_CUT_MILLIS) {
+      round.cut.abandon();
+    }
+    gate.tick();
+    if (cutter != null) {
+      cutter.tick();
+    }
+  }
+
+  public void close() {
+    access.close();
+    rest();
+    if (cutter != null) {
+      cutter.close();
+    }
+  }
+
+  private void rest() {
+    if (shipper != null) {
+      shipper.close();
+      shipper = null;
+    }
+  }
+
+  private void open(OpenCut request, Consumer<ArchiveResponse> reply) {
+    var known = host.mark();
+    if (request.getMark().getSettingsSince() < known.getSettingsSince()) {
+      reply.accept(problem("the archive's settings have changed"));
+    } else if (shipper == null || !shipper.url.equals(request.getUrl())) {
+      checkStore(request, reply);
+    } else {
+      var mark = request.getMark().toBuilder().setKeepAbove(shipper.needsAbove(request));
+      if (mark.getWallMillis() == 0) {
+        mark.setWallMillis(known.hasRule() ? known.getWallMillis() : loop.wallMillis());
+      }
+      // The rest of the mark's entry is applied first.
+      host.log(mark.build(), () -> loop.soon(() -> onMarked(request, reply)));
+    }
+  }
+
+  /** This node may see another folder at that path, or have another key. */
+  private void checkStore(OpenCut request, Consumer<ArchiveResponse> reply) {
+    var url = request.getUrl();
+    var cluster = router.view().getCluster();
+    var node = router.self().getNode();
+    access.use(
+        url,
+        archive -> cluster.equals(archive.owner()),
+        own -> {
+          if (!own) {
+            reply.accept(problem(node + " does not see this cluster's archive at that URL"));
+            return;
+          }
+          if (shipper == null || !shipper.url.equals(url)) {
+            rest();
+            shipper = new LogShipper(url, shard, host, log, access, loop);
+          }
+          open(request, reply);
+        },
+        why -> reply.accept(problem("on " + node + ": " + why)));
+  }
+
+  private void onMarked(OpenCut request, Consumer<ArchiveResponse> reply) {
+    if (access.isClosed()) {
+      return;
+    }
+    if (shipper == null || !shipper.url.equals(request.getUrl()) || isOvertaken(request)) {
+      reply.accept(problem("a later cut has been opened"));
+      return;
+    }
+    if (round == null || !round.request.equals(request)) {
+      if (round != null) {
+        round.cut.abandon();
+      }
+      shipper.prepare(request, router.view().getRequiredFormat());
+      round = new Round(request, gate.onOpened(), log.appliedIndex(), cuts.open(), loop.millis());
+    }
+    var opened = ArchiveResponse.newBuilder().setTicket(round.ticket);
+    reply.accept(
+        opened.setShards(host.shardsAtLastSplit()).setWallMillis(loop.wallMillis()).build());
+  }
+
+  private boolean isOvertaken(OpenCut request) {
+    return round != null
+        && round.request.getMark().getSettingsSince() == request.getMark().getSettingsSince()
+        && round.request.getNumber() > request.getNumber();
+  }
+
+  private void seal(SealCut seal, Consumer<ArchiveResponse> reply) {
+    var opened = round;
+    if (opened == null || opened.ticket != seal.getTicket()) {
+      reply.accept(problem("its leader changed during the cut"));
+      return;
+    }
+    opened.cut.seal(
+        seal.getPosition(),
+        access.whileOpen(
+            tail -> {
+              if (tail.isEmpty()
+                  || shipper == null
+                  || !shipper.url.equals(opened.request.getUrl())) {
+                reply.accept(problem("the cut took too long, as when some shard has no leader"));
+              } else {
+                shipper.ship(
+                    opened.request,
+                    opened.index,
+                    tail.get(),
+                    part -> reply.accept(ArchiveResponse.newBuilder().setSealed(part).build()),
+                    why -> reply.accept(problem(why)));
+              }
+            }));
+  }
+
+  private static ArchiveResponse problem(String why) {
+    return ArchiveResponse.newBuilder().setProblem(why).build();
+  }
+}

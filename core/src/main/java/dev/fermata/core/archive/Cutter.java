@@ -1,0 +1,280 @@
+package dev.fermata.core.archive;
+
+import dev.fermata.core.backup.Backups;
+import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.ArchiveMark;
+import dev.fermata.core.schema.ArchiveRequest;
+import dev.fermata.core.schema.ArchiveResponse;
+import dev.fermata.core.schema.ArchiveSettings;
+import dev.fermata.core.schema.ArchiveSettings.State;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.OpenCut;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.SealCut;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the archive's cuts, one after the other. It runs on the leader of shard 0. Each is opened
+ * on every shard, gets its position, is sealed, and is then appended to the chain.
+ *
+ * <p>Invariant: a cut is opened only after the one before it is known to be in the archive, and
+ * shards are told that it is written only once this very try has created it.
+ */
+final class Cutter {
+  private static final Logger LOG = LoggerFactory.getLogger(Cutter.class);
+  private static final long WARN_EVERY_MILLIS = 10_000;
+
+  private final Router router;
+  private final Loop loop;
+  private final Sequencer positions;
+  private final ArchiveAccess access;
+  private final Consumer<Runnable> confirm;
+  private final Pruner pruner;
+  private final List<PendingRequest> requests = new ArrayList<>();
+
+  /** Null if it must be read from the archive. */
+  private @Nullable ArchiveCut latest;
+
+  private ArchiveSettings settings = ArchiveSettings.getDefaultInstance();
+  private String problem = "";
+  private boolean busy;
+  private long beganAtMillis;
+  private long warnAtMillis;
+
+  Cutter(
+      Router router,
+      Loop loop,
+      Sequencer positions,
+      ArchiveAccess access,
+      Consumer<Runnable> confirm) {
+    this.router = router;
+    this.loop = loop;
+    this.positions = positions;
+    this.access = access;
+    this.confirm = confirm;
+    this.pruner = new Pruner(access, loop);
+    this.warnAtMillis = loop.millis() + WARN_EVERY_MILLIS;
+  }
+
+  /** Why the last try at a cut failed, or "". */
+  String problem() {
+    return problem;
+  }
+
+  void tick() {
+    if (!busy && !access.isClosed() && isWanted(router.view().getArchive())) {
+      busy = true;
+      beganAtMillis = loop.millis();
+      // A deposed cutter may know a cut so old that its successor has been pruned.
+      confirm.accept(() -> requests.add(ControlRequests.refresh(router, this::begin)));
+    }
+  }
+
+  void close() {
+    requests.forEach(PendingRequest::cancel);
+  }
+
+  private static boolean isWanted(ArchiveSettings settings) {
+    return settings.getState() == State.RUNNING || settings.getState() == State.STOPPING;
+  }
+
+  private void begin() {
+    var wanted = router.view().getArchive();
+    if (!wanted.equals(settings)) {
+      latest = null;
+      settings = wanted;
+    }
+    if (!isWanted(settings)) {
+      end("");
+    } else if (settings.getState() == State.STOPPING) {
+      use(archive -> archive.end(ArchiveCut.End.STOPPED), this::goOnFrom);
+    } else if (latest == null) {
+      use(Archive::latest, this::goOnFrom);
+    } else {
+      goOnFrom(latest);
+    }
+  }
+
+  private void goOnFrom(ArchiveCut previous) {
+    latest = previous;
+    if (previous.getEnd() == ArchiveCut.End.NONE) {
+      open(previous);
+      return;
+    }
+    boolean fenced = previous.getEnd() == ArchiveCut.End.FENCED;
+    if (fenced) {
+      LOG.error(
+          "Another cluster has been promoted from this one's archive, at {}. This one becomes"
+              + " read-only, and what it committed above that position is lost",
+          SerialOrder.text(previous.getManifest().getOrigin().getPosition()));
+    }
+    var ended = settings.toBuilder().setState(fenced ? State.FENCED : State.OFF);
+    requests.add(
+        ControlRequests.control(
+            router, ControlRequest.newBuilder().setArchive(ended), _ -> end("")));
+  }
+
+  private void open(ArchiveCut previous) {
+    var mark = ArchiveMark.newBuilder().setSettingsSince(settings.getSince());
+    // A waiver holds only once the archive tells of it, since a promotion must know.
+    boolean told = previous.getSettingsSince() == settings.getSince();
+    mark.getRuleBuilder().addAllWaived(told ? settings.getWaivedList() : List.of());
+    var open =
+        OpenCut.newBuilder()
+            .setRound(loop.random().nextLong())
+            .setUrl(settings.getUrl())
+            .setNumber(previous.getNumber() + 1)
+            .setMark(mark.setWallMillis(previous.getWallMillis()))
+            .setWallMillis(loop.wallMillis())
+            .setKeepFromWallMillis(loop.wallMillis() - settings.getRetentionMillis())
+            .build();
+    askAll(
+        Groups.shardCount(router.view()),
+        shard -> {
+          var request = ArchiveRequest.newBuilder().setOpen(open);
+          if (shard < previous.getShardsCount()) {
+            request
+                .getOpenBuilder()
+                .setPrevious(previous.getShards(shard).toBuilder().clearSpans());
+          }
+          return request;
+        },
+        opened -> {
+          var cut =
+              ArchiveCut.newBuilder()
+                  .setNumber(open.getNumber())
+                  .setManifest(Backups.manifest(router.view()))
+                  .setWallMillis(medianClock(opened))
+                  .setOldest(pruner.oldestToKeep(settings, previous))
+                  .setSettingsSince(settings.getSince())
+                  .addAllWaived(settings.getWaivedList());
+          positions.next(access.whileOpen(position -> seal(cut, opened, position)));
+        });
+  }
+
+  /** So that one wrong clock neither misdates a cut nor makes the retention delete early. */
+  private static long medianClock(List<ArchiveResponse> opened) {
+    var clocks = opened.stream().mapToLong(ArchiveResponse::getWallMillis).sorted().toArray();
+    return clocks[(clocks.length - 1) / 2];
+  }
+
+  private void seal(ArchiveCut.Builder cut, List<ArchiveResponse> opened, Position position) {
+    cut.getManifestBuilder().getOriginBuilder().setPosition(position);
+    var seal = SealCut.newBuilder().setPosition(position);
+    askAll(
+        opened.size(),
+        shard -> ArchiveRequest.newBuilder().setSeal(seal.setTicket(opened.get(shard).getTicket())),
+        parts -> {
+          parts.forEach(response -> cut.addShards(response.getSealed()));
+          requests.add(ControlRequests.refresh(router, () -> append(cut, opened)));
+        });
+  }
+
+  private void append(ArchiveCut.Builder draft, List<ArchiveResponse> opened) {
+    var view = router.view();
+    if (draft.getManifest().getShards() != opened.size()
+        || opened.stream().anyMatch(shard -> shard.getShards() > opened.size())) {
+      end("a shard is splitting");
+    } else if (view.getDeployedIn() != draft.getManifest().getDeployedIn()) {
+      end("a program was deployed just then"); // A tail could need a program that the cut lacks.
+    } else {
+      draft.getManifestBuilder().setFormat(view.getRequiredFormat());
+      var cut = draft.build();
+      use(archive -> archive.append(cut), created -> onAppended(cut, opened, created));
+    }
+  }
+
+  private void onAppended(ArchiveCut cut, List<ArchiveResponse> opened, boolean created) {
+    if (!created) {
+      latest = null;
+      end("another writer was first");
+      return;
+    }
+    latest = cut;
+    end("");
+    for (int shard = 0; shard < opened.size(); shard++) {
+      ask(shard, ArchiveRequest.newBuilder().setWritten(opened.get(shard).getTicket()), _ -> {});
+    }
+  }
+
+  /** Goes on once every shard has answered, unless one has a problem. */
+  private void askAll(
+      int shards,
+      IntFunction<ArchiveRequest.Builder> request,
+      Consumer<List<ArchiveResponse>> then) {
+    var responses = new TreeMap<Integer, ArchiveResponse>();
+    for (int shard = 0; shard < shards; shard++) {
+      int asked = shard;
+      ask(
+          shard,
+          request.apply(shard),
+          response -> {
+            responses.put(asked, response);
+            if (responses.size() == shards) {
+              responses.entrySet().stream()
+                  .filter(it -> !it.getValue().getProblem().isEmpty())
+                  .findFirst()
+                  .ifPresentOrElse(
+                      it ->
+                          lookForAFence("shard " + it.getKey() + ": " + it.getValue().getProblem()),
+                      () -> then.accept(List.copyOf(responses.values())));
+            }
+          });
+    }
+  }
+
+  /** Ends a try that did not get as far as its own write, which would have met a fence. */
+  private void lookForAFence(String why) {
+    var known = Objects.requireNonNull(latest);
+    use(
+        archive -> archive.latestFrom(known, 1),
+        found -> {
+          latest = found;
+          end(why);
+        });
+  }
+
+  private void ask(int shard, ArchiveRequest.Builder request, Consumer<ArchiveResponse> then) {
+    var wrapped = Request.newBuilder().setArchive(request).build();
+    requests.add(router.ask(Groups.ofShard(shard), wrapped, it -> then.accept(it.getArchive())));
+  }
+
+  private <T> void use(Function<Archive, T> work, Consumer<T> then) {
+    access.use(settings.getUrl(), work, then, this::end);
+  }
+
+  private void end(String why) {
+    problem = why;
+    long now = loop.millis();
+    if (!why.isEmpty() && now >= warnAtMillis) {
+      LOG.warn("The archive is not advancing, so deeds wait: {}", why);
+    }
+    if (why.isEmpty() || now >= warnAtMillis) {
+      warnAtMillis = now + WARN_EVERY_MILLIS;
+    }
+    loop.after(
+        Math.max(0, beganAtMillis + settings.getCutMillis() - now),
+        () -> {
+          requests.clear();
+          busy = false;
+          tick();
+        });
+  }
+}

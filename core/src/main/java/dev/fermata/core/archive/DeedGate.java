@@ -1,0 +1,104 @@
+package dev.fermata.core.archive;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.ArchiveResponse;
+import dev.fermata.core.schema.AwaitCut;
+import dev.fermata.core.schema.Intent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Tells the senders of a home's deeds when the archive has their grants. Cuts get consecutive
+ * tickets as they are opened, from a random first one, so another leader's mean nothing here.
+ *
+ * <p>Invariant: a grant is called archived only once a cut is written that was opened after its
+ * sender first asked. Its sender asks only after the grant was applied, so that cut has it.
+ */
+final class DeedGate {
+  private record Waiter(
+      AwaitCut request, long ticket, long cameAtMillis, Consumer<ArchiveResponse> reply) {}
+
+  private final ArchiveLeader.Host host;
+  private final Loop loop;
+  private final long firstTicket;
+
+  /** Their calls count as in flight, so the home's limits on those bound this list. */
+  private final List<Waiter> waiters = new ArrayList<>();
+
+  /** The answers that will share the next read index check. */
+  private List<Runnable> answers = new ArrayList<>();
+
+  private long nextTicket;
+  private long writtenTicket;
+
+  DeedGate(ArchiveLeader.Host host, Loop loop) {
+    this.host = host;
+    this.loop = loop;
+    this.firstTicket = loop.random().nextLong(1, Long.MAX_VALUE / 2);
+    this.nextTicket = firstTicket;
+  }
+
+  long onOpened() {
+    return nextTicket++;
+  }
+
+  void onWritten(long ticket) {
+    if (ticket >= firstTicket && ticket < nextTicket) {
+      writtenTicket = Math.max(writtenTicket, ticket);
+      tick();
+    }
+  }
+
+  void await(AwaitCut request, Consumer<ArchiveResponse> reply) {
+    boolean known = request.getTicket() >= firstTicket && request.getTicket() <= nextTicket;
+    waiters.add(
+        new Waiter(request, known ? request.getTicket() : nextTicket, loop.millis(), reply));
+  }
+
+  /** Answers those whose grants are archived, and those who have waited long enough. */
+  void tick() {
+    if (waiters.isEmpty()) {
+      return;
+    }
+    long now = loop.millis();
+    long written = host.mark().hasRule() ? writtenTicket : Long.MAX_VALUE;
+    long overdue = now - loop.timings().shard().awaitCutMillis;
+    var due = new ArrayList<Waiter>();
+    waiters.removeIf(it -> (it.ticket <= written || it.cameAtMillis <= overdue) && due.add(it));
+    for (var waiter : due) {
+      if (waiter.ticket <= written) {
+        host.pace(callsOf(waiter), () -> answer(waiter, true));
+      } else {
+        answer(waiter, false);
+      }
+    }
+  }
+
+  private void answer(Waiter waiter, boolean archived) {
+    if (answers.isEmpty()) {
+      loop.soon(this::confirmAnswers);
+    }
+    var answer =
+        ArchiveResponse.newBuilder()
+            .setTicket(waiter.ticket)
+            .setArchived(archived)
+            .setWaitedMillis(loop.millis() - waiter.cameAtMillis);
+    answers.add(
+        () -> {
+          callsOf(waiter).forEach(intent -> answer.addCalls(intent.getCall()));
+          waiter.reply.accept(answer.build());
+        });
+  }
+
+  /** A later leader may have ended their calls, or have given them to other senders. */
+  private void confirmAnswers() {
+    var confirmed = answers;
+    answers = new ArrayList<>();
+    host.confirm(() -> confirmed.forEach(Runnable::run));
+  }
+
+  private List<Intent> callsOf(Waiter waiter) {
+    return host.callsGivenBy(waiter.request.getWorkflow(), waiter.request.getNonce());
+  }
+}

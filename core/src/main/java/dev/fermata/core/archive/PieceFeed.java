@@ -1,0 +1,181 @@
+package dev.fermata.core.archive;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.backup.FrozenShard;
+import dev.fermata.core.backup.PieceSplitter;
+import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.Bookmark;
+import dev.fermata.core.schema.Bookmark.Stage;
+import dev.fermata.core.schema.LoadProgress;
+import dev.fermata.core.schema.LogSpan;
+import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.ShardCut;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one shard's part of an archive into the pieces of a backup. It goes by the progress that
+ * the restored shard reports, so any process can go on where another has stopped, or beside it.
+ * Every method blocks.
+ */
+public final class PieceFeed {
+  private final ArchiveReader reader;
+  private final int shard;
+  private @Nullable Pieces pieces;
+
+  PieceFeed(ArchiveReader reader, int shard) {
+    this.reader = reader;
+    this.shard = shard;
+  }
+
+  /** The last cut before a fence has every deed that has left, but for those of waived services. */
+  public static Piece closingOfPromotion(ArchiveCut last) {
+    return Piece.newBuilder()
+        .setLastState(last.getWaivedCount() == 0)
+        .addAllWaived(last.getWaivedList())
+        .build();
+  }
+
+  /** Whether a shard has its last piece, and so can be led nowhere else. */
+  public static boolean isClosed(Bookmark at) {
+    return at.getStage() == Stage.TAIL && at.getComplete();
+  }
+
+  /** A piece that loads nothing, and is answered with the shard's progress. */
+  public Piece probe() {
+    var bookmark = Bookmark.getDefaultInstance();
+    return Piece.newBuilder().setShard(shard).setNumber(-1).setBookmark(bookmark).build();
+  }
+
+  /**
+   * The next piece on the way to a cut, or null if the shard is there.
+   *
+   * @param closing null to leave the shard able to follow further. Otherwise it gets the cut's
+   *     tail, and this says which of its workflows pause
+   */
+  public @Nullable Piece next(LoadProgress progress, ArchiveCut goal, @Nullable Piece closing) {
+    var stage = nextStage(progress, goal, closing != null);
+    if (stage == null) {
+      return null;
+    }
+    if (pieces == null || !pieces.stage.equals(stage) || pieces.number > progress.getPieces()) {
+      pieces = new Pieces(stage);
+    }
+    var piece = pieces.next();
+    while (piece.getNumber() < progress.getPieces()) {
+      piece = pieces.next();
+    }
+    if (closing != null && piece.getLast()) {
+      piece.mergeFrom(closing);
+    }
+    return piece.setShard(shard).setFollows(progress.getBookmark()).build();
+  }
+
+  private @Nullable Bookmark nextStage(LoadProgress progress, ArchiveCut goal, boolean closes) {
+    var at = progress.getBookmark();
+    var next = Bookmark.newBuilder().setCut(goal.getNumber()).setFirstPiece(progress.getPieces());
+    boolean inTail = at.getStage() == Stage.TAIL;
+    boolean beyond = at.getCut() > goal.getNumber();
+    if (isClosed(at) || (!closes && (inTail || beyond))) {
+      return null;
+    }
+    if (at.getCut() < goal.getOldest() || beyond || (inTail && at.getCut() < goal.getNumber())) {
+      return next.setStage(Stage.IMAGE).build();
+    }
+    if (!at.getComplete()) {
+      return at;
+    }
+    if (at.getCut() == goal.getNumber()) {
+      return closes ? next.setStage(Stage.TAIL).build() : null;
+    }
+    return partOf(at.getCut() + 1).getRestarted()
+        ? next.setStage(Stage.IMAGE).build()
+        : next.setStage(Stage.LOG).setCut(at.getCut() + 1).build();
+  }
+
+  private ShardCut partOf(long cut) {
+    return reader.cut(cut).getShards(shard);
+  }
+
+  /** The pieces of one stage. It reads one object at a time. */
+  private final class Pieces {
+    final Bookmark stage;
+    long number;
+    private final ShardCut part;
+    private final Queue<Piece> ready = new ArrayDeque<>();
+    private final Queue<LogSpan> spans = new ArrayDeque<>();
+    private final Queue<ByteString> commands = new ArrayDeque<>();
+    private long nextImagePiece;
+    private long nextCut;
+
+    /** The last entry of the log that has been read. */
+    private long index;
+
+    Pieces(Bookmark stage) {
+      this.stage = stage;
+      number = stage.getFirstPiece();
+      part = partOf(stage.getCut());
+      nextImagePiece = part.getImage().getPieces();
+      if (stage.getStage() == Stage.TAIL) {
+        nextCut = stage.getCut() + 1;
+        index = part.getIndex();
+        commands.addAll(reader.open(part.getSpansList().getLast()).getTailList());
+      } else if (stage.getStage() == Stage.LOG) {
+        nextCut = stage.getCut();
+        index = partOf(nextCut - 1).getIndex();
+      } else {
+        nextImagePiece = 0;
+        nextCut = part.getImage().getFirstCut();
+        index = part.getImage().getIndex();
+        if (number > 0) {
+          ready.add(Piece.newBuilder().setClear(true).build());
+        }
+      }
+    }
+
+    Piece.Builder next() {
+      if (ready.isEmpty() && nextImagePiece < part.getImage().getPieces()) {
+        ready.addAll(new PieceSplitter().split(reader.piece(part.getImage(), nextImagePiece++)));
+      }
+      if (!ready.isEmpty()) {
+        return ready.remove().toBuilder().setNumber(number++).setBookmark(stage);
+      }
+      var piece = Piece.newBuilder().setNumber(number++);
+      for (long bytes = 0; bytes < FrozenShard.PIECE_BYTES && hasCommands(); ) {
+        bytes += commands.element().size();
+        piece.addCommands(commands.remove());
+      }
+      boolean complete = !hasCommands();
+      piece.setLast(complete && stage.getStage() == Stage.TAIL);
+      return piece.setBookmark(stage.toBuilder().setComplete(complete));
+    }
+
+    private boolean hasCommands() {
+      while (commands.isEmpty() && (!spans.isEmpty() || nextCut <= stage.getCut())) {
+        if (spans.isEmpty()) {
+          spans.addAll(partOf(nextCut++).getSpansList());
+        } else {
+          take(reader.open(spans.remove()));
+        }
+      }
+      if (commands.isEmpty() && index != part.getIndex()) {
+        throw gap();
+      }
+      return !commands.isEmpty();
+    }
+
+    private void take(LogSpan span) {
+      if (span.getAfter() > index) {
+        throw gap();
+      }
+      for (; index < span.getAfter() + span.getEntriesCount(); index++) {
+        commands.addAll(span.getEntries((int) (index - span.getAfter())).getCommandsList());
+      }
+    }
+
+    private Archive.Damaged gap() {
+      return new Archive.Damaged("the log of shard %d lacks entry %d".formatted(shard, index + 1));
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.fermata.core.cluster;
+
+import dev.fermata.core.archive.Archive;
+import dev.fermata.core.backup.Backups;
+import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.port.ObjectStores;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.ArchiveRequest;
+import dev.fermata.core.schema.ArchiveSettings;
+import dev.fermata.core.schema.ArchiveSettings.State;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.Stamp;
+import java.time.Duration;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Serves operators' requests about the archive. Each is safe to repeat, and has a deadline. */
+public final class ArchiveAdmin {
+  private static final int MIN_CUT_MILLIS = 50;
+  public static final int MAX_CUT_MILLIS = 5_000;
+  private static final int MIN_RETENTION_MILLIS = 10_000;
+
+  private static final ArchiveSettings DEFAULTS =
+      ArchiveSettings.newBuilder()
+          .setCutMillis(500)
+          .setRetentionMillis(Duration.ofDays(7).toMillis())
+          .build();
+
+  /**
+   * @param latest has the number 0 if there is no cut, or the archive cannot be read
+   * @param problem why the archive is not advancing, or ""
+   */
+  public record Status(ArchiveSettings settings, ArchiveCut latest, String problem) {}
+
+  private final AdminJobs jobs;
+  private final ObjectStores stores;
+
+  ArchiveAdmin(AdminJobs jobs) {
+    this.jobs = jobs;
+    this.stores = jobs.nodeState.settings().shard().stores().apply(jobs.loop);
+  }
+
+  /** Starts archiving to a URL, or changes the settings. What {@code change} leaves alone stays. */
+  public void start(
+      String url,
+      Consumer<ArchiveSettings.Builder> change,
+      Stamp stamp,
+      Consumer<Outcome<Status>> then) {
+    withSettings(
+        then,
+        (job, present) -> {
+          var wanted = present.getState() == State.OFF ? DEFAULTS.toBuilder() : present.toBuilder();
+          change.accept(wanted.setState(State.RUNNING).setSince(present.getSince()).setUrl(url));
+          var unknown = new TreeSet<>(wanted.getWaivedList());
+          unknown.removeAll(jobs.router.view().getServicesMap().keySet());
+          if (!unknown.isEmpty()) {
+            job.end(invalid("The cluster has no services named " + unknown + "."));
+          } else if (wanted.getCutMillis() < MIN_CUT_MILLIS
+              || wanted.getRetentionMillis() < MIN_RETENTION_MILLIS) {
+            job.end(invalid("Cuts are at least 50 ms apart, and are kept for at least 10 s."));
+          } else if (jobs.router.view().getRestoring()) {
+            refuse(job, Backups.RESTORING);
+          } else if (present.getState() == State.OFF) {
+            claim(job, url, () -> set(job, wanted, stamp));
+          } else if (present.getState() == State.RUNNING && present.getUrl().equals(url)) {
+            set(job, wanted, stamp);
+          } else {
+            refuse(
+                job,
+                "The cluster has an archive at %s. Stop that first.".formatted(present.getUrl()));
+          }
+        });
+  }
+
+  /**
+   * Stops archiving, once the archive says that the cluster went on without it.
+   *
+   * @param force stops at once, though the archive cannot be told
+   */
+  public void stop(boolean force, Stamp stamp, Consumer<Outcome<Status>> then) {
+    withSettings(
+        then,
+        (job, present) -> {
+          boolean ended = present.getState() == State.OFF || present.getState() == State.FENCED;
+          set(
+              job,
+              present.toBuilder().setState(force || ended ? State.OFF : State.STOPPING),
+              stamp);
+        });
+  }
+
+  public void status(Consumer<Outcome<Status>> then) {
+    withSettings(
+        then,
+        (job, settings) -> {
+          if (settings.getState() == State.OFF) {
+            report(job, ArchiveCut.getDefaultInstance(), "");
+            return;
+          }
+          stores.use(
+              settings.getUrl(),
+              store -> new Archive(store).latest(),
+              latest -> explain(job, latest),
+              why -> report(job, ArchiveCut.getDefaultInstance(), why));
+        });
+  }
+
+  private void explain(AdminJobs.Job<Outcome<Status>> job, ArchiveCut latest) {
+    var request = Request.newBuilder().setArchive(ArchiveRequest.newBuilder().setExplain(true));
+    Consumer<Response> answered = it -> report(job, latest, it.getArchive().getProblem());
+    job.atEnd(jobs.router.ask(Groups.ofShard(0), request.build(), answered)::cancel);
+  }
+
+  private void claim(AdminJobs.Job<Outcome<Status>> job, String url, Runnable claimed) {
+    var cluster = jobs.router.view().getCluster();
+    stores.use(
+        url,
+        store -> new Archive(store).claimFor(cluster),
+        obstacle -> {
+          if (obstacle.isEmpty()) {
+            claimed.run();
+          } else {
+            refuse(job, obstacle);
+          }
+        },
+        why -> refuse(job, why));
+  }
+
+  private void set(
+      AdminJobs.Job<Outcome<Status>> job, ArchiveSettings.Builder wanted, Stamp stamp) {
+    Consumer<ControlResponse> answered =
+        response -> {
+          if (response.getOvertaken()) {
+            job.end(Stamps.overtaken());
+          } else if (response.hasRefusal()) {
+            refuse(job, response.getRefusal());
+          } else {
+            report(job, ArchiveCut.getDefaultInstance(), "");
+          }
+        };
+    var request = Stamps.on(ControlRequest.newBuilder().setArchive(wanted), stamp);
+    job.atEnd(ControlRequests.control(jobs.router, request, answered)::cancel);
+  }
+
+  private void withSettings(
+      Consumer<Outcome<Status>> then,
+      BiConsumer<AdminJobs.Job<Outcome<Status>>, ArchiveSettings> work) {
+    var job =
+        jobs.begin(
+            jobs.router.timings().request().adminTimeoutMillis,
+            () -> new Outcome.Unknown<>("the control group or the archive's store did not answer"),
+            then);
+    Runnable refreshed = () -> work.accept(job, jobs.router.view().getArchive());
+    job.atEnd(ControlRequests.refresh(jobs.router, refreshed)::cancel);
+  }
+
+  private void report(AdminJobs.Job<Outcome<Status>> job, ArchiveCut latest, String problem) {
+    job.end(new Outcome.Done<>(new Status(jobs.router.view().getArchive(), latest, problem)));
+  }
+
+  private static Outcome<Status> invalid(String why) {
+    return new Outcome.Refused<>(Outcome.Why.INVALID, why);
+  }
+
+  private static void refuse(AdminJobs.Job<Outcome<Status>> job, String why) {
+    job.end(new Outcome.Refused<>(Outcome.Why.CONFLICT, why));
+  }
+}

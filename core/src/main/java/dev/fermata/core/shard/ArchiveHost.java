@@ -1,0 +1,46 @@
+package dev.fermata.core.shard;
+
+import dev.fermata.core.archive.ArchiveLeader;
+import dev.fermata.core.backup.FrozenShard;
+import dev.fermata.core.home.leader.HomeLeader;
+import dev.fermata.core.schema.ArchiveMark;
+import dev.fermata.core.schema.Intent;
+import java.util.List;
+
+/** Adapts a shard and its leader's term to what {@link ArchiveLeader} needs. */
+record ArchiveHost(Shard shard, Term term, HomeLeader home) implements ArchiveLeader.Host {
+  @Override
+  public ArchiveMark mark() {
+    return shard.archiveMark.get();
+  }
+
+  @Override
+  public void log(ArchiveMark mark, Runnable applied) {
+    term.propose(mark, applied);
+  }
+
+  @Override
+  public void confirm(Runnable confirmed) {
+    term.confirm(confirmed);
+  }
+
+  @Override
+  public FrozenShard freeze() {
+    return shard.freeze();
+  }
+
+  @Override
+  public int shardsAtLastSplit() {
+    return shard.owned.shards();
+  }
+
+  @Override
+  public void pace(List<Intent> calls, Runnable then) {
+    home.pace(calls, then);
+  }
+
+  @Override
+  public List<Intent> callsGivenBy(String workflow, long nonce) {
+    return shard.home.callsGivenBy(workflow, nonce);
+  }
+}

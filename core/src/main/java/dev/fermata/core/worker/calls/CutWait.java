@@ -1,0 +1,72 @@
+package dev.fermata.core.worker.calls;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.ArchiveRequest;
+import dev.fermata.core.schema.ArchiveResponse;
+import dev.fermata.core.schema.AwaitCut;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Request;
+import java.util.List;
+
+/**
+ * Holds back the deeds of one grant until its home says that the archive has that grant. A cluster
+ * that is promoted from the archive then knows of every deed that has left.
+ */
+final class CutWait {
+  /** What becomes of the calls that are still this sender's. */
+  interface Sender {
+    void release(List<ByteString> calls, boolean archived);
+
+    /** If so, calls are handed back unsent, rather than lost with the process. */
+    boolean isStopping();
+  }
+
+  private final Router router;
+  private final Loop loop;
+  private final AwaitCut.Builder request;
+  private final Sender sender;
+
+  /** A home that is always slow must let calls go, so this doubles with each late answer. */
+  private long freshMillis;
+
+  CutWait(Router router, Loop loop, String workflow, long nonce, Sender sender) {
+    this.router = router;
+    this.loop = loop;
+    this.request = AwaitCut.newBuilder().setWorkflow(workflow).setNonce(nonce);
+    this.sender = sender;
+    this.freshMillis = loop.timings().workflow().freshGrantMillis;
+  }
+
+  /** A service knows a repeat by its business key, but not a call after a commit that is lost. */
+  static boolean isNeededFor(Intent intent, HomeResponse grant) {
+    return grant.hasDeedRule()
+        && (intent.getDetached() || !(intent.getQuestion() || intent.getBusinessKey()))
+        && !grant.getDeedRule().getWaivedList().contains(intent.getService());
+  }
+
+  void ask() {
+    long askedAtMillis = loop.millis();
+    var _ =
+        router.ask(
+            Groups.ofShard(router.shardOf(request.getWorkflow())),
+            Request.newBuilder().setArchive(ArchiveRequest.newBuilder().setAwait(request)).build(),
+            loop.timings().shard().awaitCutMillis,
+            response -> onAnswer(response.getArchive(), loop.millis() - askedAtMillis));
+  }
+
+  private void onAnswer(ArchiveResponse answer, long tookMillis) {
+    boolean fresh = tookMillis - answer.getWaitedMillis() <= freshMillis;
+    boolean archived = answer.getArchived() && fresh;
+    if (archived || answer.getCallsCount() == 0 || sender.isStopping()) {
+      sender.release(answer.getCallsList(), archived);
+      return;
+    }
+    freshMillis *= answer.getArchived() ? 2 : 1;
+    request.setTicket(answer.getTicket());
+    ask();
+  }
+}

@@ -1,0 +1,52 @@
+# A continuous archive, a standby, and deeds that wait
+
+**The archive is a backup that goes on. A cut is the backup's own protocol, with a place in the log where the backup has an image. Cuts are
+created only if absent, under consecutive numbers, so the fence is just the next number. A deed waits at its sender until a cut has its grant.**
+
+## The problem
+
+A lost region cost everything since the last full backup. And after any restore nobody knew which deeds had been made, so every workflow paused.
+
+## The cut
+
+`Cuts` was taken out of the backup, which now uses it too. [Why a cut is exact](backup.md#why-the-cut-is-exact) has not changed. Shard 0's leader opens one on every
+shard, takes a position, and seals it. Each shard answers with its log since the last cut, and with the filtered tail. So only `LogTail` looks inside
+commands, on the leader that has their results. A restore replays bytes: whole spans up to a cut's index, and then that cut's tail. A standby is a restore that has not applied a tail yet.
+
+Only the chosen designs were built. The others lost on paper.
+
+| Question | Option | Why it lost |
+| --- | --- | --- |
+| What is shipped | The leader's diffs | No replay, and fewer bytes. But saves do not fall on cuts, a tail is needed all the same, and a new leader has no old diffs. |
+| | Commands copied into the state | No hook in replication. But every command would reach RocksDB, three times. |
+| | **The Raft log** | Three methods in the log's port. Followers learn what to keep from one key of their state. |
+| A failover | A new image | Minutes without a cut, for a large shard. |
+| | **Reading on from the last cut** | An image is still the way out of a real gap. |
+| The fence | A lease | Needs clocks, and makes the promotion wait it out. |
+| | A flag beside the cuts | The old cluster can read "no flag", and then write a cut that the new one never sees. |
+| | **The next cut's number** | One conditional write decides who was first. |
+| Who follows | The standby's own leaders | No process beside the nodes, and no single pipe. But a second way to load a shard. |
+| | **The command** | A shard stores a bookmark with each piece, and takes a piece only if it follows that bookmark. So the command has no state. |
+| Where a deed waits | In the home's queue, until a cut has its *intent* | One more log entry for each workflow. And a promoted cluster could not tell which queued once calls had left, so all would be lost. |
+| | By holding back the append's response | The smallest hook. But questions in the same append would wait too. |
+| | **At its sender, until a cut has its *grant*** | To the promoted cluster that is a lost sender, which it handles already. |
+| Compression | Deflate, from the JDK | By its usual speed, most of the tenth of CPU that the archive may cost. LZ4 was in the node already. |
+
+## Rules that did not follow at once
+
+- **A sender learns of the archive from its grant**, and the home from its own log. Either may have an old view. The mark is logged before the first cut's index is taken, so
+  every grant is either in that cut or told to wait.
+- **A waiver holds only once a written cut names it**, and ends before a cut omits it. Otherwise a promotion would not pause for a deed that had left. So nobody can
+  waive while the store is away. The same goes for stopping, and `--force` is the operator's word that this archive will never be promoted.
+- **The home answers a sender with the calls that are still its own,** after a read index check. A call may time out while it waits.
+- **Objects are named by the cut that was being made**, and not by log index. The first design used indexes. But a wrongly trusted disk can take a log backwards, and the retention would
+  then have deleted the newest objects. A checksum of the last entry notices such a log.
+- **A rate needs a second permit.** Deeds that got their permits one by one would otherwise all leave at the cut, or all at the end of an outage.
+- **A late duplicate of an opening must not be sealed,** so the shard draws the ticket, as it draws a backup's image id.
+
+## The store
+
+SeaweedFS 4.18 honours `If-None-Match` and `If-Match`: `ObjectStoresIT` races writers for 24 names, and one wins each. Its losers poll a lock every 2 s, so eight
+rivals can outlast a timeout of 10 s. A new server takes one write and then none for 15 s. We first blamed that on its ring of locks, and then on its gRPC ports, and both guesses were wrong: its
+master waits for volume servers. The SDK's retries are off, since a hidden retry of a conditional write loses to its own first try.
+

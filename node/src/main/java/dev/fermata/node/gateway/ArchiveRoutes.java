@@ -1,0 +1,88 @@
+package dev.fermata.node.gateway;
+
+import static dev.fermata.node.security.Role.ADMIN;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.cluster.ArchiveAdmin;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.ArchiveSettings;
+import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.node.objects.StoreClients;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** The routes that start, stop and describe the continuous archive. */
+record ArchiveRoutes(Admin admin) {
+  private static final String PATH = "/v1/admin/archive";
+
+  List<Route> routes(Stamping stamping) {
+    return List.of(
+        new Route(ADMIN, GET, PATH, exchange -> admin.archive().status(answering(exchange))),
+        new Route(ADMIN, PUT, PATH, stamping.of(this::start)),
+        new Route(ADMIN, DELETE, PATH, stamping.of(this::stop)));
+  }
+
+  private void start(Exchange exchange, Stamp stamp) {
+    var form =
+        JsonBody.ofBody(exchange.body(), List.of("url", "cutMillis", "retentionSeconds", "waived"));
+    var url = form.text("url");
+    StoreClients.check(url);
+    var asked = ArchiveSettings.newBuilder();
+    if (form.has("cutMillis")) {
+      asked.setCutMillis(form.count("cutMillis", 0, ArchiveAdmin.MAX_CUT_MILLIS));
+    }
+    if (form.has("retentionSeconds")) {
+      asked.setRetentionMillis(1_000L * form.count("retentionSeconds", 0, Integer.MAX_VALUE));
+    }
+    if (form.has("waived")) {
+      form.items("waived").forEach(service -> asked.addWaived(JsonBody.text("waived", service)));
+    }
+    admin
+        .archive()
+        .start(
+            url,
+            it -> (form.has("waived") ? it.clearWaived() : it).mergeFrom(asked.build()),
+            stamp,
+            answering(exchange));
+  }
+
+  private void stop(Exchange exchange, Stamp stamp) {
+    boolean force = Parameters.flag("force", exchange.parameter("force"));
+    admin.archive().stop(force, stamp, answering(exchange));
+  }
+
+  private static Consumer<Outcome<ArchiveAdmin.Status>> answering(Exchange exchange) {
+    return exchange.whenDone(
+        status -> exchange.answer(200, Documents.object(json -> write(json, status))));
+  }
+
+  private static void write(JsonGenerator json, ArchiveAdmin.Status status) throws IOException {
+    var settings = status.settings();
+    json.writeStringField("state", settings.getState().name().toLowerCase(Locale.ROOT));
+    if (settings.getState() == ArchiveSettings.State.OFF) {
+      return;
+    }
+    json.writeStringField("url", settings.getUrl());
+    json.writeNumberField("cutMillis", settings.getCutMillis());
+    json.writeNumberField("retentionSeconds", settings.getRetentionMillis() / 1_000);
+    Documents.writeTexts(json, "waived", settings.getWaivedList());
+    Documents.writeIfAny(json, "problem", status.problem());
+    var cut = status.latest();
+    if (cut.getNumber() > 0) {
+      json.writeObjectFieldStart("latest");
+      json.writeNumberField("cut", cut.getNumber());
+      json.writeStringField(
+          "position", SerialOrder.text(cut.getManifest().getOrigin().getPosition()));
+      json.writeStringField("time", Instant.ofEpochMilli(cut.getWallMillis()).toString());
+      json.writeEndObject();
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package dev.fermata.verification.simulation.load;
+
+import dev.fermata.core.archive.Archive;
+import dev.fermata.core.archive.ArchiveReader;
+import dev.fermata.core.cluster.ArchiveAdmin;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.ArchiveSettings;
+import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.BackupResponse;
+import dev.fermata.core.schema.Manifest;
+import dev.fermata.core.schema.Stamp;
+import dev.fermata.verification.history.Event;
+import dev.fermata.verification.simulation.world.Check;
+import dev.fermata.verification.simulation.world.Clients;
+import dev.fermata.verification.simulation.world.SeededRandom;
+import dev.fermata.verification.simulation.world.SimulatedCluster;
+import dev.fermata.verification.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * An operator with an archive whose store has faults. The store is copied at two moments of the
+ * run. At the end a standby follows the first copy, and is promoted from the second, as if the
+ * cluster had been lost just then.
+ */
+public final class ArchiveClient {
+  private static final long POLL_MILLIS = 50;
+
+  /** How long deeds may still wait after a fault of the store. */
+  private static final long RECOVERY_MICROS = 2_000_000;
+
+  private final World world;
+  private final SimulatedCluster fleet;
+  private final Clients clients;
+  private final Services services;
+  private final SeededRandom random;
+
+  /** For each cut, a time before it was written, and so before the next was opened. */
+  private final NavigableMap<Long, Long> unwrittenAt = new TreeMap<>();
+
+  private final List<Archive> copies = new ArrayList<>();
+
+  public ArchiveClient(SimulatedCluster fleet, Clients clients, Services services) {
+    this.world = fleet.world;
+    this.fleet = fleet;
+    this.clients = clients;
+    this.services = services;
+    this.random = SeededRandom.of(world);
+  }
+
+  /** Keeps the clients waiting until the archive can be restored. */
+  public void start() {
+    var settings =
+        ArchiveSettings.newBuilder()
+            .setCutMillis(random.pick(List.of(50, 200, 500)))
+            .setRetentionMillis(random.pick(List.of(10_000, 3_600_000)))
+            .build();
+    unwrittenAt.put(0L, world.micros());
+    withStamp(
+        stamp ->
+            clients.<ArchiveAdmin.Status>expectSuccess(
+                "the start of the archive",
+                (lane, then) ->
+                    lane.admin()
+                        .archive()
+                        .start("memory:", it -> it.mergeFrom(settings), stamp, then),
+                _ -> awaitACut(() -> {})));
+    watch();
+  }
+
+  public void useWithin(int millis) {
+    for (int at = random.between(0, millis); at < millis; at += random.between(0, millis)) {
+      int lasts = random.between(100, 4_000);
+      clients.later("a fault of the store", at, () -> disturb(lasts));
+      at += lasts + 1;
+    }
+    int lostAt = random.between(0, 2 * millis);
+    clients.later("the standby", random.between(0, lostAt), this::copy);
+    clients.later(
+        "the loss",
+        lostAt + 1L,
+        () -> {
+          copy();
+          services.onLoss();
+        });
+  }
+
+  /**
+   * The archive must go on after the faults, and every cut that it keeps must be whole. It is then
+   * stopped, since replicas can be compared only once their logs stand still.
+   */
+  public void verifyAndStop() {
+    awaitACut(
+        () -> {
+          var archive = new Archive(fleet.objects());
+          var latest = archive.latest();
+          for (int shard = 0; shard < latest.getShardsCount(); shard++) {
+            new ArchiveReader(archive).verify(shard, latest);
+          }
+          withStamp(
+              stamp ->
+                  clients.<ArchiveAdmin.Status>expectSuccess(
+                      "the stop of the archive",
+                      (lane, then) -> lane.admin().archive().stop(false, stamp, then),
+                      _ -> {}));
+        });
+  }
+
+  /** What the standby is founded with. */
+  public Manifest firstManifest() {
+    return copies.getFirst().latest().getManifest();
+  }
+
+  public Manifest manifest() {
+    return copies.getLast().latest().getManifest();
+  }
+
+  /** The promoted cluster has all that was confirmed by this time. */
+  public long positionAskedAt() {
+    var archive = copies.getLast();
+    long before = archive.restorable(archive.latest()).getNumber() - 1;
+    return Objects.requireNonNull(unwrittenAt.floorEntry(before)).getValue();
+  }
+
+  public void promoteThrough(Clients target) {
+    BiConsumer<BackupRequest, Consumer<BackupResponse>> steps =
+        (step, then) -> take(target, step, then);
+    new ArchiveLoader(copies.getFirst(), steps)
+        .follow(
+            copies.getFirst().latest(),
+            () -> new ArchiveLoader(copies.getLast(), steps).promote(() -> {}));
+  }
+
+  /** New shards are refused while too few nodes are up. */
+  private void take(Clients target, BackupRequest step, Consumer<BackupResponse> then) {
+    target.<BackupResponse>retryUntilKnown(
+        "a step of the promotion",
+        (lane, answered) -> lane.admin().backup(step, answered),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<BackupResponse>(var response)) {
+            then.accept(response);
+          } else if (step.hasGrow()) {
+            target.later("more shards", 10 * POLL_MILLIS, () -> take(target, step, then));
+          } else {
+            world.fail(Check.HONEST_ANSWERS, "a promotion met " + outcome);
+          }
+        });
+  }
+
+  private void withStamp(Consumer<Stamp> request) {
+    clients.expectSuccess("a stamp", (lane, then) -> lane.admin().newStamp(then), request);
+  }
+
+  private void disturb(int millis) {
+    fleet
+        .objects()
+        .setConditions(random.pick(List.of(20, 1_000)), random.pick(List.of(0.0, 0.3, 1.0)));
+    long until = world.micros() + 1_000L * millis + RECOVERY_MICROS;
+    world.record(new Event.Fault(Event.Fault.Kind.FREEZE, "the store", world.micros(), until));
+    clients.later("the store's return", millis, () -> fleet.objects().setConditions(20, 0));
+  }
+
+  private void copy() {
+    copies.add(new Archive(fleet.objects().copy()));
+  }
+
+  private void awaitACut(Runnable then) {
+    awaitCut(latestCut() + 1, then);
+  }
+
+  private void awaitCut(long number, Runnable then) {
+    if (latestCut() < number) {
+      clients.later("cut " + number + " of the archive", POLL_MILLIS, () -> awaitCut(number, then));
+    } else {
+      then.run();
+    }
+  }
+
+  private void watch() {
+    if (copies.size() < 2) {
+      unwrittenAt.put(latestCut() + 1, world.micros());
+      world.scheduler.after(POLL_MILLIS, this::watch);
+    }
+  }
+
+  private long latestCut() {
+    return new Archive(fleet.objects()).latest().getNumber();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.fermata.verification.membership;
+
+import dev.fermata.api.CallFailed;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+
+/** Makes deeds whose requests, and so whose keys, differ in every run. */
+final class Errands {
+  record Errand(int seconds) {}
+
+  record Order(String id, long time) {}
+
+  record Empty() {}
+
+  private static final Operation<Order, Empty> ONCE = Operation.of("bank", "once", Empty.class);
+  private static final Operation<Order, Empty> KEYED =
+      Operation.of("shop", "keyed", Empty.class).keyed();
+  private static final Operation<Order, Empty> AFTER =
+      Operation.of("bank", "after", Empty.class).keyed();
+  private static final Operation<Order, Empty> QUESTION =
+      Operation.of("bank", "question", Empty.class).question();
+  private static final Operation<Order, Empty> BUSINESS =
+      Operation.of("bank", "business", Empty.class).keyedBy(Order::id);
+
+  private Errands() {}
+
+  @Workflow
+  public static void errand(Flow flow, Errand errand) {
+    try {
+      flow.call(ONCE, order(flow));
+    } catch (CallFailed _) {
+      // It is lost with its sender.
+    }
+    flow.sleep(Duration.ofSeconds(errand.seconds()));
+    flow.call(KEYED, order(flow));
+    flow.put(Channels.named("done", Empty.class).at(flow.id()), new Empty());
+    flow.put(Channels.named("total", Empty.class).at("all"), new Empty());
+    flow.callAfterCommit(AFTER, order(flow));
+  }
+
+  @Workflow
+  public static void harmless(Flow flow, Errand errand) {
+    flow.call(QUESTION, order(flow));
+    flow.call(BUSINESS, new Order(flow.id(), 0));
+  }
+
+  private static Order order(Flow flow) {
+    return new Order(flow.id(), flow.now().toEpochMilli());
+  }
+}
