@@ -1,12 +1,12 @@
 package dev.fermata.client;
 
+import java.util.concurrent.Semaphore;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** One node as the client sees it: its URL, and what its readiness probe said last. */
 final class Endpoint {
@@ -14,8 +14,8 @@ final class Endpoint {
   private static final Request PROBE = Request.get("/health/ready", Transport.TO_CONNECT);
 
   /**
-   * Until a node has answered, the JDK opens a connection for each request. So only this many are
-   * sent at once, and the rest of a burst waits for one HTTP/2 connection.
+   * Without a connection, the JDK opens one for each request. So unless the node has just answered,
+   * only this many are sent at once, and the rest of a burst waits for one HTTP/2 connection.
    */
   private static final int MAX_CONNECTING = 8;
 
@@ -25,9 +25,12 @@ final class Endpoint {
   /** The open requests that were sent here only to save a hop. */
   private final Set<CompletableFuture<?>> shortcuts = ConcurrentHashMap.newKeySet();
 
-  private final AtomicInteger connecting = new AtomicInteger();
+  private final Semaphore connecting = new Semaphore(MAX_CONNECTING);
   private CompletableFuture<?> connection = CompletableFuture.completedFuture(null);
-  private volatile boolean connected;
+
+  /** Until when the last response shows a connection. The JDK does not say when one ends. */
+  private volatile long connectedUntilNanos = System.nanoTime();
+
   private volatile boolean ready;
 
   /** Whether a probe is under way, or has ended too recently for another. */
@@ -39,21 +42,27 @@ final class Endpoint {
   }
 
   CompletableFuture<HttpResponse<byte[]>> send(Request request) {
-    if (connected || connecting.incrementAndGet() <= MAX_CONNECTING) {
+    if (connectedUntilNanos - System.nanoTime() > 0) {
       return sendNow(request);
     }
-    return Futures.then(connection(), () -> sendNow(request));
+    if (!connecting.tryAcquire()) {
+      // It fails unsent if the connection does. The copy keeps its cancel from the others.
+      return Futures.flatMap(connection().copy(), any -> send(request));
+    }
+    var response = sendNow(request);
+    Futures.whenDone(response, connecting::release);
+    return response;
   }
 
   private CompletableFuture<HttpResponse<byte[]>> sendNow(Request request) {
     var response = transport.send(url, request);
-    Futures.whenDone(
-        response,
-        () -> {
-          connected = !response.isCompletedExceptionally();
-          connecting.set(0);
-        });
-    return response;
+    var noted =
+        response.whenComplete(
+            (received, failure) ->
+                connectedUntilNanos =
+                    System.nanoTime() + (failure == null ? BETWEEN_PROBES.toNanos() : 0));
+    Futures.whenDone(noted, () -> response.cancel(true));
+    return noted;
   }
 
   /**
@@ -61,7 +70,7 @@ final class Endpoint {
    */
   private synchronized CompletableFuture<?> connection() {
     if (connection.isDone()) {
-      connection = sendNow(PROBE);
+      connection = sendNow(PROBE.withTimeout(Transport.TO_CONNECT_WITH_TLS));
     }
     return connection;
   }

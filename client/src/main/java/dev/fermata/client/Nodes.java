@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * Sends a request until some node answers it. Every request of the API is safe to repeat, so an
@@ -36,8 +36,11 @@ final class Nodes implements AutoCloseable {
   /** A poll that fails sooner was refused, and not held. */
   private static final Duration SHORTEST_HOLD = Duration.ofMillis(500);
 
-  private static final long FIRST_PAUSE_MILLIS = 20;
-  private static final int MAX_DOUBLINGS = 6;
+  private static final Backoff BETWEEN_ROUNDS =
+      new Backoff(Duration.ofMillis(20), Duration.ofMillis(800));
+
+  /** A node's URL, or that of a reverse proxy, which may have a path. */
+  private static final Pattern URL = Pattern.compile("https?://[^/\\s?#]+(/[^\\s?#]*)?");
 
   private final Duration patience;
   private final Transport transport;
@@ -47,14 +50,14 @@ final class Nodes implements AutoCloseable {
   private volatile boolean closed;
 
   Nodes(List<String> urls, Duration patience, Credentials credentials) {
-    if (urls.isEmpty() || !urls.stream().allMatch(url -> url.matches("https?://[^/\\s]+/?"))) {
+    if (urls.isEmpty() || !urls.stream().allMatch(URL.asMatchPredicate())) {
       throw new IllegalArgumentException(
           "Give the URL of at least one node, such as http://127.0.0.1:7100, not " + urls + ".");
     }
     this.patience = patience;
     this.transport = new Transport(credentials, urls.stream().anyMatch(Transport::isTls));
     this.endpoints =
-        new Endpoints(urls.stream().map(url -> url.replaceAll("/$", "")).toList(), transport);
+        new Endpoints(urls.stream().map(url -> url.replaceAll("/+$", "")).toList(), transport);
   }
 
   void onDelay(Consumer<String> listener) {
@@ -192,7 +195,7 @@ final class Nodes implements AutoCloseable {
                   inDoubt |=
                       !(cause instanceof ConnectException
                           || cause instanceof HttpConnectTimeoutException);
-                  retry(node, Transport.explain(cause), 0);
+                  retry(node, Transport.explain(cause), Duration.ZERO);
                 }
                 return true;
               })
@@ -215,15 +218,15 @@ final class Nodes implements AutoCloseable {
       } else {
         inDoubt |= status != 429;
         lastSaid = node.url + ": " + detail(response);
-        retry(node, detail(response), status == 429 ? retryAfterMillis(response) : 0);
+        retry(node, detail(response), status == 429 ? retryAfter(response) : Duration.ZERO);
       }
     }
 
-    private void retry(Endpoint node, String why, long retryAfterMillis) {
+    private void retry(Endpoint node, String why, Duration retryAfter) {
       endpoints.failed(node);
       deductWaiting();
       var trouble = node.url + ": " + why;
-      var pause = Duration.ofMillis(backoffMillis() + retryAfterMillis);
+      var pause = Backoff.withJitter(backoff().plus(retryAfter));
       var spent = spent();
       var allowed = tries < endpoints.size() ? patience.plus(FOR_UNTRIED_NODES) : patience;
       if (spent.plus(pause).compareTo(allowed) > 0) {
@@ -249,20 +252,16 @@ final class Nodes implements AutoCloseable {
     }
 
     /** Each node is tried at once. Only when all have failed does it pause, longer each time. */
-    private long backoffMillis() {
-      if (tries == 0 || tries % endpoints.size() != 0) {
-        return 0;
-      }
-      long most = FIRST_PAUSE_MILLIS << Math.min(tries / endpoints.size(), MAX_DOUBLINGS);
-      return ThreadLocalRandom.current().nextLong(most / 2, most);
+    private Duration backoff() {
+      return tries == 0 || tries % endpoints.size() != 0
+          ? Duration.ZERO
+          : BETWEEN_ROUNDS.after(tries / endpoints.size() - 1);
     }
   }
 
-  /** Adds up to a half, so that requests that were refused together do not return together. */
-  private static long retryAfterMillis(HttpResponse<?> response) {
+  private static Duration retryAfter(HttpResponse<?> response) {
     var seconds = response.headers().firstValue("Retry-After").filter(s -> s.matches("[0-9]{1,4}"));
-    long millis = 1000 * Long.parseLong(seconds.orElse("1"));
-    return millis + ThreadLocalRandom.current().nextLong(millis / 2 + 1);
+    return Duration.ofSeconds(Long.parseLong(seconds.orElse("1")));
   }
 
   private static String detail(HttpResponse<byte[]> response) {

@@ -25,7 +25,7 @@ import javax.net.ssl.SSLHandshakeException;
 /** Sends one request to one node, once, with the JDK's HTTP client. */
 final class Transport implements AutoCloseable {
   static final Duration TO_CONNECT = Duration.ofSeconds(1);
-  private static final Duration TO_CONNECT_WITH_TLS = Duration.ofSeconds(3);
+  static final Duration TO_CONNECT_WITH_TLS = Duration.ofSeconds(3);
 
   /**
    * A node that has sent nothing for so long, and lets a request time out, gets new connections.
@@ -34,8 +34,6 @@ final class Transport implements AutoCloseable {
 
   /** Bounds the addresses that come and go over the years. */
   private static final int MAX_LINKS = 8_192;
-
-  private static final int MAX_DOUBLINGS = 4;
 
   /**
    * The HTTP client through which a node is reached, and when that node last sent anything.
@@ -49,7 +47,7 @@ final class Transport implements AutoCloseable {
   }
 
   private final Credentials credentials;
-  private final Duration untilReconnecting;
+  private final Backoff untilReconnecting;
   private final HttpClient.Builder builder;
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private volatile HttpClient newest;
@@ -60,7 +58,7 @@ final class Transport implements AutoCloseable {
   }
 
   Transport(Credentials credentials, boolean tls, Duration untilReconnecting) {
-    this.untilReconnecting = untilReconnecting;
+    this.untilReconnecting = new Backoff(untilReconnecting, untilReconnecting.multipliedBy(16));
     this.credentials = credentials;
     this.builder = HttpClient.newBuilder().connectTimeout(tls ? TO_CONNECT_WITH_TLS : TO_CONNECT);
     if (tls && credentials.authority() != null) {
@@ -125,11 +123,11 @@ final class Transport implements AutoCloseable {
     long silentNanos = System.nanoTime() - link.heardAtNanos.get();
     if (!closed
         && link.equals(links.get(url))
-        && silentNanos >= untilReconnecting.toNanos() << renewals) {
+        && silentNanos >= untilReconnecting.after(renewals).toNanos()) {
       if (link.http.equals(newest)) {
         newest = builder.build();
       }
-      links.put(url, new Link(newest, Math.min(renewals + 1, MAX_DOUBLINGS)));
+      links.put(url, new Link(newest, renewals + 1));
       if (links.values().stream().noneMatch(other -> other.http.equals(link.http))) {
         shutDown(link.http, "shutdown");
       }

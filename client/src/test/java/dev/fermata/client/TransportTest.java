@@ -10,11 +10,13 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.http.HttpClient;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TransportTest {
@@ -63,6 +65,27 @@ class TransportTest {
       for (var socket : sockets) {
         socket.close();
       }
+    }
+  }
+
+  @Test
+  void aBurstOpensOnlyAFewConnectionsToANodeThatDoesNotAnswer() throws IOException {
+    try (var server = ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", 0), 500);
+        var transport = new Transport(Credentials.NONE, false)) {
+      var node = new Endpoint("http://127.0.0.1:" + server.socket().getLocalPort(), transport);
+      var burst =
+          Stream.generate(() -> node.send(Request.get("/", Duration.ofSeconds(1))))
+              .limit(300)
+              .toList();
+      burst.forEach(it -> assertThat(it).failsWithin(Duration.ofSeconds(30)));
+
+      server.configureBlocking(false);
+      int connections = 0;
+      for (var next = server.accept(); next != null; next = server.accept()) {
+        next.close();
+        connections++;
+      }
+      assertThat(connections).isBetween(1, 20);
     }
   }
 

@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A command that has run in a process of its own, as it does for a user. */
-record Cli(int exitCode, String output) {
-  static Cli fermata(Object... arguments) {
+public record Cli(int exitCode, String output) {
+  public static Cli fermata(Object... arguments) {
     var java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     var command = new ArrayList<>(List.of(java, "-XX:TieredStopAtLevel=1"));
     command.addAll(S3Server.JVM_FLAGS);
@@ -32,7 +32,7 @@ record Cli(int exitCode, String output) {
     }
   }
 
-  String succeeds() {
+  public String succeeds() {
     assertThat(exitCode).as(output).isZero();
     return output;
   }

@@ -98,7 +98,7 @@ public final class Gateway implements Request.Handler {
   public Request.Body begin(Request request) {
     var path = Parameters.path(request.target());
     for (var route : routes) {
-      if (route.method().name().equals(request.method()) && route.matches(path)) {
+      if (route.takes(request.method()) && route.matches(path)) {
         return begin(request, route);
       }
     }
@@ -143,7 +143,7 @@ public final class Gateway implements Request.Handler {
     var allowed =
         routes.stream()
             .filter(route -> route.matches(path))
-            .map(route -> route.method().name())
+            .map(Route::methods)
             .collect(joining(", "));
     if (allowed.isEmpty()) {
       exchange.refuse(new Problem(404, "There is nothing at this path."));

@@ -5,9 +5,9 @@ import dev.fermata.node.security.Role;
 import dev.fermata.node.security.Tokens;
 import dev.fermata.node.security.Tokens.Verdict;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.time.Instant;
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks a request's origin and token, before any of its body is buffered. */
 final class RequestAuthorizer {
   private static final String BEARER = "Bearer ";
+  private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
 
   /** A name, an IPv4 address or an IPv6 address in brackets, and perhaps a port. */
   private static final Pattern AUTHORITY =
@@ -24,12 +25,14 @@ final class RequestAuthorizer {
 
   /** Returns why the request is refused, or null if it may use a route that needs this role. */
   static @Nullable Problem refusalOf(AccessMode accessMode, Request request, Role needed) {
-    if (isCrossSite(request)) {
-      return new Problem(403, "Pages of other sites may not use this cluster.");
+    if (isCrossSite(request, accessMode)) {
+      return new Problem(
+          403,
+          "Pages of other sites may not use this cluster. Give a proxy's name as --allow-host.");
     }
     return switch (accessMode) {
-      case AccessMode.Open(var hosts) ->
-          isRebound(request, hosts)
+      case AccessMode.Open open ->
+          isRebound(request, open)
               ? new Problem(
                   403,
                   "A node without --security answers only to its address, its --host and the names of --allow-host.")
@@ -40,13 +43,20 @@ final class RequestAuthorizer {
   }
 
   /** Detects cross-site requests. A browser sends Origin with any request that can change state. */
-  private static boolean isCrossSite(Request request) {
+  private static boolean isCrossSite(Request request, AccessMode accessMode) {
     var origin = request.header(HttpHeaderNames.ORIGIN);
-    return origin != null && !origin.endsWith("://" + request.authority());
+    if (origin == null || origin.endsWith("://" + request.authority())) {
+      return false;
+    }
+    // A proxy may have replaced the host. Browsers then say how it was, but not over plain HTTP.
+    var site = request.header(FETCH_SITE);
+    return site != null
+        ? !site.equals("same-origin")
+        : !(accessMode instanceof AccessMode.Open open && open.isServedAt(origin));
   }
 
   /** Detects DNS rebinding: a site that points its name at the node shares the node's origin. */
-  private static boolean isRebound(Request request, List<String> ownHosts) {
+  private static boolean isRebound(Request request, AccessMode.Open open) {
     var named = request.authority();
     if (named == null) {
       return false;
@@ -57,7 +67,7 @@ final class RequestAuthorizer {
       return true;
     }
     var host = authority.group(1);
-    return couldBePublicDomain(host) && ownHosts.stream().noneMatch(host::equalsIgnoreCase);
+    return couldBePublicDomain(host) && !open.answersTo(host);
   }
 
   private static boolean couldBePublicDomain(String host) {

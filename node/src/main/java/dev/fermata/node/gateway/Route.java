@@ -29,6 +29,16 @@ record Route(
     return template.equals("/health/live");
   }
 
+  /** HEAD is GET, and the server leaves the body out. */
+  boolean takes(String name) {
+    return method.name().equals(name.equals("HEAD") ? "GET" : name);
+  }
+
+  /** For the header Allow. */
+  String methods() {
+    return takes("HEAD") ? "GET, HEAD" : method.name();
+  }
+
   boolean matches(String path) {
     int parameter = template.indexOf('{');
     if (parameter < 0) {

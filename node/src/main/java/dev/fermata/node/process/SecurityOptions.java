@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -42,9 +41,10 @@ final class SecurityOptions {
 
   @Option(
       names = "--allow-host",
-      paramLabel = "NAME",
+      paramLabel = "NAME[:PORT]",
       split = ",",
-      description = "Without --security, a further name under which clients may ask this node.")
+      description =
+          "Without --security, a further name under which clients may ask this node, such as a proxy's.")
   private List<String> allowedHosts = new ArrayList<>();
 
   @Option(
@@ -82,7 +82,7 @@ final class SecurityOptions {
               + " is beyond loopback, and whoever can reach an open node can run code on it. Give"
               + " --security DIR, which 'fermata certify' makes, or else --insecure.");
     }
-    return new AccessMode.Open(Stream.concat(Stream.of(host), allowedHosts.stream()).toList());
+    return new AccessMode.Open(host, List.copyOf(allowedHosts));
   }
 
   /** Gives {@code everySecond} the task that follows the file's changes. */

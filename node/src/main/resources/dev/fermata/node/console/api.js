@@ -9,23 +9,28 @@ export class Refusal extends Error {
 
 export class Unauthorized extends Refusal {}
 
+// One proxy may serve several clusters, each under a path of its own.
+const TOKEN = `token ${location.pathname}`;
+
 /** Keeps a token for as long as this tab is open. */
 export function useToken(token) {
-  sessionStorage.setItem('token', token.trim());
+  sessionStorage.setItem(TOKEN, token.trim());
 }
 
 export async function ask(method, path, body) {
-  const token = sessionStorage.getItem('token');
+  const token = sessionStorage.getItem(TOKEN);
   const headers = { 'content-type': 'application/json' };
   if (token) headers.authorization = `Bearer ${token}`;
-  const response = await fetch(path, { method, headers, body: JSON.stringify(body) }).catch(() => {
+  const response = await fetch(`.${path}`, { method, headers, body: JSON.stringify(body) }).catch(() => {
     throw new Error('This node does not answer. Every other node has this console too.');
   });
-  const answer = parse(await response.text());
+  const text = await response.text();
   if (!response.ok) {
-    throw new (response.status === 401 ? Unauthorized : Refusal)(response.status, answer.detail);
+    const isOfNode = response.headers.get('content-type')?.includes('json');
+    const detail = isOfNode ? parse(text).detail : `A proxy answered with status ${response.status}.`;
+    throw new (response.status === 401 ? Unauthorized : Refusal)(response.status, detail);
   }
-  return answer;
+  return parse(text);
 }
 
 /** An operator's change. Its stamp lets the cluster refuse it if it arrives after a later one. */

@@ -195,7 +195,7 @@ final class HttpTarget implements Target {
     cluster = new SoloCluster(1, 2, shop::services);
     var lane = cluster.lane();
     shop.open(cluster.scheduler(), lane);
-    var door = new AccessMode.Open(List.of("127.0.0.1"));
+    var door = new AccessMode.Open("127.0.0.1", List.of());
     var gateway =
         new Gateway(
             loop(),
