@@ -1,11 +1,11 @@
 package dev.fermata.client;
 
-import java.util.concurrent.Semaphore;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One node as the client sees it: its URL, and what its readiness probe said last. */

@@ -51,7 +51,6 @@ final class Variants {
       case Json.Literal.TRUE -> Stream.of(Json.Literal.FALSE);
       case Json.Literal.FALSE -> Stream.of(Json.Literal.TRUE);
       case Json.Literal.NULL -> Stream.empty();
-      case Json.Flawed _ -> Stream.empty();
     };
   }
 

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,6 @@ public sealed interface Json {
     }
   }
 
-  /** Stands for a value that {@link #parse} would refuse. Only {@link #parseAnswer} makes one. */
-  record Flawed(String why) implements Json {}
-
   enum Literal implements Json {
     TRUE,
     FALSE,
@@ -58,20 +56,20 @@ public sealed interface Json {
 
   /** Reads exactly one value from UTF-8, or throws {@link Malformed}. */
   static Json parse(ByteString text) {
-    return JsonReader.STRICT.read(text);
+    return JsonText.of(text).tree(JsonText.ROOT);
   }
 
   /** Reads these fields of a stored tuple, and builds nothing for the others. */
   static Json parseOnly(ByteString tuple, Set<String> names) {
-    return JsonReader.STRICT.readOnly(tuple, names);
-  }
-
-  /**
-   * Reads what a service has answered. A string that is not Unicode, a number out of range and a
-   * field that appears twice become {@link Flawed}, and so matter only to whoever needs them.
-   */
-  static Json parseAnswer(ByteString text) {
-    return JsonReader.LENIENT.read(text);
+    var json = JsonText.of(tuple);
+    var fields = new TreeMap<String, Json>();
+    for (var name : names) {
+      int value = json.field(JsonText.ROOT, name);
+      if (value != JsonText.ABSENT) {
+        fields.put(name, json.tree(value));
+      }
+    }
+    return new Fields(fields);
   }
 
   /** The canonical form of any JSON text, or throws {@link Malformed}. */

@@ -20,14 +20,39 @@ public final class JsonWriter {
    */
   private static final int MAX_BYTES = 16 << 20;
 
-  private static final int DIGITS_IN_A_LONG = 18;
+  static final int DIGITS_IN_A_LONG = 18;
 
-  private byte[] out = new byte[128];
+  private static final int MAX_SPARE_BYTES = 64 << 10;
+  private static final byte[] NO_BUFFER = {};
+
+  /** The buffer that a thread's last writer has left. A writer that takes it has it alone. */
+  private static final class Spare {
+    byte[] buffer = NO_BUFFER;
+  }
+
+  private static final ThreadLocal<Spare> SPARE = ThreadLocal.withInitial(Spare::new);
+
+  /** A field's name, spelled once for all the objects that have it. */
+  public static final class Name {
+    private final byte[] spelled;
+
+    public Name(String name) {
+      spelled = new JsonWriter().name(name).bytes().toByteArray();
+    }
+  }
+
+  private final Spare spare = SPARE.get();
+  private byte[] out;
   private int size;
   private int depth;
 
   /** The next field or item needs a comma before it. */
   private boolean afterValue;
+
+  public JsonWriter() {
+    out = spare.buffer;
+    spare.buffer = NO_BUFFER;
+  }
 
   static ByteString write(Json value, boolean withScale) {
     var writer = new JsonWriter();
@@ -63,12 +88,17 @@ public final class JsonWriter {
       case Json.Decimal(var number) when withScale -> numberWithScale(number);
       case Json.Decimal(var number) -> number(number);
       case Json.Literal literal -> literal(literal);
-      case Json.Flawed(var why) -> throw new Json.Malformed(why);
     }
   }
 
+  /** Ends this writer's use. */
   public ByteString bytes() {
-    return ByteString.copyFrom(out, 0, size);
+    var bytes = ByteString.copyFrom(out, 0, size);
+    if (out.length <= MAX_SPARE_BYTES) {
+      spare.buffer = out;
+    }
+    out = NO_BUFFER;
+    return bytes;
   }
 
   public void beginObject() {
@@ -89,9 +119,21 @@ public final class JsonWriter {
 
   public JsonWriter name(String name) {
     text(name);
+    colon();
+    return this;
+  }
+
+  public void name(Name name) {
+    separate();
+    makeRoom(name.spelled.length);
+    System.arraycopy(name.spelled, 0, out, size, name.spelled.length);
+    size += name.spelled.length;
+    afterValue = false;
+  }
+
+  void colon() {
     add(':');
     afterValue = false;
-    return this;
   }
 
   public void literal(Json.Literal literal) {
@@ -134,15 +176,21 @@ public final class JsonWriter {
   }
 
   public void text(String text) {
+    text(text, 0, text.length());
+  }
+
+  void text(String text, int from, int to) {
     separate();
     add('"');
-    makeRoom(text.length());
-    int plain = 0;
-    while (plain < text.length() && isPlain(text.charAt(plain))) {
-      out[size++] = (byte) text.charAt(plain++);
+    makeRoom(to - from);
+    int shift = size - from;
+    int plain = from;
+    for (; plain < to && isPlain(text.charAt(plain)); plain++) {
+      out[plain + shift] = (byte) text.charAt(plain);
     }
-    if (plain < text.length()) {
-      escape(Limits.wholeCharacters(text.substring(plain)).getBytes(UTF_8));
+    size = plain + shift;
+    if (plain < to) {
+      escape(Limits.wholeCharacters(text.substring(plain, to)).getBytes(UTF_8));
     }
     add('"');
   }
@@ -211,7 +259,7 @@ public final class JsonWriter {
   private void makeRoom(int more) {
     if (more > out.length - size) {
       checkSize((long) size + more);
-      out = Arrays.copyOf(out, Math.clamp(2L * out.length, size + more, MAX_BYTES));
+      out = Arrays.copyOf(out, Math.clamp(2L * out.length, Math.max(128, size + more), MAX_BYTES));
     }
   }
 }

@@ -87,7 +87,7 @@ public final class Outlines {
       }
       case Json.Text(var text) -> new Json.Text(text(text, type));
       case Json.Decimal decimal -> number(decimal, type.getKind());
-      case Json.Literal _, Json.Flawed _ -> value;
+      case Json.Literal _ -> value;
     };
   }
 

@@ -21,6 +21,7 @@ import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
@@ -43,7 +44,7 @@ final class ClientRoutes {
   private record StartForm(String type, ByteString input) {
     static StartForm of(ByteString body) {
       var form = JsonBody.ofBody(body, List.of("type", "input"));
-      var input = form.value("input").withScale();
+      var input = form.stored("input");
       return new StartForm(form.text("type"), input);
     }
   }
@@ -51,7 +52,10 @@ final class ClientRoutes {
   private record ReadForm(List<Query> queries, int limit, @Nullable String after) {
     static ReadForm of(ByteString body) {
       var form = JsonBody.ofBody(body, List.of("queries", "limit", "after", "at"));
-      var queries = form.items("queries").stream().map(ClientRoutes::query).toList();
+      var queries =
+          form.objects("queries", "A query", List.of("channel", "key", "match")).stream()
+              .map(ClientRoutes::query)
+              .toList();
       var after =
           form.has("at") && !form.has("after")
               ? Snapshots.firstPageAt(SerialOrder.parse(form.text("at")), queries)
@@ -129,7 +133,7 @@ final class ClientRoutes {
     boolean isJson = Retries.isSuccess(status) && format == null;
     if (isJson && !empty) {
       // Only the first answer is recorded, so malformed JSON is refused before it can become that.
-      var _ = Json.parseAnswer(exchange.body());
+      var _ = JsonText.ofAnswer(exchange.body());
     }
     var charset = isJson ? "" : DeclaredCharsets.of(exchange.header(HttpHeaderNames.CONTENT_TYPE));
     if (Compression.isNamedBy(exchange.header(HttpHeaderNames.CONTENT_ENCODING))) {
@@ -179,8 +183,7 @@ final class ClientRoutes {
                 exchange.whenDone(reading -> exchange.answer(200, Documents.reading(reading)))));
   }
 
-  private static Query query(Json value) {
-    var form = JsonBody.of("A query", value, List.of("channel", "key", "match"));
+  private static Query query(JsonBody form) {
     var channel = Limits.channel(form.text("channel"), form.has("key") ? form.text("key") : "");
     var pattern =
         form.has("match") ? Patterns.ofMatch(channel, form.value("match")) : Patterns.any(channel);

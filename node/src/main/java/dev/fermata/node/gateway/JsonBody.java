@@ -2,9 +2,10 @@ package dev.fermata.node.gateway;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,35 +13,39 @@ import org.jspecify.annotations.Nullable;
  * as absent. Bad input throws an {@link IllegalArgumentException}.
  */
 final class JsonBody {
-  private final Map<String, Json> fields;
+  private final JsonText json;
+  private final int object;
 
-  private JsonBody(Map<String, Json> fields) {
-    this.fields = fields;
-  }
-
-  static JsonBody ofBody(ByteString body, List<String> known) {
-    return of("The body", Json.parse(body), known);
-  }
-
-  static JsonBody of(String what, Json value, List<String> known) {
-    if (!(value instanceof Json.Fields(var fields))) {
+  private JsonBody(String what, JsonText json, int object, List<String> known) {
+    if (json.kind(object) != JsonText.Kind.OBJECT) {
       throw new IllegalArgumentException(what + " must be a JSON object with the fields " + known);
     }
-    for (var name : fields.keySet()) {
+    for (int field : json.fields(object)) {
+      var name = json.string(field);
       if (!known.contains(name)) {
         throw new IllegalArgumentException(
             "%s has the field '%.100s', but may only have %s".formatted(what, name, known));
       }
     }
-    return new JsonBody(fields);
+    this.json = json;
+    this.object = object;
+  }
+
+  static JsonBody ofBody(ByteString body, List<String> known) {
+    return new JsonBody("The body", JsonText.of(body), JsonText.ROOT, known);
   }
 
   Json value(String name) {
-    return fields.getOrDefault(name, Json.Literal.NULL);
+    return json.tree(json.field(object, name));
+  }
+
+  /** A value in the form in which it is stored. */
+  ByteString stored(String name) {
+    return json.withScale(json.field(object, name));
   }
 
   boolean has(String name) {
-    return value(name) != Json.Literal.NULL;
+    return json.kind(json.field(object, name)) != JsonText.Kind.NULL;
   }
 
   String text(String name) {
@@ -66,10 +71,19 @@ final class JsonBody {
   }
 
   List<Json> items(String name) {
-    if (value(name) instanceof Json.Items(var items)) {
-      return items;
+    return itemsOf(name).mapToObj(json::tree).toList();
+  }
+
+  List<JsonBody> objects(String name, String what, List<String> known) {
+    return itemsOf(name).mapToObj(item -> new JsonBody(what, json, item, known)).toList();
+  }
+
+  private IntStream itemsOf(String name) {
+    int array = json.field(object, name);
+    if (json.kind(array) != JsonText.Kind.ARRAY) {
+      throw new IllegalArgumentException("'" + name + "' must be a list.");
     }
-    throw new IllegalArgumentException("'" + name + "' must be a list.");
+    return IntStream.iterate(array + 1, item -> item < json.after(array), json::after);
   }
 
   /** A whole number from 1 to {@code most}. */

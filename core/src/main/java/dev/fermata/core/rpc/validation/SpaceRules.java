@@ -12,7 +12,7 @@ import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.tuple.AttemptIds;
-import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
 
@@ -97,7 +97,7 @@ final class SpaceRules {
    */
   private static void checkTuple(ByteString tuple) {
     require(
-        tuple.equals(NO_FIELDS) || Json.parse(tuple) instanceof Json.Fields,
+        tuple.equals(NO_FIELDS) || JsonText.of(tuple).kind(JsonText.ROOT) == JsonText.Kind.OBJECT,
         "a tuple is not a JSON object");
   }
 }

@@ -15,6 +15,7 @@ import dev.fermata.core.workflow.binding.JsonType.OptionalOf;
 import dev.fermata.core.workflow.binding.JsonType.RecordOf;
 import dev.fermata.core.workflow.binding.JsonType.SealedOf;
 import dev.fermata.core.workflow.binding.JsonType.SetOf;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,8 +97,11 @@ public final class Conditions {
    */
   public static List<Condition> exactly(Channel<?> channel, ByteString tuple) {
     var record = channel.type();
+    if (RecordShape.of(record).components.isEmpty()) {
+      return List.of();
+    }
     var json = Json.parse(tuple);
-    if (hasOutlines(channel) && !RecordShape.of(record).components.isEmpty()) {
+    if (hasOutlines(channel)) {
       return List.of(readAs(List.of(), OUTLINES.get(record), json));
     }
     var all = new Conditions(channel).equalTo(List.of(), JsonType.of(record), json);
@@ -277,7 +281,10 @@ public final class Conditions {
     var json = Json.parse(Encoder.encode(value, field.type));
     try {
       if (field.type instanceof Scalar scalar && scalar.kind == Scalar.Kind.NUMBER) {
-        var _ = json == Json.Literal.NULL ? null : Scalar.number(json);
+        var _ =
+            json == Json.Literal.NULL
+                ? null
+                : Decoder.TUPLE.decode(json, JsonType.of(BigDecimal.class));
       } else if (json != Json.Literal.NULL && !(field.type instanceof JsonType.Unsupported)) {
         var _ = Decoder.TUPLE.decode(json, field.type);
       }
@@ -328,7 +335,7 @@ public final class Conditions {
   private Map<String, JsonType> typesOf(Json object, JsonType type) {
     var types = new LinkedHashMap<String, JsonType>();
     if (type instanceof SealedOf sealed && object.at(List.of(sealed.discriminator())) != null) {
-      return typesOf(object, Decoder.variant(object, sealed));
+      return typesOf(object, Decoder.variant(object.at(List.of(sealed.discriminator())), sealed));
     } else if (type instanceof RecordOf record) {
       record.shape().components.forEach(it -> types.put(it.jsonName(), record.typeOf(it)));
     } else if (type instanceof MapOf(_, var value) && object instanceof Json.Fields(var fields)) {

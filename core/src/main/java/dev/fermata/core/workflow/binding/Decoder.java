@@ -1,8 +1,13 @@
 package dev.fermata.core.workflow.binding;
 
+import static dev.fermata.core.tuple.JsonText.ABSENT;
+import static dev.fermata.core.tuple.JsonText.ROOT;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
+import dev.fermata.core.tuple.JsonText.Kind;
 import dev.fermata.core.workflow.binding.JsonType.EnumOf;
 import dev.fermata.core.workflow.binding.JsonType.ListOf;
 import dev.fermata.core.workflow.binding.JsonType.MapOf;
@@ -11,16 +16,14 @@ import dev.fermata.core.workflow.binding.JsonType.RecordOf;
 import dev.fermata.core.workflow.binding.JsonType.SealedOf;
 import dev.fermata.core.workflow.binding.JsonType.SetOf;
 import dev.fermata.core.workflow.binding.JsonType.Unsupported;
-import java.lang.reflect.Array;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,44 +38,51 @@ public enum Decoder {
   /** For tuples. Unknown fields are ignored, and nulls are allowed since a program can put them. */
   TUPLE;
 
+  /** Gets the error for a key that is only a string, where the type wants something else. */
+  private static final JsonText SOME_STRING = JsonText.of(ByteString.copyFromUtf8("\"\""));
+
   /** Constructors are the program's code, so they run on a budget and may throw a halt. */
   public <T> T decode(ByteString text, Class<T> type) {
-    Json json;
-    try {
-      json = this == ANSWER ? Json.parseAnswer(text) : Json.parse(text);
-    } catch (Json.Malformed e) {
-      throw new TypeMismatch("is not JSON. " + e.getMessage());
-    }
-    return type.cast(decode(json, JsonType.of(type)));
+    return type.cast(decode(read(text), JsonType.of(type)));
   }
 
   Object decode(Json json, JsonType type) {
-    return Frames.metered(() -> present(json, type));
+    return decode(read(json.withScale()), type);
   }
 
-  /** Returns the variant of a sealed type that this object's discriminator names. */
-  static RecordOf variant(Json json, SealedOf sealed) {
-    var name = fields(json).get(sealed.discriminator());
-    var names = new ArrayList<String>();
+  /** Decodes a record of which some components come from texts of their own, by their names. */
+  Object decode(JsonText json, Map<String, JsonText> others, Class<?> record) {
+    requireSound(json, ROOT);
+    var type = new RecordOf(record, List.of());
+    return Frames.metered(() -> record(json, ROOT, ABSENT, others, type));
+  }
+
+  private Object decode(JsonText json, JsonType type) {
+    return Frames.metered(() -> present(json, ROOT, type));
+  }
+
+  JsonText read(ByteString text) {
+    try {
+      return this == ANSWER ? JsonText.ofAnswer(text) : JsonText.of(text);
+    } catch (Json.Malformed e) {
+      throw new TypeMismatch("is not JSON. " + e.getMessage());
+    }
+  }
+
+  /** Returns the variant of a sealed type that a discriminator's value names. */
+  static RecordOf variant(@Nullable Json name, SealedOf sealed) {
     for (var variant : sealed.records()) {
-      names.add(sealed.nameOf(variant.type()));
-      if (new Json.Text(names.getLast()).equals(name)) {
+      if (name instanceof Json.Text(var text) && text.equals(sealed.nameOf(variant.type()))) {
         return variant;
       }
     }
+    var names = sealed.records().stream().map(it -> sealed.nameOf(it.type())).toList();
     throw new TypeMismatch("must be one of " + names).within("." + sealed.discriminator());
   }
 
-  /** An object of a sealed type, less the field that names its variant. */
-  static Json.Fields untagged(Json json, SealedOf sealed) {
-    var fields = new TreeMap<>(fields(json));
-    fields.remove(sealed.discriminator());
-    return new Json.Fields(fields);
-  }
-
-  private @Nullable Object value(Json json, JsonType type) {
-    if (json != Json.Literal.NULL) {
-      return present(json, type);
+  private @Nullable Object value(JsonText json, int value, JsonType type) {
+    if (!isNull(json, value)) {
+      return present(json, value, type);
     }
     if (type instanceof OptionalOf) {
       return Optional.empty();
@@ -83,119 +93,162 @@ public enum Decoder {
     throw new TypeMismatch("is missing or null");
   }
 
-  private Object present(Json json, JsonType type) {
-    if (json instanceof Json.Flawed(var why)) {
-      throw new TypeMismatch("cannot be read. " + why);
-    }
+  private static boolean isNull(JsonText json, int value) {
+    return json.kind(value) == Kind.NULL && json.flaw(value) == null;
+  }
+
+  private Object present(JsonText json, int value, JsonType type) {
+    requireSound(json, value);
     return switch (type) {
-      case Scalar scalar ->
-          scalar.read(this == TUPLE ? json : OtherSpellings.asJavaSpells(json, scalar.type));
-      case EnumOf constants -> constant(json, constants);
-      case RecordOf record -> record(fields(json), record);
-      case SealedOf sealed -> present(untagged(json, sealed), variant(json, sealed));
-      case OptionalOf(var item) -> Optional.of(present(json, item));
-      case SetOf(var item) -> new LinkedHashSet<>(items(json, item));
+      case Scalar scalar when scalar.kind != Scalar.Kind.STRING -> scalar.read(json, value);
+      case Scalar _, EnumOf _ -> fromText(text(json, value), type);
+      case RecordOf record -> record(json, value, ABSENT, Map.of(), record);
+      case SealedOf sealed -> ofSealed(json, value, sealed);
+      case OptionalOf(var item) -> Optional.of(present(json, value, item));
+      case SetOf(var item) -> new LinkedHashSet<>(Arrays.asList(items(json, value, item)));
       case ListOf(var item) -> {
-        var list = items(json, item);
-        yield list.contains(null) ? list : List.copyOf(list); // Forks can share an immutable list.
+        var items = items(json, value, item);
+        var list = Arrays.asList(items);
+        // Forks can share an immutable list.
+        yield list.contains(null) ? new ArrayList<>(list) : List.of(items);
       }
-      case MapOf map -> map(fields(json), map);
+      case MapOf map -> map(json, value, map);
       case Unsupported unsupported -> throw new IllegalArgumentException(unsupported.why());
     };
   }
 
-  private Object record(Map<String, Json> fields, RecordOf type) {
+  private Object fromText(String text, JsonType type) {
+    return type instanceof Scalar scalar
+        ? scalar.parse(this == TUPLE ? text : OtherSpellings.asJavaSpells(text, scalar.type))
+        : ((EnumOf) type).constant(text);
+  }
+
+  private Object ofSealed(JsonText json, int object, SealedOf sealed) {
+    requireObject(json, object);
+    int tag = json.field(object, sealed.discriminator());
+    var name = json.kind(tag) == Kind.STRING && json.flaw(tag) == null ? json.tree(tag) : null;
+    return record(json, object, tag, Map.of(), variant(name, sealed));
+  }
+
+  /**
+   * @param tag the value that names the record as a variant, and that no component is read from
+   */
+  private Object record(
+      JsonText json, int object, int tag, Map<String, JsonText> others, RecordOf type) {
+    requireObject(json, object);
     var shape = type.shape();
     @Nullable Object[] values = new Object[shape.components.size()];
-    int known = 0;
+    int known = tag == ABSENT ? 0 : 1;
     for (int i = 0; i < values.length; i++) {
       var component = shape.components.get(i);
-      var name = component.nameIn(fields);
-      known += name == null ? 0 : 1;
-      var field = name == null ? Json.Literal.NULL : Objects.requireNonNull(fields.get(name));
-      values[i] = component(field, type, component);
+      int field = find(json, object, tag, component);
+      known += field == ABSENT ? 0 : 1;
+      var other = others.get(component.jsonName());
+      values[i] =
+          other == null
+              ? component(json, field, type, component)
+              : component(other, ROOT, type, component);
     }
-    if (this == INPUT && known < fields.size()) {
-      for (var name : shape.undeclared(fields)) {
-        if (!JsonAnnotations.of(type.type()).isRetired(name)) {
-          throw new TypeMismatch("is not one of " + shape.names()).within("." + name);
-        }
-      }
+    if (this == INPUT && known < json.size(object) / 2) {
+      refuseUnknownFields(json, object, tag, type);
     }
     return shape.construct(values);
   }
 
-  private @Nullable Object component(Json json, RecordOf owner, RecordShape.Component component) {
+  private static int find(JsonText json, int object, int tag, RecordShape.Component component) {
+    int value = json.field(object, component.jsonName());
+    for (int i = 0; (value == ABSENT || value == tag) && i < component.aliases().size(); i++) {
+      value = json.field(object, component.aliases().get(i));
+    }
+    return value == tag ? ABSENT : value;
+  }
+
+  private static void refuseUnknownFields(JsonText json, int object, int tag, RecordOf type) {
+    var known = new HashSet<>(List.of(tag));
+    type.shape().components.forEach(component -> known.add(find(json, object, tag, component)));
+    for (int field : json.fields(object)) {
+      var name = json.string(field);
+      if (!known.contains(field + 1) && !JsonAnnotations.of(type.type()).isRetired(name)) {
+        throw new TypeMismatch("is not one of " + type.shape().names()).within("." + name);
+      }
+    }
+  }
+
+  private @Nullable Object component(
+      JsonText json, int value, RecordOf owner, RecordShape.Component component) {
     var type = owner.typeOf(component);
-    if (json == Json.Literal.NULL && component.omittable() && !(type instanceof OptionalOf)) {
-      return Array.get(Array.newInstance(component.field().getType(), 1), 0);
+    if (component.omittable() && isNull(json, value) && !(type instanceof OptionalOf)) {
+      return component.zero();
     }
     try {
-      return value(json, type);
+      return value(json, value, type);
     } catch (TypeMismatch mismatch) {
       throw mismatch.within("." + component.jsonName());
     }
   }
 
-  private Object map(Map<String, Json> fields, MapOf type) {
+  private Object map(JsonText json, int object, MapOf type) {
+    requireObject(json, object);
     var map = new LinkedHashMap<Object, @Nullable Object>();
-    for (var field : fields.entrySet()) {
+    for (int field : json.fields(object)) {
+      var name = json.string(field);
       try {
-        var key = present(key(field.getKey(), type.key()), type.key());
+        var key = key(name, type.key());
         if (map.containsKey(key)) {
           throw new TypeMismatch("is a second spelling of a key");
         }
-        map.put(key, value(field.getValue(), type.value()));
+        map.put(key, value(json, field + 1, type.value()));
       } catch (TypeMismatch mismatch) {
-        throw mismatch.within("." + ByteString.copyFromUtf8(field.getKey()).toStringUtf8());
+        throw mismatch.within("." + ByteString.copyFromUtf8(name).toStringUtf8());
       }
     }
     return map;
   }
 
-  private static Json key(String name, JsonType type) {
-    try {
-      return type instanceof Scalar scalar && scalar.kind != Scalar.Kind.STRING
-          ? Json.parse(ByteString.copyFromUtf8(name))
-          : new Json.Text(name);
-    } catch (Json.Malformed _) {
-      return new Json.Text(name);
+  private Object key(String name, JsonType type) {
+    if (type instanceof EnumOf || (type instanceof Scalar it && it.kind == Scalar.Kind.STRING)) {
+      return fromText(name, type);
     }
+    JsonText json;
+    try {
+      json = type instanceof Scalar ? JsonText.of(ByteString.copyFromUtf8(name)) : SOME_STRING;
+    } catch (Json.Malformed _) {
+      json = SOME_STRING;
+    }
+    return present(json, ROOT, type);
   }
 
-  private List<@Nullable Object> items(Json json, JsonType type) {
-    if (!(json instanceof Json.Items(var items))) {
+  private @Nullable Object[] items(JsonText json, int array, JsonType type) {
+    if (json.kind(array) != Kind.ARRAY) {
       throw new TypeMismatch("must be an array");
     }
-    var list = new ArrayList<@Nullable Object>(items.size());
-    try {
-      items.forEach(item -> list.add(value(item, type)));
-    } catch (TypeMismatch mismatch) {
-      throw mismatch.within("[" + list.size() + "]");
-    }
-    return list;
-  }
-
-  /** Also reads a constant's Java name and its aliases. */
-  private static Object constant(Json json, EnumOf type) {
-    var text = Scalar.text(json);
-    var names = type.names();
-    int index = names.contains(text) ? names.indexOf(text) : type.javaNames().indexOf(text);
-    if (index >= 0) {
-      return type.type().getEnumConstants()[index];
-    }
-    for (var constant : type.type().getEnumConstants()) {
-      if (JsonAnnotations.of(type.type()).aliases(((Enum<?>) constant).name()).contains(text)) {
-        return constant;
+    @Nullable Object[] items = new Object[json.size(array)];
+    for (int i = 0, item = array + 1; i < items.length; i++, item = json.after(item)) {
+      try {
+        items[i] = value(json, item, type);
+      } catch (TypeMismatch mismatch) {
+        throw mismatch.within("[" + i + "]");
       }
     }
-    throw new TypeMismatch("must be one of " + names);
+    return items;
   }
 
-  private static SortedMap<String, Json> fields(Json json) {
-    if (json instanceof Json.Fields(var fields)) {
-      return fields;
+  private static String text(JsonText json, int value) {
+    if (json.kind(value) != Kind.STRING) {
+      throw new TypeMismatch("must be a string");
     }
-    throw new TypeMismatch("must be an object");
+    return json.string(value);
+  }
+
+  private static void requireSound(JsonText json, int value) {
+    if (json.flaw(value) != null) {
+      throw new TypeMismatch("cannot be read. " + json.flaw(value));
+    }
+  }
+
+  private static void requireObject(JsonText json, int value) {
+    if (json.kind(value) != Kind.OBJECT) {
+      throw new TypeMismatch("must be an object");
+    }
   }
 }

@@ -163,7 +163,7 @@ public final class Encoder {
         }
         sealed = null;
       }
-      out.name(name);
+      out.name(component.written());
       value(component.of(record), type.typeOf(component), depth);
     }
     if (sealed != null) {

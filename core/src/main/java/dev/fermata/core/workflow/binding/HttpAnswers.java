@@ -6,16 +6,20 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.workflow.binding.HttpShape.Place;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
 /** Builds an answer's record from the status, the headers and the body of a success. */
 public final class HttpAnswers {
   private static final int OK = 200;
+  private static final ByteString NO_FIELDS = ByteString.copyFromUtf8("{}");
 
   private HttpAnswers() {}
 
@@ -27,7 +31,8 @@ public final class HttpAnswers {
     var shape = HttpShape.of(type);
     boolean hasFields = RecordShape.of(type).components.size() > shape.parts().size();
     boolean readsText =
-        shape.parts().stream().anyMatch(it -> it.place() == Place.BODY && it.isText());
+        shape.has(Place.BODY)
+            && shape.parts().stream().anyMatch(it -> it.place() == Place.BODY && it.isText());
     boolean isWhole =
         !answer.getTruncated()
             || (answer.getUnended() && !readsText && isDocument(answer.getBody()));
@@ -46,8 +51,8 @@ public final class HttpAnswers {
   /** No beginning of a JSON object or array is one itself. */
   public static boolean isDocument(ByteString body) {
     try {
-      var json = Json.parseAnswer(body);
-      return json instanceof Json.Fields || json instanceof Json.Items;
+      var kind = JsonText.ofAnswer(body).kind(JsonText.ROOT);
+      return kind == JsonText.Kind.OBJECT || kind == JsonText.Kind.ARRAY;
     } catch (Json.Malformed _) {
       return false;
     }
@@ -79,22 +84,15 @@ public final class HttpAnswers {
 
   private static Object decode(Answer answer, Class<?> type, HttpShape shape, boolean hasFields) {
 
-    if (shape.parts().isEmpty() && hasFields && !answer.getBody().isEmpty()) {
-      return Decoder.ANSWER.decode(answer.getBody(), type);
-    }
-    var fields = new TreeMap<String, Json>();
-    if (hasFields && !answer.getBody().isEmpty()) {
-      if (!(parse(answer.getBody()) instanceof Json.Fields(var given))) {
-        throw new TypeMismatch("must be an object");
-      }
-      fields.putAll(given);
-    }
+    var body = answer.getBody();
+    var fields = Decoder.ANSWER.read(hasFields && !body.isEmpty() ? body : NO_FIELDS);
+    Map<String, JsonText> others = shape.parts().isEmpty() ? Map.of() : new HashMap<>();
     int status = answer.getStatus() == 0 ? OK : answer.getStatus();
     for (var part : shape.parts()) {
-      var value = value(part, status, answer.getHeadersList(), answer.getBody());
-      fields.put(part.component().jsonName(), value);
+      var value = value(part, status, answer.getHeadersList(), body);
+      others.put(part.component().jsonName(), Decoder.ANSWER.read(value));
     }
-    return Decoder.ANSWER.decode(new Json.Fields(fields), JsonType.of(type));
+    return Decoder.ANSWER.decode(fields, others, type);
   }
 
   /** The reverse of {@link #decode}, for stubs. Its status is always set. */
@@ -121,27 +119,21 @@ public final class HttpAnswers {
         .build();
   }
 
-  static Json value(HttpShape.Part part, int status, List<HttpHeader> headers, ByteString body) {
+  /** The JSON that a component is read from. */
+  static ByteString value(
+      HttpShape.Part part, int status, List<HttpHeader> headers, ByteString body) {
     var type = part.component().type();
     return switch (part.place()) {
-      case STATUS -> HttpShape.value(List.of(Integer.toString(status)), type);
+      case STATUS -> HttpShape.value(List.of(Integer.toString(status)), type).withScale();
       case HEADER -> {
         var named = headers.stream().filter(header -> header.getName().equals(part.name()));
-        yield HttpShape.value(named.map(HttpHeader::getValue).toList(), type);
+        yield HttpShape.value(named.map(HttpHeader::getValue).toList(), type).withScale();
       }
       case BODY ->
           part.isText()
-              ? new Json.Text(body.toStringUtf8())
-              : body.isEmpty() ? HttpShape.value(List.of(), type) : parse(body);
-      case QUERY -> Json.Literal.NULL;
+              ? new Json.Text(body.toStringUtf8()).withScale()
+              : body.isEmpty() ? HttpShape.value(List.of(), type).withScale() : body;
+      case QUERY -> Json.Literal.NULL.withScale();
     };
-  }
-
-  private static Json parse(ByteString body) {
-    try {
-      return Json.parseAnswer(body);
-    } catch (Json.Malformed e) {
-      throw new TypeMismatch("is not JSON. " + e.getMessage());
-    }
   }
 }

@@ -59,18 +59,23 @@ public final class HttpRequests {
     if (operation.name().length() > MAX_HEAD_BYTES) {
       throw new IllegalArgumentException("An operation's name is too long for a path.");
     }
+    var method = options.method().equals("POST") ? "" : options.method();
+    boolean readsHeaders = HttpShape.of(operation.answer()).has(Place.HEADER);
     var http =
-        HttpOptions.newBuilder()
-            .setMethod(options.method().equals("POST") ? "" : options.method())
-            .setAcceptedIsAnswer(options.acceptedIsAnswer())
-            .setReadsHeaders(HttpShape.of(operation.answer()).has(Place.HEADER));
-    boolean usual =
-        http.getMethod().isEmpty()
+        method.isEmpty() && !options.acceptedIsAnswer() && !readsHeaders
+            ? HttpOptions.getDefaultInstance()
+            : HttpOptions.newBuilder()
+                .setMethod(method)
+                .setAcceptedIsAnswer(options.acceptedIsAnswer())
+                .setReadsHeaders(readsHeaders)
+                .build();
+    boolean isAllBody =
+        method.isEmpty()
             && HttpShape.of(request.getClass()).parts().isEmpty()
             && operation.name().indexOf('{') < 0;
-    return usual
-        ? new Request(http.build(), Encoder.encode(request))
-        : new HttpRequests(request, http).spread(operation.name());
+    return isAllBody
+        ? new Request(http, Encoder.encode(request))
+        : new HttpRequests(request, http.toBuilder()).spread(operation.name());
   }
 
   /** Refuses what a request line cannot carry as its method, and the one that opens a tunnel. */
@@ -111,7 +116,8 @@ public final class HttpRequests {
           part.component().jsonName(),
           part.place() == Place.QUERY
               ? value(query, part.name(), part.component())
-              : HttpAnswers.value(part, 0, request.http.getHeadersList(), request.body));
+              : Json.parse(
+                  HttpAnswers.value(part, 0, request.http.getHeadersList(), request.body)));
     }
     return type.cast(Decoder.TUPLE.decode(new Json.Fields(fields), JsonType.of(type)));
   }

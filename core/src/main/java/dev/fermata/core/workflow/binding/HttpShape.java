@@ -65,7 +65,7 @@ record HttpShape(List<Part> parts) {
               ? List.of()
               : List.of(literal.name().toLowerCase(Locale.ROOT));
       case Json.Items(var items) -> items.stream().flatMap(it -> texts(it, what).stream()).toList();
-      case Json.Fields _, Json.Flawed _ ->
+      case Json.Fields _ ->
           throw new IllegalArgumentException(
               what + " must be a string, a number or a list of them.");
     };

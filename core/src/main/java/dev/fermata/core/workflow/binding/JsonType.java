@@ -7,6 +7,7 @@ import java.lang.reflect.WildcardType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,32 @@ sealed interface JsonType
 
   /** A string: the constant's name. */
   record EnumOf(Class<?> type) implements JsonType {
+    private static final ClassValue<Map<String, Object>> BY_NAME =
+        new ClassValue<>() {
+          @Override
+          protected Map<String, Object> computeValue(Class<?> type) {
+            var constants = List.of((Enum<?>[]) type.getEnumConstants());
+            var byName = new HashMap<String, Object>();
+            constants.forEach(it -> byName.putIfAbsent(name(it), it));
+            constants.forEach(it -> byName.putIfAbsent(it.name(), it));
+            for (var it : constants) {
+              JsonAnnotations.of(type)
+                  .aliases(it.name())
+                  .forEach(alias -> byName.putIfAbsent(alias, it));
+            }
+            return byName;
+          }
+        };
+
+    /** Also reads a constant's Java name and its aliases. */
+    Object constant(String name) {
+      var constant = BY_NAME.get(type).get(name);
+      if (constant == null) {
+        throw new TypeMismatch("must be one of " + names());
+      }
+      return constant;
+    }
+
     List<String> names() {
       return Arrays.stream(type.getEnumConstants())
           .map(constant -> name((Enum<?>) constant))
@@ -60,6 +87,14 @@ sealed interface JsonType
 
   /** A sealed interface: the object of one of its records, with a field that says which. */
   record SealedOf(Class<?> type, List<JsonType> arguments) implements JsonType {
+    private static final ClassValue<List<RecordOf>> RECORDS =
+        new ClassValue<>() {
+          @Override
+          protected List<RecordOf> computeValue(Class<?> type) {
+            return new SealedOf(type, List.of()).findRecords();
+          }
+        };
+
     /** The name of the field that names the variant. */
     String discriminator() {
       return JsonAnnotations.of(type).discriminator();
@@ -81,6 +116,10 @@ sealed interface JsonType
     }
 
     List<RecordOf> records() {
+      return arguments.isEmpty() ? RECORDS.get(type) : findRecords();
+    }
+
+    private List<RecordOf> findRecords() {
       return variants().stream()
           .filter(RecordOf.class::isInstance)
           .map(RecordOf.class::cast)

@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow.binding;
 
-import dev.fermata.core.tuple.Json;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.OffsetTime;
@@ -27,17 +26,14 @@ final class OtherSpellings {
 
   private OtherSpellings() {}
 
-  static Json asJavaSpells(Json json, Class<?> type) {
-    if (!(json instanceof Json.Text(var text))) {
-      return json;
-    } else if (type == UUID.class) {
-      return new Json.Text(text.toLowerCase(Locale.ROOT));
-    } else if (!WITH_OFFSETS.contains(type)) {
-      return json;
+  static String asJavaSpells(String text, Class<?> type) {
+    if (type == UUID.class) {
+      return text.toLowerCase(Locale.ROOT);
+    } else if (type == String.class || !WITH_OFFSETS.contains(type)) {
+      return text;
     }
-    return new Json.Text(
-        SHORT_OFFSET
-            .matcher(SPACE.matcher(text).replaceFirst("T"))
-            .replaceFirst(it -> it.group(2) == null ? "$1:00" : "$1:$2"));
+    return SHORT_OFFSET
+        .matcher(SPACE.matcher(text).replaceFirst("T"))
+        .replaceFirst(it -> it.group(2) == null ? "$1:00" : "$1:$2");
   }
 }

@@ -6,6 +6,8 @@ import dev.fermata.api.Omittable;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonWriter;
+import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -31,9 +33,16 @@ final class RecordShape {
   /**
    * @param type with the record's own type variables unresolved
    * @param aliases other JSON names to read if the component's own is absent
+   * @param zero what it is if it is omitted
    */
   record Component(
-      Field field, JsonType type, String jsonName, List<String> aliases, boolean omittable) {
+      Field field,
+      JsonType type,
+      String jsonName,
+      JsonWriter.Name written,
+      List<String> aliases,
+      boolean omittable,
+      @Nullable Object zero) {
 
     /** Returns the name under which {@code fields} holds this component, or null. */
     @Nullable String nameIn(Map<String, Json> fields) {
@@ -82,8 +91,10 @@ final class RecordShape {
               field,
               JsonType.of(component.getGenericType()),
               annotations.jsonName(field.getName()),
+              new JsonWriter.Name(annotations.jsonName(field.getName())),
               List.copyOf(aliases),
-              component.isAnnotationPresent(Omittable.class)));
+              component.isAnnotationPresent(Omittable.class),
+              Array.get(Array.newInstance(field.getType(), 1), 0)));
     }
     sorted = components.stream().sorted(comparing(Component::jsonName)).toList();
     constructor = type.getDeclaredConstructor(parameters.toArray(Class<?>[]::new));

@@ -1,7 +1,10 @@
 package dev.fermata.core.workflow.binding;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fermata.core.schema.Range.Order;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.JsonWriter;
 import dev.fermata.core.tuple.Times;
 import java.math.BigDecimal;
@@ -36,22 +39,30 @@ final class Scalar implements JsonType {
     STRING
   }
 
+  private interface Reader {
+    Object read(JsonText json, int at);
+  }
+
   private static final Pattern UUID_SPELLING =
       Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Map<Class<?>, Scalar> BY_CLASS = new HashMap<>();
 
   static {
-    add(Kind.BOOLEAN, null, Scalar::truth, Boolean.class, boolean.class);
+    add(Kind.BOOLEAN, null, Scalar::truth, null, Boolean.class, boolean.class);
 
-    numbers(json -> whole(json, Long.MAX_VALUE), Long.class, long.class);
-    numbers(json -> (int) whole(json, Integer.MAX_VALUE), Integer.class, int.class);
-    numbers(json -> (short) whole(json, Short.MAX_VALUE), Short.class, short.class);
-    numbers(json -> (byte) whole(json, Byte.MAX_VALUE), Byte.class, byte.class);
-    numbers(json -> finite(json, number(json).doubleValue()), Double.class, double.class);
-    numbers(json -> (float) finite(json, number(json).floatValue()), Float.class, float.class);
+    numbers((json, at) -> whole(json, at, Long.MAX_VALUE), Long.class, long.class);
+    numbers((json, at) -> (int) whole(json, at, Integer.MAX_VALUE), Integer.class, int.class);
+    numbers((json, at) -> (short) whole(json, at, Short.MAX_VALUE), Short.class, short.class);
+    numbers((json, at) -> (byte) whole(json, at, Byte.MAX_VALUE), Byte.class, byte.class);
+    numbers(
+        (json, at) -> finite(json, at, number(json, at).doubleValue()), Double.class, double.class);
+    numbers(
+        (json, at) -> (float) finite(json, at, number(json, at).floatValue()),
+        Float.class,
+        float.class);
     numbers(Scalar::number, BigDecimal.class);
-    numbers(json -> number(json).toBigIntegerExact(), BigInteger.class);
-    numbers(json -> Year.of((int) whole(json, Integer.MAX_VALUE)), Year.class);
+    numbers((json, at) -> number(json, at).toBigIntegerExact(), BigInteger.class);
+    numbers((json, at) -> Year.of((int) whole(json, at, Integer.MAX_VALUE)), Year.class);
 
     strings(Order.NATURAL, text -> text, String.class);
     strings(Order.NATURAL, Scalar::character, Character.class, char.class);
@@ -77,13 +88,20 @@ final class Scalar implements JsonType {
   /** How a range compares its values. Null if they have no order. */
   final @Nullable Order order;
 
-  private final Function<Json, Object> reader;
+  private final @Nullable Reader reader;
+  private final @Nullable Function<String, Object> parser;
 
-  private Scalar(Class<?> type, Kind kind, @Nullable Order order, Function<Json, Object> reader) {
+  private Scalar(
+      Class<?> type,
+      Kind kind,
+      @Nullable Order order,
+      @Nullable Reader reader,
+      @Nullable Function<String, Object> parser) {
     this.type = type;
     this.kind = kind;
     this.order = order;
     this.reader = reader;
+    this.parser = parser;
   }
 
   static @Nullable Scalar of(Class<?> type) {
@@ -98,12 +116,26 @@ final class Scalar implements JsonType {
         || type == LocalDateTime.class;
   }
 
-  Object read(Json json) {
+  /** Reads a number or a boolean. */
+  Object read(JsonText json, int at) {
     try {
-      return reader.apply(json);
+      return requireNonNull(reader).read(json, at);
     } catch (ArithmeticException | DateTimeException e) {
-      throw new TypeMismatch("is not a valid " + type.getSimpleName());
+      throw invalid();
     }
+  }
+
+  /** Reads a value that JSON has as a string. */
+  Object parse(String text) {
+    try {
+      return requireNonNull(parser).apply(text);
+    } catch (ArithmeticException | DateTimeException e) {
+      throw invalid();
+    }
+  }
+
+  private TypeMismatch invalid() {
+    return new TypeMismatch("is not a valid " + type.getSimpleName());
   }
 
   void write(Object value, JsonWriter out) {
@@ -131,23 +163,20 @@ final class Scalar implements JsonType {
     }
   }
 
-  static String text(Json json) {
-    if (json instanceof Json.Text(var text)) {
-      return text;
-    }
-    throw new TypeMismatch("must be a string");
+  private static BigDecimal number(JsonText json, int at) {
+    requireNumber(json, at);
+    return json.decimal(at);
   }
 
-  static BigDecimal number(Json json) {
-    if (json instanceof Json.Decimal(var number)) {
-      return number;
+  private static void requireNumber(JsonText json, int at) {
+    if (json.kind(at) != JsonText.Kind.NUMBER) {
+      throw new TypeMismatch("must be a number");
     }
-    throw new TypeMismatch("must be a number");
   }
 
-  private static boolean truth(Json json) {
-    if (json == Json.Literal.TRUE || json == Json.Literal.FALSE) {
-      return json == Json.Literal.TRUE;
+  private static boolean truth(JsonText json, int at) {
+    if (json.kind(at) == JsonText.Kind.TRUE || json.kind(at) == JsonText.Kind.FALSE) {
+      return json.kind(at) == JsonText.Kind.TRUE;
     }
     throw new TypeMismatch("must be true or false");
   }
@@ -167,16 +196,17 @@ final class Scalar implements JsonType {
     return UUID.fromString(text);
   }
 
-  private static double finite(Json json, double number) {
+  private static double finite(JsonText json, int at, double number) {
     if (Double.isInfinite(number)) {
       throw new TypeMismatch("is too large for a floating-point number");
     }
-    return Json.Decimal.isNegativeZero(json) ? -0.0 : number;
+    return json.isNegativeZero(at) ? -0.0 : number;
   }
 
-  private static long whole(Json json, long most) {
+  private static long whole(JsonText json, int at, long most) {
     try {
-      long number = number(json).longValueExact();
+      requireNumber(json, at);
+      long number = json.wholeNumber(at);
       if (number >= -most - 1 && number <= most) {
         return number;
       }
@@ -186,19 +216,23 @@ final class Scalar implements JsonType {
     throw new TypeMismatch("must be a whole number from " + (-most - 1) + " to " + most);
   }
 
-  private static void numbers(Function<Json, Object> reader, Class<?>... types) {
-    add(Kind.NUMBER, Order.NATURAL, reader, types);
+  private static void numbers(Reader reader, Class<?>... types) {
+    add(Kind.NUMBER, Order.NATURAL, reader, null, types);
   }
 
   private static void strings(
       @Nullable Order order, Function<String, Object> parser, Class<?>... types) {
-    add(Kind.STRING, order, json -> parser.apply(text(json)), types);
+    add(Kind.STRING, order, null, parser, types);
   }
 
   private static void add(
-      Kind kind, @Nullable Order order, Function<Json, Object> reader, Class<?>... types) {
+      Kind kind,
+      @Nullable Order order,
+      @Nullable Reader reader,
+      @Nullable Function<String, Object> parser,
+      Class<?>... types) {
     for (var type : types) {
-      BY_CLASS.put(type, new Scalar(type, kind, order, reader));
+      BY_CLASS.put(type, new Scalar(type, kind, order, reader, parser));
     }
   }
 }

@@ -220,9 +220,11 @@ public final class UnknownFields {
       }
       case SealedOf sealed -> {
         var name = json.at(List.of(sealed.discriminator()));
+        var others = new TreeMap<>(fields);
+        others.remove(sealed.discriminator());
         for (var variant : sealed.records()) {
           if (new Json.Text(sealed.nameOf(variant.type())).equals(name)
-              && function.apply(Decoder.untagged(json, sealed), variant)
+              && function.apply(new Json.Fields(others), variant)
                   instanceof Json.Fields(var untagged)) {
             mapped = new TreeMap<>(untagged);
             mapped.put(sealed.discriminator(), name);

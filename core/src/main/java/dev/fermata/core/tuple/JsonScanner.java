@@ -1,0 +1,275 @@
+package dev.fermata.core.tuple;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.google.protobuf.ByteString;
+import dev.fermata.core.tuple.JsonText.Kind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CodingErrorAction;
+import java.util.HexFormat;
+
+/**
+ * Finds the tokens of a {@link JsonText} by the grammar of RFC 8259, and refuses whatever has no
+ * single clear meaning. Jackson only words syntax errors: setting up one of its parsers costs more
+ * than scanning a usual tuple.
+ */
+final class JsonScanner {
+  /** What may follow a backslash, besides u. */
+  static final String ESCAPES = "\"\\/bfnrt";
+
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  /** Takes the place of bytes that are not UTF-8, and so spoils the string that they are in. */
+  private static final String HALF_A_PAIR = "\uD800";
+
+  /** Converting a number takes time with the square of its length. */
+  private static final int MAX_WRITTEN_DIGITS = 1_000;
+
+  private static final JsonFactory PARSERS =
+      JsonFactory.builder()
+          // Field names come from clients, and must not accumulate in a long-lived symbol table.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(Limits.MAX_DEPTH)
+                  .maxNumberLength(MAX_WRITTEN_DIGITS)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
+  private final String text;
+  private final boolean refusesFlaws;
+  private final JsonText json;
+  private int at;
+
+  private JsonScanner(String text, boolean refusesFlaws) {
+    this.text = text;
+    this.refusesFlaws = refusesFlaws;
+    this.json = new JsonText(text);
+  }
+
+  static JsonText scan(ByteString bytes, boolean refusesFlaws) {
+    if (bytes.size() > JsonText.MAX_LENGTH) {
+      throw new Json.Malformed("The JSON is too long.");
+    }
+    boolean isUtf8 = bytes.isValidUtf8();
+    if (!isUtf8 && refusesFlaws) {
+      throw new Json.Malformed("The JSON is not valid UTF-8.");
+    }
+    var text = isUtf8 ? bytes.toStringUtf8() : withInvalidBytes(bytes);
+    var scanner =
+        new JsonScanner(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text, refusesFlaws);
+    scanner.value(0);
+    scanner.skipSpace();
+    scanner.require(scanner.at == scanner.text.length());
+    return scanner.json;
+  }
+
+  private static String withInvalidBytes(ByteString bytes) {
+    var decoder =
+        UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith(HALF_A_PAIR);
+    try {
+      return decoder.decode(bytes.asReadOnlyByteBuffer()).toString();
+    } catch (CharacterCodingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void value(int depth) {
+    skipSpace();
+    switch (peek()) {
+      case '{' -> object(depth + 1);
+      case '[' -> array(depth + 1);
+      case '"' -> string();
+      case 't' -> literal("true", Kind.TRUE);
+      case 'f' -> literal("false", Kind.FALSE);
+      case 'n' -> literal("null", Kind.NULL);
+      default -> number();
+    }
+  }
+
+  private void object(int depth) {
+    require(depth <= Limits.MAX_DEPTH && skips('{'));
+    int object = json.add(Kind.OBJECT, false, 0);
+    boolean ascending = true;
+    for (int last = JsonText.ABSENT; !skipsToken('}'); ) {
+      require(last == JsonText.ABSENT || skips(','));
+      int name = string();
+      require(skipsToken(':'));
+      value(depth);
+      if (json.flaw(name) != null) {
+        flaw(name + 1, Limits.HALF_A_CHARACTER);
+      }
+      ascending = ascending && (last == JsonText.ABSENT || json.compare(last, name) < 0);
+      last = name;
+    }
+    json.close(object);
+    if (!ascending) {
+      findRepeatedFields(object);
+    }
+  }
+
+  private void findRepeatedFields(int object) {
+    var fields = json.fields(object);
+    for (int i = 1; i < fields.size(); i++) {
+      int first = fields.get(i - 1);
+      if (json.compare(first, fields.get(i)) == 0 && json.flaw(first) == null) {
+        var why = "The field \"" + json.string(first) + "\" appears twice in one JSON object.";
+        flaw(first + 1, why);
+      }
+    }
+  }
+
+  private void array(int depth) {
+    require(depth <= Limits.MAX_DEPTH && skips('['));
+    int array = json.add(Kind.ARRAY, false, 0);
+    for (boolean isFirst = true; !skipsToken(']'); isFirst = false) {
+      require(isFirst || skips(','));
+      value(depth);
+    }
+    json.close(array);
+  }
+
+  private int string() {
+    require(skipsToken('"'));
+    int first = at;
+    boolean hasEscapes = false;
+    boolean hasSurrogates = false;
+    for (char c = nextSpecial(); c != '"'; c = nextSpecial()) {
+      require(c >= ' ');
+      if (c == '\\') {
+        hasEscapes = true;
+        hasSurrogates |= skipEscape();
+      } else {
+        hasSurrogates = true;
+      }
+    }
+    int string = json.add(Kind.STRING, !hasEscapes, first);
+    if (hasSurrogates && !Limits.hasWholeCharacters(json.string(string))) {
+      flaw(string, Limits.HALF_A_CHARACTER);
+    }
+    return string;
+  }
+
+  /** Goes past the next character of a string that needs a closer look, and returns it. */
+  private char nextSpecial() {
+    for (int i = at; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c < ' ' || c == '"' || c == '\\' || Character.isSurrogate(c)) {
+        at = i + 1;
+        return c;
+      }
+    }
+    throw syntaxError();
+  }
+
+  /** Returns whether it stands for a surrogate. */
+  private boolean skipEscape() {
+    if (!skips('u')) {
+      require(ESCAPES.indexOf(peek()) >= 0);
+      at++;
+      return false;
+    }
+    for (int end = at + 4; at < end; at++) {
+      require(HexFormat.isHexDigit(peek()));
+    }
+    return Character.isSurrogate((char) HexFormat.fromHexDigits(text, at - 4, at));
+  }
+
+  private void number() {
+    int first = at;
+    var _ = skips('-');
+    int whole = skips('0') ? 1 : digits();
+    int fraction = skips('.') ? digits() : 0;
+    int exponent = 0;
+    if (skips('e') || skips('E')) {
+      var _ = skips('+') || skips('-');
+      exponent = digits();
+    }
+    require(whole + fraction + exponent <= MAX_WRITTEN_DIGITS);
+    boolean isPlain = whole <= JsonWriter.DIGITS_IN_A_LONG && fraction + exponent == 0;
+    int number = json.add(Kind.NUMBER, isPlain, first);
+    if (exponent > 0 || whole + fraction > Limits.MAX_DIGITS) {
+      try {
+        var _ = json.decimal(number);
+      } catch (Json.Malformed outOfRange) {
+        flaw(number, String.valueOf(outOfRange.getMessage()));
+      }
+    }
+  }
+
+  private int digits() {
+    int first = at;
+    while (peek() >= '0' && peek() <= '9') {
+      at++;
+    }
+    require(at > first);
+    return at - first;
+  }
+
+  private void literal(String word, Kind kind) {
+    require(text.startsWith(word, at));
+    var _ = json.add(kind, false, at);
+    at += word.length();
+  }
+
+  private boolean skipsToken(char expected) {
+    skipSpace();
+    return skips(expected);
+  }
+
+  private boolean skips(char expected) {
+    boolean isThere = peek() == expected;
+    at += isThere ? 1 : 0;
+    return isThere;
+  }
+
+  private void skipSpace() {
+    for (char c = peek(); c == ' ' || c == '\n' || c == '\r' || c == '\t'; c = peek()) {
+      at++;
+    }
+  }
+
+  /** At the end this is a character that is nowhere allowed. */
+  private char peek() {
+    return at < text.length() ? text.charAt(at) : '\0';
+  }
+
+  private void flaw(int value, String why) {
+    if (refusesFlaws) {
+      throw new Json.Malformed(why);
+    }
+    json.addFlaw(value, why);
+  }
+
+  private void require(boolean holds) {
+    if (!holds) {
+      throw syntaxError();
+    }
+  }
+
+  private Json.Malformed syntaxError() {
+    try (var parser = PARSERS.createParser(text)) {
+      do {
+        if (parser.nextToken() == null) {
+          return new Json.Malformed("The JSON ends where a value should be.");
+        }
+        parser.finishToken();
+      } while (!parser.getParsingContext().inRoot());
+      return new Json.Malformed(
+          parser.nextToken() == null
+              ? "The JSON is malformed at character " + at + "."
+              : "The JSON goes on after its value has ended. Send only one.");
+    } catch (JsonProcessingException e) {
+      var where = e.getLocation() == null ? "" : " at character " + e.getLocation().getCharOffset();
+      return new Json.Malformed("The JSON is malformed" + where + ": " + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
