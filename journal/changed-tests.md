@@ -536,3 +536,9 @@ These changed then:
 | Three tests of `MemoryBudgetTest` expected that a full backlog for a dead shard refuses more of its kind | All starts must be accepted, the backlog's memory must stay within its ceilings, and bystanders must commit | The refusal was bug 97. What it protected is now asserted directly |
 | `StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` was expected to fail | It must pass, and the workflow must also commit | Stricter |
 | `LedgerTest.greedyHoldersPassACeilingByOneItemEachAtMost` | Leaves out the new `WAITING_STARTS` | That has no ceiling of its own. The first test checks that it lies within that of open requests |
+
+## Holding over 64 MiB is a limit
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `ResumingTest.aWorkflowThatHoldsTooMuchForAnyCheckpointCommitsByItself`, and the known bug's `aLongHistoryIsNotReplayedFromItsStartThoughTheWorkflowHoldsOver64MiB` | The case `hoardMore` of `anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed` | It demands a pause within 10,000 events, so no longer replay comes unasked, and a commit after a resume. It no longer demands a commit without an operator: that is the new limit. |

@@ -37,8 +37,8 @@ A long workflow's checkpoints take about twice the time. Compressing counts as t
 
 ## What is left
 
-A workflow gets no checkpoint if it holds over 64 MiB, or if its checkpoint is over 10 MiB and over an eighth of a lane's part of the node's heap. It commits, but is replayed from an earlier checkpoint or its start, as before this fix.
-`KnownBugsTest.aLongHistoryIsNotReplayedFromItsStartThoughTheWorkflowHoldsOver64MiB` is expected to fail. A workflow may hold a gigabyte. The codec would have to read and write streams, and the node would have to pass
+A workflow gets no checkpoint if it holds over 64 MiB, or if its checkpoint is over 10 MiB and over an eighth of a lane's part of the node's heap. That is now a stated limit: it is paused as `unsavable`, like any workflow without checkpoints, and goes on if it is resumed.
+This undoes "size never pauses" for those sizes alone. A replay without a bound holds up a node at each failover, and nobody had chosen that. A workflow may hold a gigabyte. The codec would have to read and write streams, and the node would have to pass
 pieces between the sandbox and the home without ever holding them all. That was not tried.
 
 ## Review

@@ -76,10 +76,7 @@ final class LimitsPage {
                       HALTED),
                   count("Calls and starts after its commit", Budget.COMMIT_ACTIONS.most(), HALTED),
                   bytes("The size of those", Budget.COMMIT_ACTION_BYTES.most(), HALTED),
-                  bytes(
-                      "What it holds at a wait",
-                      Codec.MAX_COMPRESSIBLE_BYTES,
-                      "No checkpoint, so longer replays"),
+                  bytes("What it holds at a wait", Codec.MAX_COMPRESSIBLE_BYTES, "It is unsavable"),
                   count(
                       "Events for which it holds something unsavable",
                       Execution.MAX_UNSAVED_EVENTS,

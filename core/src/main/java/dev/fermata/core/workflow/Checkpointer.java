@@ -119,8 +119,11 @@ final class Checkpointer {
       var state = Frames.metered(() -> Checkpoints.save(interpreter));
       if (state.size() > maxBytes) {
         progress.setWarning(
-            "No checkpoint was taken, since the branches hold %d bytes. Keep less across waits."
-                .formatted(state.size()));
+            ("No checkpoint was taken, since the branches hold %d bytes, and this node has room for"
+                    + " %d. Keep less across waits, or give the nodes more heap.")
+                .formatted(state.size(), maxBytes));
+        // A migration has less room than the worker that will run the workflow.
+        whyUnsaved = interpreter.ledger().isOnTrial() ? null : progress.getWarning();
         return false;
       }
       if (!isWorthStoring(state)) {
@@ -132,8 +135,8 @@ final class Checkpointer {
       last = Checkpoint.newBuilder().setAt(journal.length()).setState(state).build();
     } catch (UnsavableException e) {
       progress.setWarning(String.valueOf(e.getMessage()));
-      whyUnsaved = e.isTooLarge() ? null : progress.getWarning();
-      if (whyUnsaved != null && isCloseToPause()) {
+      whyUnsaved = progress.getWarning();
+      if (!e.isTooLarge() && isCloseToPause()) {
         due = Math.min(due, effort(interpreter) + LAST_ATTEMPTS_EVENTS);
       }
       return false;

@@ -17,7 +17,6 @@ import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.ReadChanges;
 import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
-import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.core.space.ChangeScan;
 import dev.fermata.core.space.Space;
@@ -39,26 +38,6 @@ class KnownBugsTest {
     var run = cluster.start("sameName", new Comparisons.None());
 
     assertThat(run.result(Boolean.class)).as("== on a string").isTrue();
-  }
-
-  @Test
-  @KnownBug(number = 63, failsWith = "events that one resumption replayed")
-  void aLongHistoryIsNotReplayedFromItsStartThoughTheWorkflowHoldsOver64MiB() {
-    var cluster = new SoloCluster(1, 1, Shard.Settings.DEFAULT, _ -> (_, _) -> {});
-    var jar = Program.pack(List.of(Hoarder.class));
-    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
-    var client = cluster.lane().clientService();
-    cluster.<Status>done(
-        then -> client.start("w", "hoard", ByteString.copyFromUtf8("{}"), "", then));
-    cluster.scheduler().runFor(10_000);
-    cluster.failOver();
-    cluster.scheduler().runFor(120_000);
-
-    Status status = cluster.done(then -> client.status("w", 0, then));
-    assertThat(status.getEnding().getCommitted()).isTrue();
-    assertThat(status.getMostReplayed())
-        .as("events that one resumption replayed")
-        .isLessThanOrEqualTo(10_000);
   }
 
   @Test

@@ -166,18 +166,8 @@ class ResumingTest {
         .isLessThanOrEqualTo(10_000);
   }
 
-  @Test
-  void aWorkflowThatHoldsTooMuchForAnyCheckpointCommitsByItself() {
-    var cluster = running("hoardMore");
-    cluster.scheduler().runFor(50_000);
-
-    Status status = cluster.done(then -> cluster.lane().clientService().status("w", 0, then));
-    assertThat(status.getPaused().getReason()).as("why it waits for an operator").isEmpty();
-    assertThat(status.getEnding().getCommitted()).isTrue();
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"report", "tangle"})
+  @ValueSource(strings = {"report", "tangle", "hoardMore"})
   void anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed(String type) {
     var cluster = running(type);
     var client = cluster.lane().clientService();
