@@ -130,6 +130,9 @@ public final class Codec {
   }
 
   public @Nullable Object copy(@Nullable Object value, HostObjects host) {
+    if (value == null || Leaves.isScalar(value)) {
+      return value;
+    }
     return Frames.metered(() -> new Copy(shapes, constants, host).of(value));
   }
 

@@ -3,21 +3,14 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Is;
 import dev.fermata.api.Match;
-import dev.fermata.api.Operation;
-import dev.fermata.api.Retry;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
-import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
-import dev.fermata.core.schema.RetryPolicy;
-import dev.fermata.core.service.IdempotencyKeys;
-import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
 import dev.fermata.core.workflow.binding.Encoder;
-import dev.fermata.core.workflow.binding.HttpRequests;
 import dev.fermata.core.workflow.matching.Want;
 import java.time.Duration;
 import java.util.List;
@@ -30,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class Requests {
   /** Longer durations are cut to this, since they could overflow a deadline. */
   private static final Duration MAX_DURATION = Duration.ofDays(365L * 1_000);
-
-  private static final int MAX_NAME_CHARS = 200;
 
   private Requests() {}
 
@@ -60,69 +51,6 @@ final class Requests {
     return want.translated(typed(asked.pattern(), literal));
   }
 
-  /** Builds a call's intent, without its key. */
-  static Intent.Builder call(Operation<?, ?> operation, Record request) {
-    var _ = name(HttpRequests.withoutPlaceholders(operation.name()));
-    var sent = HttpRequests.encode(operation, request);
-    var intent =
-        Intent.newBuilder()
-            .setKind(operation.resent() ? Intent.Kind.KEYED : Intent.Kind.ONCE)
-            .setService(name(operation.service()))
-            .setOperation(operation.name())
-            .setQuestion(operation.isQuestion())
-            .setRequest(message(sent.body()))
-            .setTimeoutMillis(millis(operation.timeout()))
-            .setKeepsTimeout(operation.timeout().isPositive());
-    if (sent.http().getSerializedSize() > 0) {
-      intent.setHttp(sent.http());
-    }
-    var options = operation.options();
-    if (!options.onCancel().isEmpty()) {
-      intent.setOnCancel(name(options.onCancel()));
-    }
-    if (!options.keys().lifetime().equals(Operation.Keys.STANDARD.lifetime())) {
-      intent.setKeyLifetimeMillis(millis(options.keys().lifetime()));
-    }
-    options
-        .keys()
-        .business()
-        .ifPresent(
-            key ->
-                intent
-                    .setSharedKey(true)
-                    .setBusinessKey(true)
-                    .setIdempotencyKey(businessKey(operation, key.apply(request))));
-    return options.retry().equals(Retry.standard())
-        ? intent
-        : intent.setRetry(policy(options.retry()));
-  }
-
-  /** Services remember what this returns, so it must never change. */
-  private static String businessKey(Operation<?, ?> operation, @Nullable Object key) {
-    var json = key == null ? Json.Literal.NULL : Json.parse(encoded(key));
-    if (json == Json.Literal.NULL || json.equals(new Json.Text(""))) {
-      throw new IllegalArgumentException(
-          "The business key of a call of %s/%s is null or empty."
-              .formatted(operation.service(), operation.name()));
-    }
-    var scope = operation.service() + " " + operation.options().method() + " " + operation.name();
-    return IdempotencyKeys.of(ByteString.copyFromUtf8(scope + " ").concat(json.canonical()));
-  }
-
-  private static RetryPolicy.Builder policy(Retry retry) {
-    var policy = RetryPolicy.newBuilder().setAttempts(retry.attempts());
-    if (!retry.statuses().isEmpty()) {
-      policy.addAllStatuses(retry.statuses());
-    }
-    if (!retry.firstBackoff().equals(Retry.standard().firstBackoff())) {
-      policy.setFirstBackoffMillis(millis(retry.firstBackoff()));
-    }
-    if (!retry.longestBackoff().equals(Retry.standard().longestBackoff())) {
-      policy.setLongestBackoffMillis(millis(retry.longestBackoff()));
-    }
-    return policy;
-  }
-
   /** Rounds up, so that only a time that is not positive becomes 0. */
   static long millis(Duration duration) {
     if (!duration.isPositive()) {
@@ -132,20 +60,6 @@ final class Requests {
       return MAX_DURATION.toMillis();
     }
     return 1_000 * duration.toSeconds() + Math.ceilDiv(duration.toNanosPart(), 1_000_000);
-  }
-
-  /** Checks the name of a service or an operation, which becomes part of a URL. */
-  private static String name(String name) {
-    boolean fits = !name.isEmpty() && name.length() <= MAX_NAME_CHARS && !name.contains("..");
-    for (int i = 0; fits && i < name.length(); i++) {
-      char c = name.charAt(i);
-      fits = c < 128 && (Character.isLetterOrDigit(c) || "-_./:".indexOf(c) >= 0);
-    }
-    if (!fits) {
-      throw new IllegalArgumentException(
-          "\"" + name + "\" cannot name a service or an operation. Use letters, digits and -_./:");
-    }
-    return name;
   }
 
   /** The pattern that compares values as their Java types do. */
