@@ -66,13 +66,15 @@ So the burden of proof was turned round: the memo is now on the tuple, and every
 | The match follows the same deed as the take, and no timed-out wait did | Chosen. That deed is what the outside world replied to. "The same or a later deed" would give the yes to a third question. |
 | The same for a question, after as many timeouts | Chosen, so that reminders may be questions. A call that a fork begins with counts for the parent, so they may be spawned too. |
 
+Once a tuple has been taken again by the proof of a call, only a call is proof for it. The timeouts of that second run may be none at all, and a third run would have had those at once.
+
 Without proof, a wait passes over the tuple while that deed is owed, or while timeouts are missing. After that the workflow is paused as `conflict`. The waiver is a memo that the pause lists as owed.
 
 **The price:** two waits with no call between them, or a loop that only polls, now pause if a match *before* the timeouts turns false *after* the take. They used to go on, rightly where the program's shape had not changed.
 
 A choice that passes over a late tuple and gets another alternative claims what a timeout claims. Its finding says so, since a replay must claim the same.
 
-A rewind that loads its history used to forget the memos that the home did not have yet. The check that follows a take comes before its append, so that was the *usual* case for a long or sandboxed workflow. The worker now carries them over.
+A rewind that loads its history used to forget the memos that the home did not have yet. The check that follows a take comes before its append, so that needed no fault in a long or sandboxed workflow. The worker now carries them over.
 
 On the way, a test found an older fault. A checkpoint that was taken after the root had returned forgot that, and the workflow then aborted as `deadlock`. None is taken there now.
 

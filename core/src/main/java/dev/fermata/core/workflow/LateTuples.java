@@ -196,6 +196,13 @@ final class LateTuples {
     }
   }
 
+  /** How many of its copies this run has taken, if it has taken so many in all. */
+  private static long ownCopies(Take take, Missed missed, long taken) {
+    return missed.include(take.getLateness())
+        ? Math.clamp(taken - take.getBefore(), 0, take.getCopies())
+        : 0;
+  }
+
   private static Take withCopies(Take take, long copies) {
     return take.toBuilder().setCopies(Math.max(0, copies)).build();
   }
@@ -251,7 +258,7 @@ final class LateTuples {
       long late = 0;
       long allowed = -channels.taken(channel, tuple);
       for (var take : memos.takesOf(channel, tuple)) {
-        if (mayHave(take, missed)) {
+        if (mayHave(take, missed) || ownCopies(take, missed, channels.taken(channel, tuple)) > 0) {
           allowed += take.getCopies();
         } else {
           late += take.getCopies();
@@ -266,7 +273,7 @@ final class LateTuples {
     private boolean mayHave(Take take, Missed missed) {
       var lateness = take.getLateness();
       // Equal questions are common, so following one is proof only after as many timeouts.
-      return missed.include(lateness)
+      return (missed.include(lateness) && !take.getNeedsCall())
           || (!take.getDeed().isEmpty() && take.getDeed().equals(branch.past.latestDeed()))
           || (take.hasCall() && take.getCall() == branch.lastCall && !missed.areFewerThan(lateness))
           || isWaived(lateness, missed);
@@ -325,17 +332,17 @@ final class LateTuples {
       // This take replaces as many that a rewind has cut off.
       var takes = new ArrayList<Take>();
       long again = copies;
+      boolean wasLater = false;
       for (var take : memos.takesOf(channel, tuple)) {
-        long own =
-            missed.include(take.getLateness())
-                ? Math.clamp(before - take.getBefore(), 0, take.getCopies())
-                : 0;
+        long own = ownCopies(take, missed, before);
         long replaced = mayHave(take, missed) ? Math.min(again, take.getCopies() - own) : 0;
         takes.add(withCopies(take, take.getCopies() - replaced));
         again -= replaced;
+        wasLater |= replaced > 0 && (take.getNeedsCall() || !missed.include(take.getLateness()));
       }
-      var take = takeAfter(missed).setBefore(before).setCopies(copies).build();
-      takes.add(take);
+      var take = takeAfter(missed).setBefore(before).setCopies(copies);
+      takes.add(
+          take.setNeedsCall(wasLater && (take.hasCall() || !take.getDeed().isEmpty())).build());
       memos.write(channel, tuple, takes);
       mustAppend |= !missed.all().isEmpty() && take.getDeed().isEmpty();
     }

@@ -38,6 +38,16 @@ final class Questions {
     return price + " " + asksTwice(flow, unused);
   }
 
+  /** It stops at the gate anew for each price. */
+  @Workflow
+  static String confirmsAPrice(Flow flow, Text unused) {
+    var price = flow.read(PRICES);
+    var change = price.text().equals("new") ? Change.NO_TIMEOUT : Change.NONE;
+    var replies = bothQuestions(flow, change, Asking.DEED);
+    flow.call(GATE, price);
+    return price.text() + " " + replies;
+  }
+
   /** At the one price it has two more waits before its questions. */
   @Workflow
   static String checksAPrice(Flow flow, Text checked) {
@@ -168,7 +178,12 @@ final class Questions {
 
   @Workflow
   static String isBusyAboutAPrice(Flow flow, Text unused) {
-    var heard = pass(flow, flow.read(PRICES).text() + " " + reply(flow)) + " " + reply(flow);
+    var price = flow.read(PRICES).text();
+    var own = flow.privateChannel(Text.class);
+    for (int i = 0; i < 1_100; i++) { // A rewind to before a checkpoint loads the history.
+      var _ = flow.tryTake(own);
+    }
+    var heard = pass(flow, price + " " + reply(flow)) + " " + reply(flow);
     flow.call(MAIL, new Text("thanks"));
     return heard;
   }

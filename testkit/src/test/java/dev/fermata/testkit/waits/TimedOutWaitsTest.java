@@ -305,6 +305,20 @@ class TimedOutWaitsTest {
   }
 
   @Test
+  void aTupleStaysLateThoughTheRunThatTookItLastHadNoTimeout() {
+    var run = atTheOldPrice("confirmsAPrice", 1);
+    reply("yes");
+    changeThePrice();
+    gate.next().answer(new Text(""));
+    reply("no");
+    cluster.put(PRICES, new Text("newer"));
+    cluster.take(PRICES, new Text("new"), 1);
+    gate.next().answer(new Text(""));
+
+    assertThat(pass(run)).isEqualTo("newer no yes");
+  }
+
+  @Test
   void aWorkflowGoesOnOnceTheLateTupleIsTakenAway() {
     var run = rewoundAfterAYes(new Variation(Change.WAIT_ADDED, Asking.NOTHING));
     cluster.take(REPLIES, new Text("yes"), 1);
