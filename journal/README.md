@@ -19,6 +19,8 @@ that was busy with other work; the pages say which.
 | [Replay cost](replay-cost.md) | The interpreter, and long histories |
 | [Values](values.md) | One edition, matching what a constructor makes, exact counts, and what is left |
 | [Counts](counts.md) | A claim on the hash of the tuples, each of which is opened once |
+| [The cost of a commit](cost-of-a-commit.md) | Fewer bytes in the commit, the space and the router, and why the time stayed |
+| [Large and busy reads](large-and-busy-reads.md) | Shards scan side by side, and a read waits only for decisions |
 | [Expiry](expiry.md) | Seconds, local times, fast clocks and large channels |
 | [The test loop](test-loop.md) | From 48 minutes to 14, with no core pinned |
 

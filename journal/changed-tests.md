@@ -542,3 +542,7 @@ These changed then:
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `ResumingTest.aWorkflowThatHoldsTooMuchForAnyCheckpointCommitsByItself`, and the known bug's `aLongHistoryIsNotReplayedFromItsStartThoughTheWorkflowHoldsOver64MiB` | The case `hoardMore` of `anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed` | It demands a pause within 10,000 events, so no longer replay comes unasked, and a commit after a resume. It no longer demands a commit without an operator: that is the new limit. |
+## A read confirms its leader itself
+
+`SpaceModelTest` and `ArchiveTest` pass two new arguments, an empty map and a confirmation that comes at once, and assert what they did. The planted `unconfirmed-shard-leader` and `read-skips-holds` make the same mistakes in `SnapshotReader`.
+`PostgresMirrorIT` now gives every mirror a heap of 64 MB, which is stricter.

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.space.leader.Messages;
 import dev.fermata.core.space.leader.SpaceHarness;
@@ -83,6 +85,29 @@ class SnapshotsTest {
           .doesNotHaveDuplicates();
     }
     assertThat(pages).allMatch(page -> page.results().stream().mapToInt(List::size).sum() <= limit);
+  }
+
+  @Test
+  void aWideRangeDoesNotCostEachSliceAScanOfItsIndex() {
+    var one = new SpaceHarness(1, 1);
+    one.commitNow(
+        IntStream.range(0, 30_000)
+            .mapToObj(i -> Messages.delta("orders", "{'n':" + i + "}", 1))
+            .toList());
+    one.loop.runFor(5_000);
+    var range = Range.newBuilder().setHigh(Messages.json("8999"));
+    var pattern =
+        Messages.pattern("orders", "*").toBuilder()
+            .addConditions(Condition.newBuilder().addPath("n").setRange(range))
+            .build();
+    var queries = List.of(Query.newBuilder().setPattern(pattern).build());
+    var _ = read(one, queries, 1, null);
+    one.runUntil(() -> one.isIndexed(pattern));
+    long before = one.store(0).work();
+
+    assertThat(readAll(one, queries, 10_000).getFirst().results().getFirst()).hasSize(9_000);
+
+    assertThat(one.store(0).work() - before).isLessThan(60_000);
   }
 
   @Test

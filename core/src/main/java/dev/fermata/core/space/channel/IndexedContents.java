@@ -13,6 +13,7 @@ import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -33,11 +34,17 @@ final class IndexedContents implements Contents {
   /** Parsing this much takes about as long as fetching a tuple. */
   private static final int SMALL_TUPLE_BYTES = 1_024;
 
+  private static final int MAX_TOO_WIDE = 16;
+
   private final Store store;
   private final Key tuples;
   private final AgeRange ages;
   private final Indexes indexes;
   private final Counters counters;
+
+  /** The hashes of the latest patterns for which a read found an index of no use. Only a hint. */
+  private final List<Integer> tooWide = new ArrayList<>();
+
   private long distinct;
   private int largestBytes;
 
@@ -222,7 +229,7 @@ final class IndexedContents implements Contents {
   @Override
   public void candidatesByName(
       Pattern pattern, TupleName from, int maxSorted, BiPredicate<TupleName, StoredTuple> visitor) {
-    var names = fewNames(pattern, maxSorted);
+    var names = fewNames(pattern, maxSorted, !from.equals(TupleName.FIRST));
     if (names == null) {
       store.scan(
           tuples.andRaw(from.bytes().toByteArray()).bytes(),
@@ -275,7 +282,8 @@ final class IndexedContents implements Contents {
    * Returns the sorted names of all candidates, or null if there are so many that a plain scan is
    * cheaper.
    */
-  private @Nullable NavigableSet<TupleName> fewNames(Pattern pattern, int maxSorted) {
+  private @Nullable NavigableSet<TupleName> fewNames(
+      Pattern pattern, int maxSorted, boolean isLaterPage) {
     var names = new TreeSet<TupleName>();
     if (Patterns.isExact(pattern)) {
       names.add(TupleName.ofTuple(pattern.getExact()));
@@ -287,8 +295,20 @@ final class IndexedContents implements Contents {
     if (candidates == ages && (distinct >= maxSorted || hasFewTombstones)) {
       return null;
     }
+    Integer search = pattern.toByteString().hashCode();
+    if (isLaterPage && tooWide.contains(search)) {
+      return null;
+    }
     candidates.visit(0, (_, name) -> names.add(TupleName.of(name)) && names.size() < maxSorted);
-    return names.size() < maxSorted ? names : null;
+    tooWide.remove(search);
+    if (names.size() < maxSorted) {
+      return names;
+    }
+    if (tooWide.size() == MAX_TOO_WIDE) {
+      tooWide.removeFirst();
+    }
+    tooWide.add(search);
+    return null;
   }
 
   private StoredTuple listed(byte[] name) {

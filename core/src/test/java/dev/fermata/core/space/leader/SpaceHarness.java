@@ -20,6 +20,7 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Request;
@@ -172,6 +173,11 @@ public final class SpaceHarness {
 
   Space space(int shard) {
     return replicas.get(shard).space;
+  }
+
+  public boolean isIndexed(Pattern pattern) {
+    return space(router.shardOf(pattern.getChannel().getKey())).channels.lackingIndex(pattern, true)
+        == null;
   }
 
   public CountingStore store(int shard) {
