@@ -19,6 +19,14 @@ A limit below the number of shards uses the same requests, which also report the
 
 It is a limit on load, and no promise of safety. These can exceed it for a moment: a leader that does not know that it has been replaced, a shard that is unheard for 5 s, a sender that stalls, and the repeats of a lost sender's keyed calls.
 
+Three nodes with 8 shards called three services. Each node was then frozen for 3 s, and one was killed. The most that a service saw, in one run each:
+
+| Setting | No fault | With the faults |
+| --- | --- | --- |
+| `--rate 10/s` | 10 in a second | 11, and one call was repeated |
+| `--rate 100/s` | 95 | 96 |
+| `--limit 1` | 1 at once | 1 |
+
 ## Signatures
 
 Suppliers agree on nothing here. One scheme, be it RFC 9421, would serve few, and code in the workflow would put the key into a JAR. So the signed text and the headers are templates. A test reproduces that RFC's example with them. AWS's SigV4 derives its keys, and does not fit.

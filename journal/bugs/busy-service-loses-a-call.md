@@ -117,3 +117,14 @@ The two-minute timeout, the cap on TCP's backoff and the pool's watch for a full
 - One more round trip for a once call on a new plain connection.
 - A server that takes its first read for the whole request now fails with once calls. TCP never promised it that, and clients that write headers and body apart already break it.
 - Without epoll, as on macOS, there is no `TCP_INFO`, and so no knock.
+
+### Under load
+
+[Impatient.java](../experiments/listen-queue/Impatient.java) runs the old test 120 times at once in one JVM. Three such JVMs shared three cores:
+
+| Collector | Copies | Calls lost |
+| --- | --- | --- |
+| The default | 1,440 | 18, of which 17 in one JVM |
+| None | 1,080 | 0 |
+
+Each of those 17 came after the service had *accepted* a connection and hung up after its 50 ms of silence. We take a pause of the collector for the cause, but did not log one. That is a call which crosses a close, and no client can rule it out: the connection is lost.
