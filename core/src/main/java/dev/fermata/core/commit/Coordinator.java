@@ -68,7 +68,6 @@ public final class Coordinator {
   private final Map<String, Integer> workflows = new HashMap<>();
 
   private long counter;
-  private long lastPrepareMillis = Long.MAX_VALUE;
   private long tickedAtMillis;
   private long forgotAtMillis;
 
@@ -158,11 +157,6 @@ public final class Coordinator {
     return !memory.isSpent() || senderOf(shard).chargedBytes < memory.reserve();
   }
 
-  /** How long the last attempt took from its beginning until its decision could be proposed. */
-  public long lastPrepareMillis() {
-    return lastPrepareMillis;
-  }
-
   public static Attempt attemptOf(Append append) {
     return Attempt.newBuilder()
         .setId(append.getAttempt())
@@ -249,7 +243,7 @@ public final class Coordinator {
   }
 
   private OpenCommit track(Attempt attempt, int endingBytes) {
-    var open = new OpenCommit(attempt, endingBytes, loop.millis(), this::senderOf);
+    var open = new OpenCommit(attempt, endingBytes, this::senderOf);
     memory.add(open.bytes);
     open.charge();
     var earlier = openCommits.put(attempt.getId(), open);
@@ -262,13 +256,12 @@ public final class Coordinator {
   }
 
   private void startPreparing(OpenCommit open, boolean inherited) {
-    open.prepare = new PreparePhase(open, inherited, router, positions, it -> decide(open, it));
+    open.prepare = new PreparePhase(open, inherited, router, positions, this::decide);
     ticking.add(open);
     open.prepare.prepare();
   }
 
-  private void decide(OpenCommit open, Decide decide) {
-    lastPrepareMillis = loop.millis() - open.beganAtMillis;
+  private void decide(Decide decide) {
     propose.accept(HomeCommand.newBuilder().setDecide(decide).build());
     if (forgotAtMillis != tickedAtMillis) {
       forgetSettled();

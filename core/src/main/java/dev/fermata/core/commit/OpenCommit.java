@@ -36,7 +36,6 @@ final class OpenCommit {
   }
 
   final Attempt attempt;
-  final long beganAtMillis;
 
   /** Its memory, with the ending that the workflow holds meanwhile if this leader has seen it. */
   final long bytes;
@@ -48,10 +47,8 @@ final class OpenCommit {
   @Nullable Decision decision;
   int unsettledShards;
 
-  OpenCommit(
-      Attempt attempt, int endingBytes, long beganAtMillis, IntFunction<DecisionSender> senders) {
+  OpenCommit(Attempt attempt, int endingBytes, IntFunction<DecisionSender> senders) {
     this.attempt = attempt;
-    this.beganAtMillis = beganAtMillis;
     unsettledShards = attempt.getPartsCount();
     participants = new Participant[unsettledShards];
     long sum = endingBytes;

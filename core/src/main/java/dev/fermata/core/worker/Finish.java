@@ -5,6 +5,7 @@ import dev.fermata.core.admission.Priority;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Verdict;
@@ -46,30 +47,43 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
       return;
     }
     var parts = run.conflictRetry.parts(execution.claims(), returned.deltas());
-    int bytes = parts.stream().mapToInt(Part::getSerializedSize).sum();
+    int bytes = 0;
+    for (var part : parts) {
+      bytes += part.getSerializedSize();
+    }
     if (run.permit.isTooSmallFor(bytes)) {
       queueAsLarge(bytes);
       return;
     }
     var conflict = run.conflictRetry.takeConflict();
-    var verdict = conflict == null ? Verdict.GRANTED : conflict.getVerdict();
+    if (conflict != null) {
+      tryAgain(conflict, returned.ending(), parts);
+    } else if (worker.speculativeReads.distrusts(execution.claims())) {
+      // A claim is probably false, so check first. A check costs a fraction of a failed attempt.
+      run.verify(execution, () -> worker.speculativeReads.trust(execution.claims()));
+    } else {
+      attempt(returned.ending(), parts);
+    }
+  }
+
+  private void tryAgain(Conflict conflict, Ending ending, List<Part> parts) {
+    var verdict = conflict.getVerdict();
     var contested =
-        parts.stream()
-            .filter(part -> conflict != null && part.getShard() == conflict.getShard())
-            .findFirst();
+        parts.stream().filter(part -> part.getShard() == conflict.getShard()).findFirst();
     if (verdict == Verdict.OVERFLOW) {
       run.verify(execution, () -> end(Endings.OVERFLOW));
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       run.permit.release();
       run.conflictRetry.queue(
           ReservedPart.of(contested.get(), List.of()), run.then(stale -> onReserved(stale)));
-    } else if (conflict == null && worker.speculativeReads.distrusts(execution.claims())) {
-      // A claim is probably false, so check first. A check costs a fraction of a failed attempt.
-      run.verify(execution, () -> worker.speculativeReads.trust(execution.claims()));
     } else {
-      var contender = run.conflictRetry.attempt(parts, worker.loop.wallMillis());
-      end(returned.ending(), Append.newBuilder().setContender(contender).addAllParts(parts));
+      attempt(ending, parts);
     }
+  }
+
+  private void attempt(Ending ending, List<Part> parts) {
+    var contender = run.conflictRetry.attempt(parts, worker.loop.wallMillis());
+    end(ending, Append.newBuilder().setContender(contender).addAllParts(parts));
   }
 
   /**

@@ -441,19 +441,12 @@ public final class HomeLeader implements Home.Listener {
           reply.accept(response);
         };
     var command = HomeCommand.newBuilder().setAppend(append).build();
-    if (append.hasAttempt() && expectsQuickVotes()) {
+    if (append.hasAttempt()) {
+      // It waits for its decision, so that both share a replicated write.
       homeLog.proposeBatched(command, then);
     } else {
       homeLog.propose(command, then);
     }
-  }
-
-  /**
-   * Whether an attempt may wait for its decision, so that both share a replicated write. It must
-   * not if the batch window may close first, since the decision would then queue behind that write.
-   */
-  private boolean expectsQuickVotes() {
-    return coordinator.lastPrepareMillis() <= loop.timings().shard().batchWindowMillis / 2;
   }
 
   private Extracted extract(Extract extract) {

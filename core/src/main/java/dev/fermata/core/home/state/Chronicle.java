@@ -25,7 +25,6 @@ final class Chronicle {
 
   private static final int MAX_LOG_CHARS = 200;
 
-  /** Without what follows from the phase, the journal and the calls. */
   private final Status.Builder status;
 
   private List<Incident> incidents;
@@ -35,19 +34,17 @@ final class Chronicle {
   private List<String> falseClaims;
 
   Chronicle(WorkflowRecord record) {
-    status =
-        record.getStatus().toBuilder()
-            .clearEnding()
-            .clearPaused()
-            .clearAfterCommit()
-            .clearSentKeys();
+    status = record.getStatus().toBuilder();
     incidents = record.getIncidentsList();
     log = record.getLogList();
     falseClaims = record.getFalseClaimsList();
   }
 
+  /**
+   * The caller adds what follows from the phase, the journal and the calls, and builds it at once.
+   */
   Status.Builder newStatus() {
-    return status.clone();
+    return status.clearEnding().clearPaused().clearAfterCommit().clearSentKeys();
   }
 
   String type() {
