@@ -24,7 +24,7 @@ final class HomeLink {
   private final Worker worker;
   private String trace = "";
   private long revision;
-  private Phase phase = Phase.RUNNING;
+  private Phase phase = new Phase.Running(null);
 
   /**
    * That of a start that came ahead of the log, until an append or a load shows what the log has.
@@ -57,7 +57,7 @@ final class HomeLink {
     revision = newRevision;
     startNonce = newStartNonce;
     trace = start.getTrace();
-    phase = Phase.RUNNING;
+    phase = new Phase.Running(null);
   }
 
   /** Returns whether the wake reports the conflict that has ended this run's attempt. */

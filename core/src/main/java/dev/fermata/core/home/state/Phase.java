@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * the revision agree on the phase.
  */
 public sealed interface Phase {
-  Phase RUNNING = new Running(null);
-  Phase PARKED = new Parked(null);
 
   /**
    * A worker has more to do.
@@ -66,7 +64,7 @@ public sealed interface Phase {
     } else if (append.hasBlocked()) {
       return new Parked(append.getBlocked());
     }
-    return append.getParked() ? PARKED : RUNNING;
+    return append.getParked() ? new Parked(null) : new Running(null);
   }
 
   static Phase of(WorkflowRecord record) {
@@ -81,7 +79,7 @@ public sealed interface Phase {
     } else if (record.hasConflict()) {
       return new Running(record.getConflict());
     }
-    return record.getParked() ? PARKED : RUNNING;
+    return record.getParked() ? new Parked(null) : new Running(null);
   }
 
   /** Writes what the record's status does not say. */

@@ -496,7 +496,7 @@ public final class WorkflowState {
     if (phase instanceof Phase.Held(var paused)) {
       calls.endConflict(waive);
       calls.resume(paused.getReason(), time);
-      enter(Phase.RUNNING);
+      enter(new Phase.Running(null));
     }
   }
 
@@ -519,7 +519,8 @@ public final class WorkflowState {
     new CallMigration(calls, time).apply(migrate);
     int encoding = Math.max(start.getEncoding(), migrate.getEncoding());
     start = start.toBuilder().setProgram(migrate.getProgram()).setEncoding(encoding).build();
-    enter(phase.equals(Phase.PARKED) && verdict.getIdle() ? Phase.PARKED : Phase.RUNNING);
+    boolean staysParked = phase instanceof Phase.Parked && blocked() == null && verdict.getIdle();
+    enter(staysParked ? phase : new Phase.Running(null));
     return true;
   }
 
