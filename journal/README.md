@@ -17,6 +17,8 @@ that was busy with other work; the pages say which.
 | [After-commit calls](after-commit-calls.md) | An outbox on disk, and what an outage costs |
 | [A workflow's stored form](stored-form.md) | Pages and separate keys, so that no value grows with the answers |
 | [Replay cost](replay-cost.md) | The interpreter, and long histories |
+| [The interpreter's garbage](interpreter-garbage.md) | From 77 to 39 KB a purchase, and what other programs showed |
+| [Coverage of workflows](coverage.md) | How JaCoCo counts code that the loader rewrites |
 | [Values](values.md) | One edition, matching what a constructor makes, exact counts, and what is left |
 | [Counts](counts.md) | A claim on the hash of the tuples, each of which is opened once |
 | [The cost of a commit](cost-of-a-commit.md) | Fewer bytes in the commit, the space and the router, and why the time stayed |
