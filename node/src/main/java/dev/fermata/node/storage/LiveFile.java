@@ -23,6 +23,8 @@ import org.rocksdb.RocksDBException;
  * here by their documented formats ("BlobDB" and "Write Ahead Log File Format" in RocksDB's wiki).
  */
 sealed interface LiveFile {
+  int BUFFER_BYTES = 64 << 10;
+
   Path path();
 
   /** Reads the file to the end, and returns whether it is intact. */
@@ -56,7 +58,7 @@ sealed interface LiveFile {
     @Override
     public boolean verify(InputStream in) throws IOException {
       var crc = new CRC32C();
-      digest(in, Long.MAX_VALUE, crc);
+      digest(in, Long.MAX_VALUE, crc, new byte[BUFFER_BYTES]);
       return (int) crc.getValue() == checksum;
     }
   }
@@ -85,6 +87,7 @@ sealed interface LiveFile {
         return false;
       }
       var crc = new CRC32C();
+      byte[] buffer = new byte[BUFFER_BYTES];
       while (true) {
         ByteBuffer header = read(in, RECORD_HEADER_BYTES);
         if (header.getInt(0) == MAGIC) {
@@ -94,7 +97,7 @@ sealed interface LiveFile {
           return false;
         }
         crc.reset();
-        digest(in, header.getLong(0) + header.getLong(8), crc);
+        digest(in, header.getLong(0) + header.getLong(8), crc, buffer);
         if (masked(crc) != header.getInt(28)) {
           return false;
         }
@@ -176,8 +179,8 @@ sealed interface LiveFile {
   }
 
   /** Adds this many bytes to a checksum, or as many as there are. */
-  private static void digest(InputStream in, long count, CRC32C crc) throws IOException {
-    byte[] buffer = new byte[(int) Math.min(count, 64 << 10)];
+  private static void digest(InputStream in, long count, CRC32C crc, byte[] buffer)
+      throws IOException {
     for (long left = count; left > 0; ) {
       int read = in.read(buffer, 0, (int) Math.min(left, buffer.length));
       if (read < 0) {

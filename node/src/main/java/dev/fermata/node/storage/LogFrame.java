@@ -47,22 +47,22 @@ record LogFrame(long batch, int part, boolean last, List<Change> changes) {
     return HEADER_BYTES + Integer.toUnsignedLong(header.getInt(SIZE_AT));
   }
 
-  /** Whether the bytes are an undamaged frame with this tag. */
-  static boolean isIntact(long tag, byte[] bytes) {
-    var in = ByteBuffer.wrap(bytes);
-    return in.getLong() == tag && in.getInt() == checksum(bytes, bytes.length);
+  /** Whether the buffer's array, up to its limit, is an undamaged frame with this tag. */
+  static boolean isIntact(long tag, ByteBuffer frame) {
+    return frame.getLong(0) == tag
+        && frame.getInt(CHECKSUM_AT) == checksum(frame.array(), frame.limit());
   }
 
   /** Decodes a frame. Returns null if the tag is wrong or the bytes are damaged. */
-  static @Nullable LogFrame decode(long tag, byte[] bytes) {
-    if (!isIntact(tag, bytes)) {
+  static @Nullable LogFrame decode(long tag, ByteBuffer frame) {
+    if (!isIntact(tag, frame)) {
       return null;
     }
-    var in = ByteBuffer.wrap(bytes).position(SIZE_AT);
+    var in = frame.position(SIZE_AT);
     int storedBytes = in.getInt();
     var plain = new byte[in.getInt()];
     try {
-      LZ4.safeDecompressor().decompress(bytes, HEADER_BYTES, storedBytes, plain, 0);
+      LZ4.safeDecompressor().decompress(in.array(), HEADER_BYTES, storedBytes, plain, 0);
     } catch (LZ4Exception _) {
       return null;
     }

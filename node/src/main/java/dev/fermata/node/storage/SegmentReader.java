@@ -18,6 +18,7 @@ final class SegmentReader implements AutoCloseable {
   private final IntConsumer afterRead;
   private final Arena arena = Arena.ofConfined();
   private final ByteBuffer window = DirectIo.buffer(arena, WINDOW_BYTES).limit(0);
+  private ByteBuffer copy = ByteBuffer.allocate(0);
   private long windowAt;
   private long frameAt = -1;
   private long frameEnd;
@@ -42,7 +43,7 @@ final class SegmentReader implements AutoCloseable {
       var bytes = bytesOfFrameAt(position);
       frame = bytes == null ? null : LogFrame.decode(segment.tag, bytes);
       frameAt = position;
-      frameEnd = position + (bytes == null ? 0 : bytes.length);
+      frameEnd = position + (bytes == null ? 0 : bytes.limit());
     }
     return frame;
   }
@@ -53,9 +54,9 @@ final class SegmentReader implements AutoCloseable {
     return bytes != null && LogFrame.isIntact(segment.tag, bytes);
   }
 
-  private byte @Nullable [] bytesOfFrameAt(long position) throws IOException {
+  private @Nullable ByteBuffer bytesOfFrameAt(long position) throws IOException {
     var header = read(position, LogFrame.HEADER_BYTES);
-    return header == null ? null : read(position, LogFrame.sizeIn(ByteBuffer.wrap(header)));
+    return header == null ? null : read(position, LogFrame.sizeIn(header));
   }
 
   /** Where the frame that was read last ends. */
@@ -78,21 +79,24 @@ final class SegmentReader implements AutoCloseable {
     return -1;
   }
 
-  private byte @Nullable [] read(long position, long size) throws IOException {
+  /** The result is valid until the next call. */
+  private @Nullable ByteBuffer read(long position, long size) throws IOException {
     if (size > Math.min(length - position, Integer.MAX_VALUE - WINDOW_BYTES)) {
       return null;
     }
-    var bytes = new byte[(int) size];
+    if (copy.capacity() < size) {
+      copy = ByteBuffer.allocate((int) size);
+    }
     for (int done = 0; done < size; ) {
       if (!cover(position + done, 1)) {
         return null;
       }
       int index = (int) (position + done - windowAt);
-      int count = Math.min(bytes.length - done, window.limit() - index);
-      window.get(index, bytes, done, count);
+      int count = Math.min((int) size - done, window.limit() - index);
+      window.get(index, copy.array(), done, count);
       done += count;
     }
-    return bytes;
+    return copy.clear().limit((int) size);
   }
 
   /** Loads these few bytes into the window, and returns whether the file has them. */

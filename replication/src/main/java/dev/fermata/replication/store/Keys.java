@@ -1,7 +1,9 @@
 package dev.fermata.replication.store;
 
 import dev.fermata.replication.disk.Change;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -12,6 +14,11 @@ import java.util.Arrays;
 public final class Keys {
   private static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;
 
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private Keys() {}
 
   public static byte[] head(int group) {
@@ -19,15 +26,20 @@ public final class Keys {
   }
 
   public static byte[] of(int group, long number) {
-    return ByteBuffer.allocate(PREFIX_BYTES).putInt(group).putLong(number).array();
+    return withRoom(group, number, 0);
   }
 
   public static byte[] of(int group, long generation, byte[] key) {
-    return ByteBuffer.allocate(PREFIX_BYTES + key.length)
-        .putInt(group)
-        .putLong(generation)
-        .put(key)
-        .array();
+    byte[] whole = withRoom(group, generation, key.length);
+    System.arraycopy(key, 0, whole, PREFIX_BYTES, key.length);
+    return whole;
+  }
+
+  private static byte[] withRoom(int group, long number, int bytes) {
+    byte[] key = new byte[PREFIX_BYTES + bytes];
+    INT.set(key, 0, group);
+    LONG.set(key, Integer.BYTES, number);
+    return key;
   }
 
   public static boolean isHead(byte[] key) {
@@ -35,11 +47,11 @@ public final class Keys {
   }
 
   public static int group(byte[] key) {
-    return ByteBuffer.wrap(key).getInt();
+    return (int) INT.get(key, 0);
   }
 
   public static long number(byte[] key) {
-    return ByteBuffer.wrap(key).getLong(Integer.BYTES);
+    return (long) LONG.get(key, Integer.BYTES);
   }
 
   static byte[] withoutPrefix(byte[] key) {
