@@ -26,7 +26,7 @@ final class ReplyPort implements Request.Handler {
   public Request.Body begin(Request request) {
     var path = Parameters.path(request.target());
     for (var route : routes) {
-      if (route.method().name().equals(request.method()) && route.matches(path)) {
+      if (route.takes(request.method()) && route.matches(path)) {
         return bodies.gather(request, route, Gateway.exchangeOf(request, route, meters));
       }
     }
