@@ -45,7 +45,7 @@ final class GrantTimer {
     };
   }
 
-  private static long transferMillis(HomeRequestOrBuilder request, HomeResponse response) {
+  private static int transferMillis(HomeRequestOrBuilder request, HomeResponse response) {
     return (request.getAppend().getSerializedSize() + response.getSerializedSize())
         / BYTES_PER_MILLI;
   }
