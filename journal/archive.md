@@ -41,6 +41,7 @@ Only the chosen designs were built. The others lost on paper.
 - **The home answers a sender with the calls that are still its own,** after a read index check. A call may time out while it waits.
 - **Objects are named by the cut that was being made**, and not by log index. The first design used indexes. But a wrongly trusted disk can take a log backwards, and the retention would
   then have deleted the newest objects. A checksum of the last entry notices such a log.
+- **The fence names its heir.** We saw late that a second promotion, to other nodes, would have repeated every deed of the first.
 - **A rate needs a second permit.** Deeds that got their permits one by one would otherwise all leave at the cut, or all at the end of an outage.
 - **A late duplicate of an opening must not be sealed,** so the shard draws the ticket, as it draws a backup's image id.
 

@@ -101,9 +101,9 @@ public final class ArchiveRestore extends Restore {
   }
 
   /** Ends the archive for the cluster that writes it, and moves the goal to its last cut. */
-  public void fence() {
-    var last = archive.end(ArchiveCut.End.FENCED);
-    fenced = last.getEnd() == ArchiveCut.End.FENCED;
+  public void fenceFor(String cluster) {
+    var last = archive.fenceFor(cluster);
+    fenced = last.getHeir().equals(cluster);
     goal = archive.restorable(last);
   }
 

@@ -41,8 +41,10 @@ public final class PromoteCommand implements Callable<Integer> {
             "That cluster is no standby of this archive, or serves already. Nothing was changed.");
       }
       restore.follow(client, new Meter());
-      restore.fence();
-      Output.tell("The old cluster is fenced at %s.", restore.point());
+      restore.fenceFor(cluster.path("id").asText());
+      Output.tell(
+          restore.isFenced() ? "The old cluster is fenced at %s." : "The archive had ended at %s.",
+          restore.point());
       restore.load(client, false, _ -> {});
       target.finish(restore, client);
       var position = SerialOrder.text(restore.manifest().getOrigin().getPosition());
@@ -54,7 +56,9 @@ public final class PromoteCommand implements Callable<Integer> {
                   .formatted(result.cluster, position, target.place()));
     }
     if (!restore.isFenced()) {
-      Output.tell("The archive had been stopped. %s", RestoreCommand.PAUSES);
+      Output.tell(
+          "The archive had been stopped, or another cluster was promoted first. %s",
+          RestoreCommand.PAUSES);
     } else if (!restore.waived().isEmpty()) {
       Output.tell("For the services %s only: %s", restore.waived(), RestoreCommand.PAUSES);
     }

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -107,13 +108,13 @@ class RegionLossIT {
         if (loss > 0) {
           archive = Files.createDirectory(scratch.resolve("archive" + loss)).toUri().toString();
         }
-        lose(loss, archive);
+        lose(loss, archive, loss == 0 ? () -> silence(s3) : () -> {});
       }
       restoreAnEarlierPoint(archive);
     }
   }
 
-  private void lose(int number, String archive) throws InterruptedException {
+  private void lose(int number, String archive, Runnable storeFault) throws InterruptedException {
     var old = LocalCluster.open(region(number));
     fermata("archive", archive, "--cluster", old.urls().getFirst()).succeeds();
     assertThat(fermata("promote", archive, "--cluster", old.urls().getFirst()).fails())
@@ -133,8 +134,10 @@ class RegionLossIT {
               .mapToObj(_ -> Thread.startVirtualThread(() -> keepTrading(client)))
               .toList();
       tradeSome();
+      storeFault.run();
       old.kill(NODES.get(number % NODES.size()));
       tradeSome();
+      Await.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(500)));
       lostAt = Instant.now();
       NODES.stream().filter(old::isRunning).forEach(old::kill);
       clients.forEach(Thread::interrupt);
@@ -161,6 +164,12 @@ class RegionLossIT {
       finishAll(client, cut);
     }
     fermata("archive", archive, "--verify").succeeds();
+  }
+
+  private void silence(S3Server s3) {
+    s3.freeze();
+    Await.sleep(Duration.ofSeconds(4));
+    s3.thaw();
   }
 
   private void keepTrading(Client client) {

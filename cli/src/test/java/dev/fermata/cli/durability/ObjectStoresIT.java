@@ -42,7 +42,7 @@ class ObjectStoresIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"file", "s3"})
+  @ValueSource(strings = {"file", "s3", "encrypted"})
   void objectsAreListedInOrderAndDeleted(String kind) throws IOException {
     var store = open(kind);
     assertThat(store.list("log", "", 5)).isEmpty();
@@ -60,10 +60,25 @@ class ObjectStoresIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"file", "s3"})
+  @ValueSource(strings = {"file", "s3", "encrypted"})
   void onlyOneOfRivalWritesWins(String kind) throws IOException {
     var store = open(kind);
     sideBySide(RACES, race -> race(store, "races/" + race));
+  }
+
+  @Test
+  void anEncryptedObjectNeedsItsKeyAndItsName() throws IOException {
+    var folder = Files.createDirectory(scratch.resolve("encrypted"));
+    var store = encrypted(folder, "a");
+    store.create("secret", bytes("in the clear"));
+    Files.copy(folder.resolve("secret"), folder.resolve("moved"));
+    Files.write(folder.resolve("short"), new byte[3]);
+
+    assertThat(new String(Files.readAllBytes(folder.resolve("secret")), UTF_8))
+        .doesNotContain("in the clear");
+    assertThatThrownBy(() -> encrypted(folder, "b").get("secret")).hasMessageContaining("this key");
+    assertThatThrownBy(() -> store.get("moved")).hasMessageContaining("damaged");
+    assertThatThrownBy(() -> store.get("short")).hasMessageContaining("damaged");
   }
 
   @Test
@@ -111,10 +126,18 @@ class ObjectStoresIT {
 
   private static ObjectStore open(String kind) throws IOException {
     var name = UUID.randomUUID().toString();
+    if (kind.equals("encrypted")) {
+      return encrypted(Files.createDirectory(scratch.resolve(name)), "a");
+    }
     return StoreClients.open(
         kind.equals("s3")
             ? server.url(name)
             : Files.createDirectory(scratch.resolve(name)).toUri().toString());
+  }
+
+  private static ObjectStore encrypted(Path folder, String letter) throws IOException {
+    var key = Files.writeString(Files.createTempFile(scratch, "key", ""), letter.repeat(32));
+    return StoreClients.open(folder.toUri() + "?key=" + key);
   }
 
   private static byte[] bytes(String text) {

@@ -121,12 +121,24 @@ public record Archive(ObjectStore store) {
     return write(nameOfCut(cut.getNumber()), cut);
   }
 
-  /** Ends the chain, unless it has ended, and returns its last cut. */
-  public ArchiveCut end(ArchiveCut.End how) {
+  /** Fences the archive for the cluster that takes over, unless it has ended. Returns its end. */
+  public ArchiveCut fenceFor(String heir) {
+    return end(ArchiveCut.newBuilder().setEnd(ArchiveCut.End.FENCED).setHeir(heir).build());
+  }
+
+  ArchiveCut stop() {
+    return end(ArchiveCut.newBuilder().setEnd(ArchiveCut.End.STOPPED).build());
+  }
+
+  private ArchiveCut end(ArchiveCut how) {
     var latest = latest();
     while (latest.getEnd() == ArchiveCut.End.NONE) {
       append(
-          latest.toBuilder().setNumber(latest.getNumber() + 1).clearShards().setEnd(how).build());
+          latest.toBuilder()
+              .setNumber(latest.getNumber() + 1)
+              .clearShards()
+              .mergeFrom(how)
+              .build());
       latest = latestFrom(latest, Integer.MAX_VALUE);
     }
     return latest;

@@ -104,7 +104,7 @@ final class Cutter {
     if (!isWanted(settings)) {
       end("");
     } else if (settings.getState() == State.STOPPING) {
-      use(archive -> archive.end(ArchiveCut.End.STOPPED), this::goOnFrom);
+      use(Archive::stop, this::goOnFrom);
     } else if (latest == null) {
       use(Archive::latest, this::goOnFrom);
     } else {

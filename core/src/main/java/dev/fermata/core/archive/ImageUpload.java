@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a frozen shard into the archive, a few pieces at a time, however often writes fail. */
 final class ImageUpload {
-  private static final int PIECES_AT_ONCE = 4;
+  private static final int PIECES_AT_ONCE = 2;
 
   private final ArchiveAccess access;
   private final Loop loop;

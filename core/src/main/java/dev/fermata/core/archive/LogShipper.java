@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogShipper {
   private static final Logger LOG = LoggerFactory.getLogger(LogShipper.class);
-  private static final int SPAN_BYTES = 4 << 20;
+  private static final int SPAN_BYTES = 2 << 20;
 
   /** A smaller span goes inside its cut, so that a quiet cluster writes one object for each. */
   private static final int MAX_INLINE_BYTES = 16 << 10;

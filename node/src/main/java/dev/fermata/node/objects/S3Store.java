@@ -27,6 +27,10 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Store implements ObjectStore {
   private static final int PRECONDITION_FAILED = 412;
   private static final int MAX_KEYS_IN_A_PAGE = 1_000;
+
+  /** Callers bound their own work, and a cut must not wait for a connection behind deletions. */
+  private static final int MAX_CONNECTIONS = 4_096;
+
   private static final Duration MAX_SILENCE = Duration.ofSeconds(10);
   private static final Duration MAX_REQUEST_TIME = Duration.ofMinutes(1);
 
@@ -45,7 +49,10 @@ final class S3Store implements ObjectStore {
         S3Client.builder()
             .region(Region.of(region))
             .credentialsProvider(DefaultCredentialsProvider.builder().build())
-            .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(MAX_SILENCE))
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .socketTimeout(MAX_SILENCE)
+                    .maxConnections(MAX_CONNECTIONS))
             // Not every compatible service knows the SDK's newer checksums, or its chunks.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

@@ -239,7 +239,7 @@ class ArchiveTest {
 
     old.store.setConditions(20, 0);
     old.finish("deed");
-    assertThat(old.archive.end(ArchiveCut.End.FENCED).getEnd()).isEqualTo(ArchiveCut.End.STOPPED);
+    assertThat(old.archive.fenceFor("another").getEnd()).isEqualTo(ArchiveCut.End.STOPPED);
   }
 
   @Test

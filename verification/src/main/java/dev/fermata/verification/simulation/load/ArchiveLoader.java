@@ -21,7 +21,7 @@ public record ArchiveLoader(
 
   /** Fences the archive, and lets the cluster serve from its last cut. */
   public void promote(Runnable done) {
-    var goal = archive.restorable(archive.end(ArchiveCut.End.FENCED));
+    var goal = archive.restorable(archive.fenceFor("standby"));
     restore(goal, PieceFeed.closingOfPromotion(goal), done);
   }
 
