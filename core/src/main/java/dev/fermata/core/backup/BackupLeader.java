@@ -36,7 +36,7 @@ public final class BackupLeader {
       case OPEN -> reply.accept(open(request.getOpen()));
       case SEAL -> seal(request.getSeal(), reply);
       case FETCH, CLOSE -> reply.accept(Backups.refusal("that step must name the image's node"));
-      case LOAD, DESCRIBE, FINISH, KIND_NOT_SET ->
+      case LOAD, DESCRIBE, FINISH, GROW, KIND_NOT_SET ->
           reply.accept(Backups.refusal("it is serving, and so cannot be restored"));
     }
   }

@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class FolderStore implements ObjectStore {
   /** A file lock belongs to the process, so its threads take turns first. */
   private static final Object TURN = new Object();
 
-  private interface Access<T extends @Nullable Object> {
+  private interface Access<T> {
     T run() throws IOException;
   }
 
@@ -47,7 +48,7 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] get(String name) {
-    return this.<byte @Nullable []>unlessMissing(() -> Files.readAllBytes(fileOf(name)), null);
+    return unlessMissing(() -> Files.readAllBytes(fileOf(name))).orElse(null);
   }
 
   @Override
@@ -84,30 +85,30 @@ final class FolderStore implements ObjectStore {
   public List<String> list(String folder, String after, int limit) {
     var path = fileOf(folder);
     return unlessMissing(
-        () -> {
-          try (var files = Files.list(path)) {
-            return files
-                .map(file -> String.valueOf(file.getFileName()))
-                .filter(name -> !name.startsWith(HIDDEN) && name.compareTo(after) > 0)
-                .sorted()
-                .filter(name -> !Files.isDirectory(path.resolve(name)))
-                .limit(limit)
-                .toList();
-          }
-        },
-        List.of());
+            () -> {
+              try (var files = Files.list(path)) {
+                return files
+                    .map(file -> String.valueOf(file.getFileName()))
+                    .filter(name -> !name.startsWith(HIDDEN) && name.compareTo(after) > 0)
+                    .sorted()
+                    .filter(name -> !Files.isDirectory(path.resolve(name)))
+                    .limit(limit)
+                    .toList();
+              }
+            })
+        .orElse(List.of());
   }
 
   @Override
   public void delete(String name) {
     var file = fileOf(name);
-    unlessMissing(
-        () -> {
-          Files.delete(file);
-          sync(folderOf(file));
-          return true;
-        },
-        false);
+    var _ =
+        unlessMissing(
+            () -> {
+              Files.delete(file);
+              sync(folderOf(file));
+              return true;
+            });
   }
 
   private void write(Path file, byte[] content, Publisher publisher) throws IOException {
@@ -136,12 +137,12 @@ final class FolderStore implements ObjectStore {
     sync(folderOf(folder));
   }
 
-  private <T extends @Nullable Object> T unlessMissing(Access<T> access, T ifMissing) {
+  private <T> Optional<T> unlessMissing(Access<T> access) {
     try {
-      return access.run();
+      return Optional.of(access.run());
     } catch (NoSuchFileException e) {
       if (Files.isDirectory(root)) {
-        return ifMissing;
+        return Optional.empty();
       }
       throw unavailable(e);
     } catch (IOException | UncheckedIOException e) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
@@ -70,8 +71,9 @@ final class S3Store implements ObjectStore {
 
   @Override
   public byte @Nullable [] get(String name) {
-    var found = this.<@Nullable ResponseBytes<GetObjectResponse>>call(() -> fetch(name));
-    return found == null ? null : found.asByteArrayUnsafe();
+    return call(() -> Optional.ofNullable(fetch(name)))
+        .map(ResponseBytes::asByteArrayUnsafe)
+        .orElse(null);
   }
 
   @Override
@@ -137,7 +139,7 @@ final class S3Store implements ObjectStore {
     }
   }
 
-  private <T extends @Nullable Object> T call(Supplier<T> request) {
+  private <T> T call(Supplier<T> request) {
     try {
       return request.get();
     } catch (SdkException e) {

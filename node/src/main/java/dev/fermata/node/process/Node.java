@@ -128,10 +128,7 @@ final class Node {
             options.data, options.sandboxes(planMemory()), outcomeOf(metering).registry());
     settings =
         settings.withShard(
-            settings
-                .shard()
-                .watchedBy(metrics)
-                .withStores(loop -> stores.on(((LaneLoop) loop)::execute)));
+            settings.shard().watchedBy(metrics).withStores(loop -> stores.on((LaneLoop) loop)));
     directory = new Directory(options.id, options.peer());
     nodeState =
         new NodeState(
@@ -209,8 +206,7 @@ final class Node {
           logs.countWith(replicaMetrics);
           if (options.tokenStore != null) {
             var tokens =
-                new TokenStore(
-                    stores.on(loop::execute), options.tokenStore, this::clusterId, options.id);
+                new TokenStore(stores.on(loop), options.tokenStore, this::clusterId, options.id);
             logs.keepTokensIn(tokens);
             if (index == 0) {
               tokens.probe(why -> LOG.warn("The token store does not answer. {}", why));
