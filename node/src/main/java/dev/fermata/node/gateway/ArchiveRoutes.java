@@ -21,13 +21,15 @@ import java.util.function.Consumer;
 
 /** The routes that start, stop and describe the continuous archive. */
 record ArchiveRoutes(Admin admin) {
-  private static final String PATH = "/v1/admin/archive";
-
   List<Route> routes(Stamping stamping) {
     return List.of(
-        new Route(ADMIN, GET, PATH, exchange -> admin.archive().status(answering(exchange))),
-        new Route(ADMIN, PUT, PATH, stamping.of(this::start)),
-        new Route(ADMIN, DELETE, PATH, stamping.of(this::stop)));
+        new Route(
+            ADMIN,
+            GET,
+            "/v1/admin/archive",
+            exchange -> admin.archive().status(answering(exchange))),
+        new Route(ADMIN, PUT, "/v1/admin/archive", stamping.of(this::start)),
+        new Route(ADMIN, DELETE, "/v1/admin/archive", stamping.of(this::stop)));
   }
 
   private void start(Exchange exchange, Stamp stamp) {
