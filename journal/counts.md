@@ -29,6 +29,17 @@ Only a program's record can tell whether a tuple is malformed, since its constru
 
 ## What it gains and costs
 
+One real node on three cores, with 100,000 tuples, in one run:
+
+| | Before ([210](bugs/count-of-a-busy-channel.md)) | Now |
+| --- | --- | --- |
+| The first count | | 0.71 s |
+| A later one, while a client rewrites tuples; also a read-only one | 0.55 s | 0.01 to 0.02 s |
+| Ten at once | 5.6 s | 0.07 s |
+| The longest write meanwhile | 2.0 s | 0.05 s |
+
+Ten *first* counts at once were not timed. They share little of their work.
+
 In `CensusTest` the second count of 20,000 tuples opens under 1,000, where it opened all. The first count after a deploy or an election still opens all: somebody has to run the constructor.
 A page with a malformed tuple is opened every time, which keeps the alert alive.
 
