@@ -20,6 +20,8 @@ that was busy with other work; the pages say which.
 | [The interpreter's garbage](interpreter-garbage.md) | From 77 to 39 KB a purchase, and what other programs showed |
 | [Coverage of workflows](coverage.md) | How JaCoCo counts code that the loader rewrites |
 | [Values](values.md) | One edition, matching what a constructor makes, exact counts, and what is left |
+| [JSON](json.md) | Binding from an index of tokens, with no tree |
+| [Reverse proxies](reverse-proxies.md) | Origins and paths behind a proxy, and the client's sockets |
 | [Counts](counts.md) | A claim on the hash of the tuples, each of which is opened once |
 | [The cost of a commit](cost-of-a-commit.md) | Fewer bytes in the commit, the space and the router, and why the time stayed |
 | [Large and busy reads](large-and-busy-reads.md) | Shards scan side by side, and a read waits only for decisions |

@@ -51,7 +51,7 @@ A tester then [mended two flaws of the paging, and measured its price](bugs/coun
 ## Answers
 
 A service has acted by the time its answer is read, so a flaw should matter only where the record looks. `Json.parseAnswer` turns broken text, huge numbers and repeated fields into a `Flawed` value,
-which the decoder refuses if it gets there. Skipping undeclared fields while parsing was the other way, but a sealed type's variant may be named last. Jackson itself refuses an escaped half of a pair in a field's *name*, so that stays unreadable.
+which the decoder refuses if it gets there. Skipping undeclared fields while parsing was the other way, but a sealed type's variant may be named last. [The reader has since changed](json.md).
 
 Upper-case UUIDs and short offsets are read in answers and inputs. In a tuple they stay malformed, and are reported: to match them, every index on such a field would need a new normal form.
 

@@ -53,7 +53,7 @@ public final class WriteBuffer {
 
   public void add(ByteString bytes) {
     if (!bytes.isEmpty()) {
-      buffer().writeBytes(bytes.asReadOnlyByteBuffer());
+      bytes.asReadOnlyByteBufferList().forEach(buffer()::writeBytes);
     }
   }
 

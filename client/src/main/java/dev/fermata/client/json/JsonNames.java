@@ -1,12 +1,14 @@
 package dev.fermata.client.json;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import dev.fermata.api.Omittable;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,6 +40,7 @@ final class JsonNames {
   private final List<Field> members = new ArrayList<>();
   private final Map<String, String> names = new HashMap<>();
   private final Map<String, List<String>> aliases = new HashMap<>();
+  private final Set<String> omittable = new HashSet<>();
   private boolean snakeCase;
   private boolean custom;
   private String discriminator = "type";
@@ -47,7 +50,12 @@ final class JsonNames {
     this.type = type;
     typeName = type.getSimpleName();
     if (type.isRecord()) {
-      Stream.of(type.getRecordComponents()).forEach(each -> members.add(field(each.getName())));
+      for (var component : type.getRecordComponents()) {
+        members.add(field(component.getName()));
+        if (component.isAnnotationPresent(Omittable.class)) {
+          omittable.add(component.getName());
+        }
+      }
     } else {
       Stream.of(type.getDeclaredFields()).filter(Field::isEnumConstant).forEach(members::add);
     }
@@ -68,6 +76,12 @@ final class JsonNames {
         on(parameters[i]).forEach(annotation -> onMember(component, annotation));
       }
     }
+    members.forEach(member -> names.computeIfAbsent(member.getName(), this::usualNameOf));
+    for (var member : members) {
+      var others = aliases.computeIfAbsent(member.getName(), any -> new ArrayList<>());
+      others.add(member.getName());
+      members.forEach(each -> others.remove(nameOf(each.getName())));
+    }
   }
 
   static JsonNames of(Class<?> type) {
@@ -85,20 +99,23 @@ final class JsonNames {
   }
 
   String nameOf(String member) {
-    // As in Jackson, a run of capitals is one word: "userID" becomes "user_id".
-    return names.getOrDefault(
-        member,
-        snakeCase
-            ? member.replaceAll("(?<=[^A-Z_])(?=[A-Z])", "_").toLowerCase(Locale.ROOT)
-            : member);
+    return names.getOrDefault(member, member);
+  }
+
+  /** As in Jackson, a run of capitals is one word: "userID" becomes "user_id". */
+  private String usualNameOf(String member) {
+    return snakeCase
+        ? member.replaceAll("(?<=[^A-Z_])(?=[A-Z])", "_").toLowerCase(Locale.ROOT)
+        : member;
   }
 
   /** The other names that a member is read from, unless another member is written so. */
   List<String> aliasesOf(String member) {
-    var others = new ArrayList<>(aliases.getOrDefault(member, List.of()));
-    others.add(member);
-    members.forEach(each -> others.remove(nameOf(each.getName())));
-    return others;
+    return aliases.getOrDefault(member, List.of());
+  }
+
+  boolean isOmittable(String member) {
+    return omittable.contains(member);
   }
 
   /** The field that names a sealed interface's variant. */

@@ -12,9 +12,21 @@ import java.util.stream.Stream;
 final class Records {
   private static final TypeFactory TYPES = TypeFactory.defaultInstance();
 
+  private static final ClassValue<Constructor<?>> CONSTRUCTORS =
+      new ClassValue<>() {
+        @Override
+        protected Constructor<?> computeValue(Class<?> record) {
+          return findConstructor(record);
+        }
+      };
+
   private Records() {}
 
   static Constructor<?> constructor(Class<?> record) {
+    return CONSTRUCTORS.get(record);
+  }
+
+  private static Constructor<?> findConstructor(Class<?> record) {
     var parameters = Stream.of(record.getRecordComponents()).map(RecordComponent::getType);
     try {
       var constructor = record.getDeclaredConstructor(parameters.toArray(Class<?>[]::new));

@@ -3,7 +3,6 @@ package dev.fermata.client.json;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.fermata.api.Omittable;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
@@ -82,8 +81,7 @@ final class ValueReader {
   private static Object record(JsonNode json, JavaType type, String path) {
     require(json.isObject(), path, "must be an object");
     var names = JsonNames.of(type.getRawClass());
-    var components = type.getRawClass().getRecordComponents();
-    @Nullable Object[] values = new Object[components.length];
+    @Nullable Object[] values = new Object[names.members().size()];
     for (int i = 0; i < values.length; i++) {
       var field = names.members().get(i);
       var name = names.nameOf(field.getName());
@@ -97,9 +95,7 @@ final class ValueReader {
                       .orElse(name));
       boolean absent = value.isNull() || value.isMissingNode();
       values[i] =
-          absent
-                  && field.getType().isPrimitive()
-                  && components[i].isAnnotationPresent(Omittable.class)
+          absent && field.getType().isPrimitive() && names.isOmittable(field.getName())
               ? Array.get(Array.newInstance(field.getType(), 1), 0)
               : read(value, Records.typeOf(field, type), path + "." + name);
     }

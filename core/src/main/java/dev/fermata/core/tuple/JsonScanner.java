@@ -24,6 +24,9 @@ final class JsonScanner {
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+  /** What a decoder makes of bytes that are not UTF-8. */
+  private static final char REPLACEMENT = '\uFFFD';
+
   /** Takes the place of bytes that are not UTF-8, and so spoils the string that they are in. */
   private static final String HALF_A_PAIR = "\uD800";
 
@@ -37,7 +40,6 @@ final class JsonScanner {
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(Limits.MAX_DEPTH)
-                  .maxNumberLength(MAX_WRITTEN_DIGITS)
                   .maxNameLength(Integer.MAX_VALUE)
                   .build())
           .build();
@@ -47,21 +49,27 @@ final class JsonScanner {
   private final JsonText json;
   private int at;
 
+  /** The character at that place. At the end it is one that is nowhere allowed. */
+  private char next;
+
   private JsonScanner(String text, boolean refusesFlaws) {
     this.text = text;
     this.refusesFlaws = refusesFlaws;
     this.json = new JsonText(text);
+    moveTo(0);
   }
 
   static JsonText scan(ByteString bytes, boolean refusesFlaws) {
     if (bytes.size() > JsonText.MAX_LENGTH) {
       throw new Json.Malformed("The JSON is too long.");
     }
-    boolean isUtf8 = bytes.isValidUtf8();
-    if (!isUtf8 && refusesFlaws) {
-      throw new Json.Malformed("The JSON is not valid UTF-8.");
+    var text = bytes.toStringUtf8();
+    if (text.indexOf(REPLACEMENT) >= 0 && !bytes.isValidUtf8()) {
+      if (refusesFlaws) {
+        throw new Json.Malformed("The JSON is not valid UTF-8.");
+      }
+      text = withInvalidBytes(bytes);
     }
-    var text = isUtf8 ? bytes.toStringUtf8() : withInvalidBytes(bytes);
     var scanner =
         new JsonScanner(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text, refusesFlaws);
     scanner.value(0);
@@ -82,7 +90,7 @@ final class JsonScanner {
 
   private void value(int depth) {
     skipSpace();
-    switch (peek()) {
+    switch (next) {
       case '{' -> object(depth + 1);
       case '[' -> array(depth + 1);
       case '"' -> string();
@@ -161,7 +169,7 @@ final class JsonScanner {
     for (int i = at; i < text.length(); i++) {
       char c = text.charAt(i);
       if (c < ' ' || c == '"' || c == '\\' || Character.isSurrogate(c)) {
-        at = i + 1;
+        moveTo(i + 1);
         return c;
       }
     }
@@ -171,12 +179,12 @@ final class JsonScanner {
   /** Returns whether it stands for a surrogate. */
   private boolean skipEscape() {
     if (!skips('u')) {
-      require(ESCAPES.indexOf(peek()) >= 0);
-      at++;
+      require(ESCAPES.indexOf(next) >= 0);
+      moveTo(at + 1);
       return false;
     }
-    for (int end = at + 4; at < end; at++) {
-      require(HexFormat.isHexDigit(peek()));
+    for (int end = at + 4; at < end; moveTo(at + 1)) {
+      require(HexFormat.isHexDigit(next));
     }
     return Character.isSurrogate((char) HexFormat.fromHexDigits(text, at - 4, at));
   }
@@ -191,7 +199,9 @@ final class JsonScanner {
       var _ = skips('+') || skips('-');
       exponent = digits();
     }
-    require(whole + fraction + exponent <= MAX_WRITTEN_DIGITS);
+    if (whole + fraction + exponent > MAX_WRITTEN_DIGITS) {
+      throw new Json.Malformed("A number in the JSON is too long. Send it as a string.");
+    }
     boolean isPlain = whole <= JsonWriter.DIGITS_IN_A_LONG && fraction + exponent == 0;
     int number = json.add(Kind.NUMBER, isPlain, first);
     if (exponent > 0 || whole + fraction > Limits.MAX_DIGITS) {
@@ -205,8 +215,8 @@ final class JsonScanner {
 
   private int digits() {
     int first = at;
-    while (peek() >= '0' && peek() <= '9') {
-      at++;
+    while (next >= '0' && next <= '9') {
+      moveTo(at + 1);
     }
     require(at > first);
     return at - first;
@@ -215,7 +225,7 @@ final class JsonScanner {
   private void literal(String word, Kind kind) {
     require(text.startsWith(word, at));
     var _ = json.add(kind, false, at);
-    at += word.length();
+    moveTo(at + word.length());
   }
 
   private boolean skipsToken(char expected) {
@@ -224,20 +234,22 @@ final class JsonScanner {
   }
 
   private boolean skips(char expected) {
-    boolean isThere = peek() == expected;
-    at += isThere ? 1 : 0;
+    boolean isThere = next == expected;
+    if (isThere) {
+      moveTo(at + 1);
+    }
     return isThere;
   }
 
   private void skipSpace() {
-    for (char c = peek(); c == ' ' || c == '\n' || c == '\r' || c == '\t'; c = peek()) {
-      at++;
+    while (next <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t')) {
+      moveTo(at + 1);
     }
   }
 
-  /** At the end this is a character that is nowhere allowed. */
-  private char peek() {
-    return at < text.length() ? text.charAt(at) : '\0';
+  private void moveTo(int place) {
+    at = place;
+    next = place < text.length() ? text.charAt(place) : '\0';
   }
 
   private void flaw(int value, String why) {

@@ -240,7 +240,9 @@ public final class JsonText {
   private boolean spells(int string, String wanted) {
     int at = place(string);
     return isPlain(string)
-        ? text.startsWith(wanted, at) && text.indexOf('"', at) == at + wanted.length()
+        ? (wanted.isEmpty() || text.charAt(at) == wanted.charAt(0))
+            && text.startsWith(wanted, at)
+            && text.indexOf('"', at) == at + wanted.length()
         : string(string).equals(wanted);
   }
 

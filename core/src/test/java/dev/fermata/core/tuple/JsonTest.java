@@ -2,8 +2,12 @@ package dev.fermata.core.tuple;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +29,9 @@ class JsonTest {
   void equalValuesHaveOneSpelling(String text, String canonical) {
     assertThat(canonical(text)).isEqualTo(canonical);
     assertThat(canonical(canonical)).isEqualTo(canonical);
+    var bytes = ByteString.copyFromUtf8(text);
+    assertThat(JsonText.of(bytes).withScale(JsonText.ROOT))
+        .isEqualTo(Json.parse(bytes).withScale());
   }
 
   @ParameterizedTest
@@ -56,6 +63,28 @@ class JsonTest {
     assertThatThrownBy(() -> canonical("7".repeat(401))).isInstanceOf(Json.Malformed.class);
     var overlong = ByteString.copyFrom(new byte[] {'"', (byte) 0xc0, (byte) 0x80, '"'});
     assertThatThrownBy(() -> Json.parse(overlong)).isInstanceOf(Json.Malformed.class);
+  }
+
+  @Test
+  void acceptsJustWhatJacksonDoesAfterAnyOneEdit() throws IOException {
+    var sound = "{\"ab\": [-0.5e+1, 10, true, null, {}, []], \"é\\n\": \"\\u00e9\\\\\"}";
+    for (int at = 0; at < sound.length(); at++) {
+      for (var put : "|,|\"|\\|{|}|[|]|:|0|-|+|.|e|u| |\t|\0".split("\\|", -1)) {
+        for (int rest : new int[] {at, at + 1, sound.length()}) {
+          var text = sound.substring(0, at) + put + sound.substring(rest);
+          var refusal = catchThrowableOfType(Json.Malformed.class, () -> canonical(text));
+          assertThat(refusal == null).as(text).isEqualTo(isJsonForJackson(text));
+        }
+      }
+    }
+  }
+
+  private static boolean isJsonForJackson(String text) throws IOException {
+    try (var parser = new JsonFactory().createParser(text)) {
+      return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
+    } catch (JsonProcessingException _) {
+      return false;
+    }
   }
 
   private static String canonical(String text) {

@@ -3,7 +3,6 @@ package dev.fermata.node.gateway;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Views;
@@ -37,10 +36,34 @@ final class Documents {
     void write(JsonGenerator json) throws IOException;
   }
 
+  /** A document's bytes. A large value is shared with it, however many responses have it. */
+  private static final class Output extends ByteArrayOutputStream {
+    private static final int MIN_SHARED_BYTES = 4 << 10;
+
+    private ByteString earlier = ByteString.EMPTY;
+
+    Output() {
+      super(256);
+    }
+
+    void add(ByteString value) throws IOException {
+      if (value.size() < MIN_SHARED_BYTES) {
+        value.writeTo(this);
+      } else {
+        earlier = all().concat(value);
+        reset();
+      }
+    }
+
+    ByteString all() {
+      return earlier.concat(ByteString.copyFrom(buf, 0, count));
+    }
+  }
+
   private Documents() {}
 
   static ByteString object(Fields fields) {
-    var bytes = new ByteArrayOutputStream(256);
+    var bytes = new Output();
     try (var json = JSON.createGenerator(bytes)) {
       json.writeStartObject();
       fields.write(json);
@@ -48,7 +71,7 @@ final class Documents {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return UnsafeByteOperations.unsafeWrap(bytes.toByteArray());
+    return bytes.all();
   }
 
   static ByteString status(Status status) {
@@ -274,7 +297,10 @@ final class Documents {
 
   static void writeRaw(JsonGenerator json, String name, ByteString value) throws IOException {
     json.writeFieldName(name);
-    json.writeRawValue(value.isEmpty() ? "null" : value.toStringUtf8());
+    // The generator takes raw JSON only as characters, so the bytes go past it.
+    json.writeRawValue(value.isEmpty() ? "null" : "");
+    json.flush();
+    ((Output) json.getOutputTarget()).add(value);
   }
 
   static void writeIfAny(JsonGenerator json, String name, String text) throws IOException {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway implements Request.Handler {
   private final LaneLoop loop;
   private final AccessMode accessMode;
+  private final RequestAuthorizer authorizer;
   private final RequestAudit audit;
   private final Meters meters;
   private final RequestMemory memory;
@@ -51,6 +52,7 @@ public final class Gateway implements Request.Handler {
       Supplier<Guard> guards) {
     this.loop = loop;
     this.accessMode = accessMode;
+    authorizer = new RequestAuthorizer(accessMode);
     audit = new RequestAudit(auditLogs, accessMode);
     this.meters = meters;
     this.memory = memory;
@@ -120,7 +122,7 @@ public final class Gateway implements Request.Handler {
 
   private Request.Body begin(Request request, Route route) {
     var exchange = exchangeOf(request, route, meters);
-    var refusalOf = RequestAuthorizer.refusalOf(accessMode, request, route.role());
+    var refusalOf = authorizer.refusalOf(request, route.role());
     if (refusalOf != null) {
       audit.refused(request, route, refusalOf);
       exchange.refuse(refusalOf);

@@ -21,11 +21,18 @@ final class RequestAuthorizer {
   private static final Pattern AUTHORITY =
       Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?");
 
-  private RequestAuthorizer() {}
+  private final AccessMode accessMode;
+
+  /** The last host that was found to be this node's. Nearly all requests name the same. */
+  private @Nullable String ownAuthority;
+
+  RequestAuthorizer(AccessMode accessMode) {
+    this.accessMode = accessMode;
+  }
 
   /** Returns why the request is refused, or null if it may use a route that needs this role. */
-  static @Nullable Problem refusalOf(AccessMode accessMode, Request request, Role needed) {
-    if (isCrossSite(request, accessMode)) {
+  @Nullable Problem refusalOf(Request request, Role needed) {
+    if (isCrossSite(request)) {
       return new Problem(
           403,
           "Pages of other sites may not use this cluster. Give a proxy's name as --allow-host.");
@@ -43,7 +50,7 @@ final class RequestAuthorizer {
   }
 
   /** Detects cross-site requests. A browser sends Origin with any request that can change state. */
-  private static boolean isCrossSite(Request request, AccessMode accessMode) {
+  private boolean isCrossSite(Request request) {
     var origin = request.header(HttpHeaderNames.ORIGIN);
     if (origin == null || origin.endsWith("://" + request.authority())) {
       return false;
@@ -56,9 +63,9 @@ final class RequestAuthorizer {
   }
 
   /** Detects DNS rebinding: a site that points its name at the node shares the node's origin. */
-  private static boolean isRebound(Request request, AccessMode.Open open) {
+  private boolean isRebound(Request request, AccessMode.Open open) {
     var named = request.authority();
-    if (named == null) {
+    if (named == null || named.equals(ownAuthority)) {
       return false;
     }
     var authority = AUTHORITY.matcher(named);
@@ -67,7 +74,11 @@ final class RequestAuthorizer {
       return true;
     }
     var host = authority.group(1);
-    return couldBePublicDomain(host) && !open.answersTo(host);
+    if (couldBePublicDomain(host) && !open.answersTo(host)) {
+      return true;
+    }
+    ownAuthority = named;
+    return false;
   }
 
   private static boolean couldBePublicDomain(String host) {

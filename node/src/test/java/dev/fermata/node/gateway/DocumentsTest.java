@@ -3,9 +3,12 @@ package dev.fermata.node.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots.Reading;
+import dev.fermata.core.tuple.Json;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -13,6 +16,17 @@ import org.junit.jupiter.api.Timeout;
 
 class DocumentsTest {
   /** It takes under a second, and many minutes if each row is compared with all before it. */
+  @Test
+  void aResultOfAnySizeIsInItsStatusAsItIs() {
+    for (int size : new int[] {0, 5_000}) {
+      var result = ByteString.copyFromUtf8('"' + "é🎵".repeat(size) + '"');
+      var status = Status.newBuilder().setEnding(Ending.newBuilder().setResult(result)).build();
+
+      assertThat(Json.parse(Documents.status(status)).at(List.of("result")))
+          .isEqualTo(Json.parse(result));
+    }
+  }
+
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void rowsWithEqualHashesDoNotHangALane() {
