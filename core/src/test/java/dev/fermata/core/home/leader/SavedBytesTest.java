@@ -40,7 +40,7 @@ import org.junit.jupiter.api.Test;
  * commands alone. One home here keeps all in memory, and the other is reloaded after each command.
  */
 class SavedBytesTest {
-  private static final int SEEDS = 300;
+  private static final int SEEDS = 600;
   private static final int COMMANDS = 120;
 
   /** More than fit in one page. */
@@ -68,7 +68,7 @@ class SavedBytesTest {
     Trial(int seed) {
       this.seed = seed;
       random = new SplittableRandom(seed);
-      calls = random.nextInt(2, CALLS);
+      calls = pick(3, 8, 17, 17, CALLS); // With 17, a second page often stays unchanged.
     }
 
     void run() {
@@ -118,8 +118,9 @@ class SavedBytesTest {
       Collections.shuffle(unseen, random);
       unseen.stream().filter(_ -> !oneIn(4)).map(Answers::seen).forEach(append::addSeen);
       var progress = append.setParked(random.nextBoolean()).getProgressBuilder();
-      for (int i = random.nextInt(6); i > 0; i--) {
-        var intent = intent(random.nextInt(calls));
+      boolean first = workflow().isNew();
+      for (int i = 0, count = first ? Math.min(calls, 17) : random.nextInt(6); i < count; i++) {
+        var intent = intent(first ? i : random.nextInt(calls));
         progress.addIntents(intent);
         progress
             .addFactsBuilder()
