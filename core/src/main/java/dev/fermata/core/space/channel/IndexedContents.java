@@ -300,7 +300,7 @@ final class IndexedContents implements Contents {
       return null;
     }
     candidates.visit(0, (_, name) -> names.add(TupleName.of(name)) && names.size() < maxSorted);
-    tooWide.remove(search);
+    tooWide.removeIf(search::equals);
     if (names.size() < maxSorted) {
       return names;
     }
