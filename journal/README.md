@@ -52,6 +52,8 @@ that was busy with other work; the pages say which.
 | [Followers take diffs](followers-take-diffs.md) | Applying each command once, not three times |
 | [Old disks](old-disks.md) | Why a disk cannot show that it is current |
 | [Machines and node ids](identity.md) | Incarnations against replaced machines, and reboots that need no operator |
+| [Evictions](evictions.md) | Proxies for stopped voters, tokens in an outside store, the survivors of a lost zone, and updates on Kubernetes |
+| [Preferred zones](preferred-zones.md) | Keeping leaders and workers out of a far region |
 | [Damage](damage.md) | Scrubbing, and repairing one replica without losing its vote |
 | [Large shards](large-shards.md) | Copying and backing up a shard that goes on changing |
 | [Upgrades](upgrades.md) | Switching a format on, the read-only mode, and converting what earlier releases stored |
@@ -95,6 +97,7 @@ that was busy with other work; the pages say which.
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
 | [Answers wait on disk](answers-on-disk.md) | A scratch file in place of five mechanisms that each lost calls |
+| [Fitting a container](fitting-a-container.md) | Bounds for the memory outside the heap, and what they cost |
 | [One ledger for the heap](memory-ledger.md) | Shares that came to 159%, ceilings that come to 80%, and attempts to fill them; [the bound of each collection](memory-audit.md) |
 | [Flow control](flow-control.md) | A burst that closed its own connection for ever |
 | [Scaling out](scaling-out.md) | Packets that share no write, the worst machine, and a connection that was deaf |

@@ -546,3 +546,11 @@ These changed then:
 
 `SpaceModelTest` and `ArchiveTest` pass two new arguments, an empty map and a confirmation that comes at once, and assert what they did. The planted `unconfirmed-shard-leader` and `read-skips-holds` make the same mistakes in `SnapshotReader`.
 `PostgresMirrorIT` now gives every mirror a heap of 64 MB, which is stricter.
+## Evictions, and three stalls that are limits
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `KnownClusterBugsTest`, with 62 and 66 as known bugs | `ShardStallsTest`, with both as assumptions | The same histories must fail with the same messages. The second also checks the status. |
+| `NewcomerTest`, with 71 as a known bug | The same test, as an assumption | Only the mark differs. A new test checks the message and the cure. |
+| `ContainersIT` rendered the chart for Helm's default Kubernetes | It renders it for 1.35 | That gives the pods the command line that they had. `KubernetesIT` covers the zone before 1.35. |
+| The patches `token-not-spent` and `unproven-votes-count` | The same mistakes, in the lines that have moved | |

@@ -3,7 +3,7 @@
 **Each admission gives a replica a higher *incarnation*, and its peers refuse all lower ones. A replica that stops cleanly while a
 voter is down leaves a one-time *stop token* with a peer. A voter of three that stays down is dropped.**
 
-This page continues [old disks](old-disks.md). Groups of five [no longer need to hear every member](bugs/60-power-cuts-with-one-of-five-gone.md). It was written after the code, from the model, the tests and the commits.
+This page continues [old disks](old-disks.md). Groups of five [no longer need to hear every member](bugs/60-power-cuts-with-one-of-five-gone.md). It was written after the code, from the model, the tests and the commits. [Evictions](evictions.md) continues it.
 
 ## The problem
 

@@ -82,7 +82,7 @@ shown that the machine's load was its cause. The full size has not been run sinc
 
 ## What is left
 
-- The number of shards cannot be lowered, also not by a restore. A resharding cannot be called off, and no backup can begin during one.
+- The number of shards cannot be lowered, also not by a restore. A resharding cannot be called off. [Backups go on](bugs/split-blocks-backups.md) during one.
 - A split waits while a replica of the new shard is down, until that is replaced or [its node is lost](bugs/resharding-waits-for-a-dead-node.md).
 - The pause takes several round trips. Where they add up to 600 ms, the split is put off again and again. This was read, not tried.
 - Shards are split one at a time, and a shard without a majority holds up the splits of those that commit with it.

@@ -54,3 +54,9 @@ It may move several times while shards are copied, and have three voters in plac
 ## Review
 
 A second reviewer ran 3,000 random walks of the planner, with uneven zones, weights, losses and drains. It always came to rest with the property restored. The length of the lapse and the cost of a plan are that reviewer's findings.
+
+## Why the rest has no fix
+
+Say the shard has moved from n1, n2, n3 to n1, n2, n4, and the control group has not. In one history n2 and n3 are dead. In another they are cut off, and as the control group's
+majority they hand out positions and change the view. n1 and n4 see the same in both, so they must not give a position. If the control group moves first, swap n3 and n4.
+If either group needs both majorities meanwhile, the same two losses stop that group instead. So it is now an assumption for progress, and its test is marked so.

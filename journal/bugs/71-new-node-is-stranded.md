@@ -33,3 +33,9 @@ One new record, `node/newcomers`, also in format 8. A new node waits for one syn
 ## Review
 
 A second reviewer found that the first fix failed with a restart of either member, which is cured, and with a cut of over ten minutes. It held when the new node itself was down meanwhile.
+
+## The rest is a limit, with a clear message
+
+The node knows only dead addresses, so a member would have to call it. Members see the same of a node that is gone for good, whose address they must give up some day
+(`aNewNodeThatIsGoneIsNotSoughtForEver`). Any longer time only moves the limit. It is now an assumption, and the node's log and readiness probe say that it needs a live seed
+(`oneThatIsStrandedSaysWhatItNeedsAndJoinsWithThat`). Deleting `Newcomers` and stating the wider limit would save 150 lines, and bring the simulation's failure back.

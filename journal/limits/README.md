@@ -24,7 +24,7 @@ A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found
 | [T14](T14-ids-after-the-retention.md) | After `--outcome-retention` an id runs again | Fixed for the cluster's own starts. For a client's, no fix is possible within a retention. Known issue 80. |
 | [T15](T15-ending-below-a-backup.md) | A workflow that changed no tuple comes back from a backup as running | Fixed, but for read-only workflows that wait, where no fix is possible. Known issue 81. |
 | [T16](T16-trusted-disks.md) | A trusted disk votes without catching up | The operator's choice. |
-| [T17](T17-control-group.md) | Nothing is read without the control group's majority | Fixed by placement, but for a moment after a move. Known issue 62. |
+| [T17](T17-control-group.md) | Nothing is read without the control group's majority | Fixed by placement, but for a moment after a move, for which no fix is possible. Known issue 62. |
 
 ## An old disk of an only replica (5)
 

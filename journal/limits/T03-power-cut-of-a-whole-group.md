@@ -21,3 +21,5 @@ If B's disk was empty as well, two of three disks are lost, which no promise cov
 `MinoritiesTest` shows both cures. `RulesTest` loses a write as soon as a disk is believed without proof (`DISTRUST_DISKS`).
 
 `AssumptionsTest.twoOfThreeServeAfterAPowerCutOfAll` is expected to fail.
+
+After *clean* stops, [a token store](../evictions.md#all-stop) lets any majority go on.

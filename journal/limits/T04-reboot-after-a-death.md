@@ -19,3 +19,5 @@ The same two histories stop a group of five in which only two voters are proven 
 **The cure** is that of [T3](T03-power-cut-of-a-whole-group.md): bring C back, or start a blank node under its id. `MinoritiesTest` shows that all data is then readable.
 
 `AssumptionsTest.twoOfThreeServeThoughOneRebootsJustAfterTheThirdHasDied` is expected to fail.
+
+With a token store, five that have been two short for a while [survive a power cut](../evictions.md#five-that-have-lost-a-zone).

@@ -48,7 +48,7 @@ public final class Survivors {
 
   public static void main(String[] args) {
     for (Mistake mistake : Mistake.values()) {
-      for (String twins : mistake == Mistake.NONE ? new String[] {"AB", "AD", "BC", "BD"} : new String[] {"AB"}) {
+      for (String twins : mistake == Mistake.NONE ? new String[] {"AB", "AD", "BC"} : new String[] {"AB"}) {
         if (args.length == 0 || args[0].equals(mistake.name())) {
           System.out.printf("twins %s, %s: %s%n", twins, mistake, new Survivors(twins, mistake).search());
         }
