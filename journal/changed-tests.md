@@ -535,6 +535,7 @@ These changed then:
 | `RunPermitTest.childrenAreStartedNoFasterThanTheLaneRunsThem` | Its starts go to the children's tenant, as a home's do | The same bounds |
 | Three tests of `MemoryBudgetTest` expected that a full backlog for a dead shard refuses more of its kind | All starts must be accepted, the backlog's memory must stay within its ceilings, and bystanders must commit | The refusal was bug 97. What it protected is now asserted directly |
 | `StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` was expected to fail | It must pass, and the workflow must also commit | Stricter |
+| `ReproductionsIT.otherClientsCommitBesideAWorkflowThatKeepsStartingSuccessors` excused a put that timed out | It must pass | Stricter |
 | `LedgerTest.greedyHoldersPassACeilingByOneItemEachAtMost` | Leaves out the new `WAITING_STARTS` | That has no ceiling of its own. The first test checks that it lies within that of open requests |
 
 ## Holding over 64 MiB is a limit

@@ -1,5 +1,7 @@
 # One scheduler and one limit
 
+Starts have since got [one door](admission.md), which replaces what this page says of their refusal.
+
 **Problem.** Five mechanisms refused or delayed work, and none covered reads. So a stall could become a lasting collapse, and a crowd's
 receipts were held back on idle lanes. [Crowds](crowds.md) and [overload](overload.md) describe them.
 

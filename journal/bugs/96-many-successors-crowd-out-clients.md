@@ -42,10 +42,15 @@ A small start that has waited those 2 s is now let in, if at most eight clients'
 On two cores, which is harder than the test's three, 4 of 14 runs of 20 s failed without this, and none of 28 with it.
 The script is unchanged. `LaneSchedulerTest.aFewStartsGetPastABacklogOfChildrenAndAFloodDoesNot` failed before.
 
-## What is left
+## A put timed out
 
-**Open, and no fix was tried.** `ReproductionsIT` failed once more, in a full run at f734687c: the third put got no answer in 15 s, about 15 s after the nodes had started.
+ `ReproductionsIT` failed once more, in a full run at f734687c: the third put got no answer in 15 s, about 15 s after the nodes had started.
 The logs show that the cold code overran its CPU time on all three nodes, so that each moved the workflows to sandboxes. One lane then reported being 0.9 s late, links were taken for silent, and leaders changed again and again.
 The likely cause is that the sandboxes, which are further cold JVMs, took the three cores from the nodes. That was not measured. No log shows that a node exited.
 
-The test is marked as expected to fail now and then, for a put that times out. A put that is refused, or whose connection breaks, still fails it.
+## Children became a tenant
+
+They now have [queues and half of the limit of their own](../admission.md), and their backlog holds back no client. That replaced the exception above, and the test is no longer expected to fail.
+
+On two cores, for 25 s, the slowest puts took 4.1, 4.0 and 2.2 s in one run before. In two runs after, they took 0.8, 0.7 and 0.6 s, and 3.2, 2.0 and 1.4 s. The timeout showed in neither build, so these runs do not prove that it is gone.
+Cold code still overruns its CPU time, and moves to sandboxes: 4 and 22 workflows did.

@@ -1,6 +1,6 @@
 # 97. A backlog for a dead shard makes its home refuse bystanders
 
-Fixed in part.
+Fixed, in two steps.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ The fix of [bug 42](42-backlog-of-an-outage.md) asked only whether the backlog w
 A home counts its backlog by kind (`BacklogKinds`). A workflow's kind is its type. A transaction's is the set of shards that it names, and all that name a shard without a leader are one kind.
 Each kind may have up to 256 runnable workflows in a full backlog. A healthy kind keeps giving those places back, and a stuck one fills them and is then refused. At three times the share, all starts are refused.
 
-## What is left
+## What that left
 
 A workflow of the stuck type is refused even if it would need only healthy shards. Only running it shows which it needs, and by then it has been accepted.
 Accepting all, and leaving them on disk, was considered but not tried: it moves the end from the heap to the disk, and each pass over such a backlog runs every stuck workflow again.
@@ -28,8 +28,16 @@ So a healthy start and a stuck one can look the same, and a home that refuses ne
 ## Test
 
 `MemoryBudgetTest.aBacklogOfCommitsForAShardThatIsDownRefusesNoBystanders` and `norDoesOneOfWorkflowsThatWaitToReadFromIt` failed before the fix.
-`StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` shows what is left, and is expected to fail.
+`StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` showed what was left.
 
 ## Cost
 
 While its backlog is full, a home parses each transaction up to twice more. The ids may take three times their share, where it was two and a half. No format or protocol changed.
+
+## The second step
+
+While any shard is missing, a full backlog now refuses nothing, and what does not fit waits in the store. A new workflow takes the place of the oldest assignment, so a healthy one runs at once.
+A pass over those that are left out goes at an eighth of its pace, 1,280 workflows a second and home, since it runs each stuck one in vain. Kinds are now just types, and matter only without an outage.
+
+The price is the one foreseen: a long outage grows the disk as parked workflows do, and when the shard returns, starts of the backlog's types get 429 until it has drained.
+A healthy workflow that a timer wakes may have to wait for a pass. All this was tested in virtual time with small heaps, and not at full size on real nodes.

@@ -21,8 +21,10 @@ public enum Cause {
   /** Too many accepted workflows wait in the store for memory. */
   BACKLOG;
 
+  private final String label = name().toLowerCase(Locale.ROOT).replace('_', '-');
+
   /** Its name in logs and metrics. */
   public String label() {
-    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return label;
   }
 }

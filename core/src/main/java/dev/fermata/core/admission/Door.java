@@ -140,8 +140,8 @@ public final class Door {
 
     /** Refuses the oldest start if its time is over, and returns whether it was. */
     private boolean expireOne() {
-      long maxMillis =
-          isFlooded() && earlyRefusals > 0 ? timings.floodedWaitMillis : timings.doorWaitMillis;
+      boolean early = isFlooded() && (earlyRefusals > 0 || isShortOfRoom());
+      long maxMillis = early ? timings.floodedWaitMillis : timings.doorWaitMillis;
       if (waiting.isEmpty() || loop.millis() - waiting.getFirst().sinceMillis < maxMillis) {
         return false;
       }
@@ -191,6 +191,13 @@ public final class Door {
       windows.add(new Window());
     }
     return windows.get(home);
+  }
+
+  /** The last third is left to polls, replies and operators, which need the same connections. */
+  private boolean isShortOfRoom() {
+    var budget = scheduler.memory();
+    return budget.used(MemoryBudget.Use.WAITING_STARTS)
+        >= budget.share(MemoryBudget.Use.WAITING_STARTS) / 3 * 2;
   }
 
   private void expireSoon() {

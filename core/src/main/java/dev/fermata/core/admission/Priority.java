@@ -62,8 +62,10 @@ public enum Priority {
     return this == START || this == READ;
   }
 
+  private final String label = name().toLowerCase(Locale.ROOT);
+
   /** Its name in logs and metrics. */
   public String label() {
-    return name().toLowerCase(Locale.ROOT);
+    return label;
   }
 }

@@ -72,6 +72,14 @@ class DoorTest {
     assertThat(refusedAfter).isNotEmpty().allMatch(millis -> millis < 1_000);
   }
 
+  @Test
+  void evenAHugeFloodLeavesPartOfThatRoom() {
+    loop.setLagMillis(30);
+    trade(4_000, 30);
+    var use = MemoryBudget.Use.WAITING_STARTS;
+    assertThat(home.memory().used(use)).isLessThan(home.memory().share(use) * 3 / 4);
+  }
+
   private void trade(long millis, int startsInAMilli) {
     for (long i = 0; i < millis; i++) {
       IntStream.range(0, startsInAMilli).forEach(_ -> start(0));

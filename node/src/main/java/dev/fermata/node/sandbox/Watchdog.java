@@ -63,6 +63,9 @@ public final class Watchdog implements AutoCloseable {
 
   private static final long LOOK_NANOS = MICROSECONDS.toNanos(50);
 
+  /** Waking it costs a lane as much as a tick costs this thread, so it sleeps only in a lull. */
+  private static final int QUIET_TICKS_BEFORE_SLEEP = 25;
+
   /** Receives the watchdog's events. */
   public interface Listener {
     /** Reports the workflows whose calls are slow now. Called on every change. */
@@ -93,6 +96,7 @@ public final class Watchdog implements AutoCloseable {
   /** Whether no call has begun since the last tick. */
   private volatile boolean quiet;
 
+  private long quietTicks;
   private volatile boolean asleep;
   private volatile boolean closed;
   private List<String> slow = List.of();
@@ -205,7 +209,10 @@ public final class Watchdog implements AutoCloseable {
 
   /** On a node that runs no program, this thread does not tick. */
   private void sleepWhileQuiet() {
-    if (quiet && slow.isEmpty() && guards.stream().noneMatch(guard -> guard.needsWatching)) {
+    quietTicks = quiet ? quietTicks + 1 : 0;
+    if (quietTicks >= QUIET_TICKS_BEFORE_SLEEP
+        && slow.isEmpty()
+        && guards.stream().noneMatch(guard -> guard.needsWatching)) {
       asleep = true;
       while (quiet && !closed) {
         LockSupport.park();
