@@ -22,7 +22,7 @@ The excess waits at the door, unparsed. The home's other refusals (the queue's b
 A namespace would be a further one, with a `Door` of its own. Shares are counted in tasks in progress, and not yet in lane time.
 
 **When the door refuses.** Cold code cannot be told from a flood in its first seconds, so a start may wait 5 s, in order. After one refusal, or once half of the room for waiting is used,
-the newest goes first and the others are refused after 0.5 s. Early refusals are limited to three for each start that is let in, until two thirds of the room are used.
+the newest goes first and the others are refused after 0.5 s. Early refusals are limited to four for each workflow that is let in, and two for each transaction, until two thirds of the room are used.
 
 ## In virtual time
 
@@ -43,7 +43,7 @@ Those runs allowed eight early refusals for a start. `ColdStartTest`, whose clie
 | It also needs 16 waiting starts | 223 | 177 | 123 | |
 | It goes by that length alone | | | | 296 |
 
-So early refusal and recovery from insisting clients do pull against each other. Three covers a flood of up to four times the capacity.
+So early refusal and recovery from insisting clients do pull against each other. Three for all had no margin either way: after a rebase, both that test and the one of early refusals failed. So the number now goes by what a start costs, which leaves 169. A flood of workflows is refused early up to five times the capacity, and one of transactions up to three.
 
 **Wrong guesses.**
 
@@ -65,7 +65,7 @@ All are single runs of **one node on one core** of a crowded machine, whose comp
 A start that waits holds its socket, and a node gives clients two fifths of its descriptors: 8,000 here. Five seconds of the excess took them all, and every new connection was closed, whether it brought a poll, a reply or `/v1/cluster`.
 That is the likely cause of the rush in which no node answered operators. **Its late quotes did not come back** in these runs, before or after.
 A socket is now charged to the door's memory at the same part that it is of all sockets. At 3,000 a second the sockets still ran out, since three early refusals for a start were too few. So the last third of the room lifts that limit.
-RUSH3000
+`DoorTest` shows that.
 
 **`bench overload --variant flood`**, over HTTP/2, whose clients try four times, which makes about ten requests for each that fits:
 
@@ -80,7 +80,7 @@ Both miss the 10 s for recovery: with so many repeats refusals take 5 s, and a c
 
 By profiles of real nodes, for admission, the front end, the shard's filters, supervision and metrics together: **75 µs and 13.8 KB** a purchase before, on three nodes at 1,500 a second.
 Afterwards, on one node in a flood, they took 3.3% of the node's time, where they had taken 3.5%: about 50 µs and 13 KB for each purchase *and its three or four refusals*. Those two runs do not compare well.
-ONETHREAD
+In one thread, the package `admission` went from 4 to 1.8 KB, and stayed at 10 µs on busier cores. **The aim of 30 µs and 5 KB for all of this is not met.**
 
 - A task is now its own permit and its own link in the queues. `FairQueue`, `Task` and `LaneScheduler` allocated 4.0 KB, and now about 1.
 - The watchdog slept after one quiet tick at first. At 25 purchases a second, parking and waking were then a third of its 0.36 ms a purchase, so it sleeps only after 25 ticks.

@@ -28,9 +28,12 @@ public final class Door {
 
   /**
    * A refusal costs an HTTP exchange, and may bring its start back at once. So only this many are
-   * made early for each start that is let in, and clients that insist cannot use up the lane.
+   * made early for each workflow that is let in, and clients that insist cannot use up the lane.
    */
-  private static final int EARLY_REFUSALS_FOR_A_START = 3;
+  private static final int EARLY_REFUSALS_FOR_A_WORKFLOW = 4;
+
+  /** A transaction costs half as much as a workflow, at most. */
+  private static final int EARLY_REFUSALS_FOR_A_TRANSACTION = EARLY_REFUSALS_FOR_A_WORKFLOW / 2;
 
   /** The first width of a window is the resting limit of a lane, divided by this. */
   private static final int FIRST_WINDOWS_IN_A_LIMIT = 8;
@@ -93,7 +96,9 @@ public final class Door {
     }
 
     /** Takes a place in the window, until the start is {@link #answered} or {@link #givenUp}. */
-    public void sent() {
+    public void sent(boolean isTransaction) {
+      int earned = isTransaction ? EARLY_REFUSALS_FOR_A_TRANSACTION : EARLY_REFUSALS_FOR_A_WORKFLOW;
+      earlyRefusals = Math.min(earlyRefusals + earned, waiting.size());
       inFlight++;
     }
 
@@ -132,7 +137,7 @@ public final class Door {
       while (!waiting.isEmpty() && hasRoom()) {
         var next = isFlooded() ? waiting.removeLast() : waiting.removeFirst();
         memory.add(-next.bytes);
-        earlyRefusals = Math.min(earlyRefusals + EARLY_REFUSALS_FOR_A_START, waiting.size());
+
         next.visitor.letIn();
       }
       lettingIn = false;

@@ -68,7 +68,7 @@ final class ClientRequest<T> {
       Door.Window window, HomeRequest.Builder request, Consumer<HomeResponse> answered) {
     if (!over) {
       place = window;
-      window.sent();
+      window.sent(request.getStart().getProgram().isEmpty());
       ask(
           request,
           response -> {

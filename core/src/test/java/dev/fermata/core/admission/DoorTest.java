@@ -102,7 +102,7 @@ class DoorTest {
         new Door.Visitor() {
           @Override
           public void letIn() {
-            window.sent();
+            window.sent(false);
             if (shard == 0) {
               home.submit(
                   Priority.START,
