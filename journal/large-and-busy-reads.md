@@ -15,7 +15,7 @@ Shards were read one after another, each tuple of a small channel was fetched by
 | Without listing keys in batches that double (`PageBuilder`) | 2.0, 2.2 |
 
 The machine was busy. The first read after a restart is left out: it took 3.1 s with all four. All orders took 3.7 and 4.3 s, for 9.9. The feed gave a million changes in 3.8 to 4.8 s, and was left alone.
-The floor is RocksDB's scan, about 1.5 µs a tuple on each lane.
+A month now costs about 4 µs a tuple on each of three lanes. The floor is RocksDB's bare scan, which was not timed.
 
 - Shards go side by side only once a shard has ended a page for its slice and not for its limit. So small reads keep their order, which was never promised but is pleasant.
   The cursor already had a list of ranges, for splits.
