@@ -3,7 +3,6 @@ package dev.fermata.core.commit;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.MemoryBudget;
-import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
@@ -48,7 +47,6 @@ public final class Coordinator {
   private final long term;
   private final Attempts attempts;
   private final Router router;
-  private final Loop loop;
   private final Sequencer positions;
   private final Consumer<HomeCommand> propose;
   private final Map<AttemptId, OpenCommit> openCommits = new LinkedHashMap<>();
@@ -77,10 +75,9 @@ public final class Coordinator {
       long term,
       Attempts attempts,
       Router router,
-      Loop loop,
       Sequencer positions,
       Consumer<HomeCommand> propose) {
-    this(home, term, attempts, router, loop, positions, new MemoryBudget(Long.MAX_VALUE), propose);
+    this(home, term, attempts, router, positions, new MemoryBudget(Long.MAX_VALUE), propose);
   }
 
   public Coordinator(
@@ -88,7 +85,6 @@ public final class Coordinator {
       long term,
       Attempts attempts,
       Router router,
-      Loop loop,
       Sequencer positions,
       MemoryBudget budget,
       Consumer<HomeCommand> propose) {
@@ -97,7 +93,6 @@ public final class Coordinator {
     this.term = term;
     this.attempts = attempts;
     this.router = router;
-    this.loop = loop;
     this.positions = positions;
     this.propose = propose;
   }

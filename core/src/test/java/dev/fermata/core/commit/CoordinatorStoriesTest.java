@@ -97,8 +97,7 @@ class CoordinatorStoriesTest {
   }
 
   private Coordinator newCoordinator() {
-    return new Coordinator(
-        0, term, attempts, router, harness.loop, this::requestPosition, this::propose);
+    return new Coordinator(0, term, attempts, router, this::requestPosition, this::propose);
   }
 
   private void failOver() {

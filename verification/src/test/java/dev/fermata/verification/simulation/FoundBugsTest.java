@@ -114,9 +114,7 @@ class FoundBugsTest {
   @Test
   void aDeposedHomeSaysNothingOfItsSuccessorsAttempts() {
     var router = lonelyRouter(new Scheduler(1));
-    var deposed =
-        new Coordinator(
-            0, 2, new Attempts(store), router, new Scheduler(1).newLoop(), _ -> {}, _ -> {});
+    var deposed = new Coordinator(0, 2, new Attempts(store), router, _ -> {}, _ -> {});
     var inquiry = Inquiry.newBuilder().addAttempts(AttemptId.newBuilder().setTerm(3).setCounter(1));
     assertThat(deposed.answer(inquiry.build()).getDecisionsList()).isEmpty();
   }

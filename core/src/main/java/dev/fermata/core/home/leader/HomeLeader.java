@@ -84,7 +84,7 @@ public final class HomeLeader implements Home.Listener {
     var workerPool = new WorkerPool(shard, router, loop, policy.runElsewhere());
     coordinator =
         new Coordinator(
-            shard, term, home.attempts, router, loop, positions, lane.memory(), homeLog::propose);
+            shard, term, home.attempts, router, positions, lane.memory(), homeLog::propose);
     scheduler =
         new WorkflowScheduler(
             home.workflows,

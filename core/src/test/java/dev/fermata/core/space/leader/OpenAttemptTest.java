@@ -21,7 +21,7 @@ class OpenAttemptTest {
   private final SpaceHarness rig = new SpaceHarness(1, 3);
   private final Attempts attempts = new Attempts(new CountingStore());
   private final Coordinator coordinator =
-      new Coordinator(0, 1, attempts, rig.router, rig.loop, rig::nextPosition, this::log);
+      new Coordinator(0, 1, attempts, rig.router, rig::nextPosition, this::log);
   private final List<AttemptId> committed = new ArrayList<>();
 
   @Test
