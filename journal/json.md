@@ -45,6 +45,21 @@ The gateway also remembers the last host that it accepted. Matching it had been 
 
 It found two slips. An answer that is only a flawed string said "must be an object". And a number of over 1,000 digits could get a vague error: it got its own after those counts.
 
+## Quotes of 4 KB
+
+Three real nodes on three cores, at 60 purchases a second, with only the first compiler. Ten quotes are 41 KB. A purchase allocated 950 KB, logged 175 and wrote 355 to disks.
+
+| Copy | KB |
+| --- | --- |
+| Frames that are read | 202 |
+| Messages to followers | 95 |
+| The stored value, and its diff | 47 and 44 |
+| The log's entry | 44 |
+| The one parse, as a string | 47 |
+| The HTTP client | 34 |
+
+So JSON is a twentieth of it. By those sizes, an answer goes to each follower twice: in the log, and in a diff. That was not changed.
+
 ## What is left
 
 - An input is still scanned three times: to put it in order, to refuse a bad one before it is stored, and to run it, perhaps on another node. Each is about 3 KB.
