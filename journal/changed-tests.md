@@ -482,6 +482,10 @@ These changed then:
 **Second reader, by reading.** `KnownCallBugsTest` is that of c80dc072, byte for byte. It is weaker than the unmarked test, since it excuses a lost call, but the README lists that bug as open again.
 `SilentServicesTest` demands the opposite of what it did, and rightly: the old answer repeated a once call. `BodyAggregatorTest` still keeps exactly 128 bodies, and has two more cases.
 
+## Hash tables find equal collections
+
+`KnownBugsTest.aListOfObjectsWithoutAHashFindsAnEqualListThatHashesForItself` is now in `HashTablesTest`, unchanged but for its mark.
+
 ## A count's page brings the total
 
 `PagedCountTest` answered a separate request for the total, and now forbids one. **Second reader: stricter.** The pages and the count of 2 are the same, and a page has a total only if it is asked for.

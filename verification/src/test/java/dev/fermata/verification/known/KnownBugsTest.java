@@ -48,13 +48,6 @@ class KnownBugsTest {
   }
 
   @Test
-  void aListOfObjectsWithoutAHashFindsAnEqualListThatHashesForItself() {
-    var run = TestCluster.of(Comparisons.class).start("findsEqualList", new Comparisons.None());
-
-    assertThat(run.result(Boolean.class)).as("an equal list is found").isTrue();
-  }
-
-  @Test
   void theRetentionInBytesHoldsDuringAPeak() {
     long limit = 2 << 20;
     var policy = new HomePolicy(Duration.ofDays(1), Duration.ofDays(7), limit, 0, false);

@@ -1,0 +1,15 @@
+package dev.fermata.verification.known;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.testkit.TestCluster;
+import org.junit.jupiter.api.Test;
+
+class HashTablesTest {
+  @Test
+  void aListOfObjectsWithoutAHashFindsAnEqualListThatHashesForItself() {
+    var run = TestCluster.of(Comparisons.class).start("findsEqualList", new Comparisons.None());
+
+    assertThat(run.result(Boolean.class)).as("an equal list is found").isTrue();
+  }
+}
