@@ -65,7 +65,7 @@ All are single runs of **one node on one core** of a crowded machine, whose comp
 A start that waits holds its socket, and a node gives clients two fifths of its descriptors: 8,000 here. Five seconds of the excess took them all, and every new connection was closed, whether it brought a poll, a reply or `/v1/cluster`.
 That is the likely cause of the rush in which no node answered operators. **Its late quotes did not come back** in these runs, before or after.
 A socket is now charged to the door's memory at the same part that it is of all sockets. At 3,000 a second the sockets still ran out, since three early refusals for a start were too few. So the last third of the room lifts that limit.
-`DoorTest` shows that.
+At 3,000 a second for 40 s, on a node that was still cold, no connection was then closed, and `/v1/cluster` always answered.
 
 **`bench overload --variant flood`**, over HTTP/2, whose clients try four times, which makes about ten requests for each that fits:
 

@@ -73,3 +73,9 @@ is back, and that one tells the third.
 - Nodes no longer exit on the first `OutOfMemoryError`, since a program that gets one must not end the process. One in any other thread still does,
   except in a connection's handler, which closes that connection.
 - Instructions are still counted, since checkpoints are spaced by them and the test kit has no watchdog.
+
+## A start beside runaways got 503
+
+`RunawayIT.everyRunawayIsStoppedAtItsLine` failed twice on crowded cores, with one lane a node. **Open.** The logs of one run were kept. `hugeText` ran ahead of its start's write, and blocked its node for a second, which cost that the lead.
+`leakInsideTheJdk` followed the lead, and blocked each of the other two for as long. The answer came within 4 s, so it was no timeout, but the router's rule for a request that finds no leader for a second while a replica is silent.
+Without early starts, that request would have had its 202 before its code ran. We did not try that.
