@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param batch the batch's number, counted over the whole log
  * @param part the frame's number within the batch
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 record LogFrame(long batch, int part, boolean last, List<Change> changes) {
   /** A frame ends with the change that takes it past this size, since it is read and lost whole. */
   static final int TARGET_BYTES = 64 << 10;
