@@ -114,6 +114,27 @@ class RestoreFaultsTest {
   }
 
   @Test
+  void aReplacedJarOutlivesTheCollectorsOfBothClustersWhileAWorkflowNeedsIt() {
+    nap(400);
+    var newer = Program.pack(List.of(NewNapper.class));
+    Outcome<Admin.Deployed> deployed =
+        fleet.await(then -> fleet.admin("n1").deploy(newer, Map.of(), then));
+    assertThat(deployed).isInstanceOf(Outcome.Done.class);
+    fleet.scheduler.runFor(150_000);
+    assertThat(fleet.view().getProgramsClosedIn()).isPositive();
+    restore(backUp());
+    fleet.scheduler.runFor(150_000);
+    assertThat(fleet.view().getProgramsClosedIn()).isPositive();
+    assertThat(napHasEnded()).isFalse();
+
+    // No node may have the program in its cache.
+    fleet.machines.keySet().forEach(fleet::kill);
+    fleet.machines.keySet().forEach(fleet::start);
+    fleet.scheduler.runFor(150_000);
+    assertThat(napHasEnded()).isTrue();
+  }
+
+  @Test
   void aCursorDoesNotCrossARestore() {
     note("a");
     note("b");
