@@ -128,6 +128,7 @@ that was busy with other work; the pages say which.
 | [A Java team's stack](java-stack.md) | The client's JSON and routing, Maven artifacts, the Spring starter, TypeScript and containers |
 | [Deeds made twice](deeds-made-twice.md) | 409 after an unknown outcome, keys that change or expire, the pause after a restore, and unreadable replies |
 | [A running workflow](running-workflow.md) | One phase for home and worker, a leaner stored form, and four special cases that still pay |
+| [Lanes, windows and the log](lanes-and-the-log.md) | Always pipeline, a short window, a core left free, fewer copies; and what a third of the cost would still take |
 | [Admission](admission.md) | The home measures and the door obeys; tenants; how early a refusal may be |
 | [Collecting JARs](collecting-jars.md) | Close, survey twice, remove; the fence is at the home, so no sender changed |
 | [Backup](backup.md) | A cut at one position |

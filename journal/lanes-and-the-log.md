@@ -1,0 +1,87 @@
+# Lanes, windows and the log
+
+**Problem.** At 2,000 purchases a second an ack took 14 ms at the median and 25 ms at the p99, though a sync takes under half a millisecond.
+Three nodes on 12 cores held about 3,000 a second within 50 ms. A skeleton with only the unavoidable work holds 12,000, at 0.46 ms each.
+
+Figures are for three nodes on 12 cores of a quiet 32-vCPU AMD EPYC virtual machine, with every result checked. Windows are 5 or 6 s, after 28 s of load, so p99s are rough.
+**A row with one figure is one run.** Equal runs differ by about 5% in CPU and by a third in p99.
+
+## Seeing a step
+
+Lanes use up the time that they are given, so a saving never showed in the total. [experiments/cost](experiments/cost) has two tools.
+`one-thread` runs three nodes in virtual time, without HTTP, sockets and RocksDB. `profile` splits the real nodes' CPU and garbage by package. `fermata bench` now reports the bytes allocated.
+
+At the start a purchase took 425 µs in one thread, and about 1,200 µs in the same code on real nodes. The profile is flat: no Java method had over 1% by itself, and the leaders were hash maps and queues.
+We read that as cache misses, since a purchase's 500 KB of garbage is the size of a core's second-level cache. There are no hardware counters here to prove it.
+
+## The window and the pipeline
+
+One warm cluster with three lanes a node switched between these ([knobs.patch](experiments/cost/knobs.patch)).
+
+| A second | Window for a turn, a sync, a settle | Pipelined | Save every | p50 / p99 ms | CPU ms | Syncs | Packets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | Before, with four lanes: up to 1, 2, 12 ms | no | 250 ms | 14.1 / 26; 18.5 / 30 | 3.54; 3.79 | | |
+| | none | no | 250 | 6.7 / 14.1 | 3.87 | 3.5 | 26 |
+| | none | yes | 250 | 5.6 / 17.6; 5.5 / 13.4 | 3.98; 3.94 | 3.7 | 29 |
+| | 0, 0, 4 | yes | 250 | 5.7 / 12.5 | 4.10 | 3.7 | 29 |
+| | 0, 0, 4 | yes | 80 | 6.0 / 18.1 | 4.08 | 3.6 | 29 |
+| | **0.25, 0.5, 4** | **yes** | **250** | 6.1 / 12.6 | 3.69 | 2.5 | 28 |
+| 4,500 | 0, 0, 4 | yes | 250 | 42 / 75 | 2.36 | 1.0 | 13 |
+| | **0.25, 0.5, 4** | **yes** | **250** | 48 / 105; 34 / 71 | 2.39; 2.36 | 0.8 | 12 |
+| | 0.25, 0.5, 4 | no | 250 | 51 / 120 | 2.35 | 0.6 | 11 |
+| | 0.5, 1, 12 | yes | 250 | 50 / 87 | 2.39 | 0.5 | 12 |
+| | 0.25, 0.5, 4 | yes | 80 | 63 / 131 | 2.45 | 0.7 | 11 |
+
+The first row is from another machine of that kind, where a third run had 28 / 118.
+
+- **The long window was half of the median.** A quarter of a millisecond costs 0.5 ms, and saves 7% of the CPU. We kept the settles' 12 ms, which these runs cannot tell from 4.
+- **Pipelining gains 1 ms** for a tenth more packets. The gap between entries is now a sixteenth of the commit time, so that long links do not fill the pipeline.
+- **Wrong guess: that saves make the tail.** Three times as many, each shorter, were worse at both rates.
+
+## Lanes and compaction
+
+| Lanes a node | p50 / p99 ms and CPU ms at 2,000 | At 3,000 | At 4,500 |
+| --- | --- | --- | --- |
+| 2 | 8.2 / 28, 3.31 | 32 / 71, 2.57 | 62 / 533, 1.74 |
+| **3** | 5.6 / 18, 3.98; 5.5 / 13, 3.94 | 11.5 / 35, 3.18; 11.6 / 42, 3.19 | 48 / 105, 2.39; 34 / 71, 2.36 |
+| 4 | 6.2 / 17, 4.44 | 11.9 / 28, 3.38 | 39 / 92, 2.48 |
+| 3, with compaction as it was | 5.7 / 30, 4.01 | 11.3 / 81, 3.15 | 46 / 99, 2.37 |
+
+Three lanes save 5 to 11% of the CPU against four, and wait no longer. Taming compaction halved the p99 below saturation. That was four changes together, not timed apart:
+one job, no Zstandard, a low priority, and short time slices for lanes. We left out the priority, because lanes ask RocksDB for its size, and would then wait for a lock whose holder gets no core.
+
+**Not explained:** two lanes carry 4,500 a second for 1.74 ms, and three need 2.37, with batches of a similar size. We suspect that the virtual cores share physical ones.
+
+## The JVM, again
+
+| | CPU ms at 2,000, 3,000 and 6,000 | p99 ms | KB allocated at 6,000 |
+| --- | --- | --- | --- |
+| **ZGC**, twice | 3.80, 3.07, 1.82; 3.53, 3.03, 1.85 | 15, 28, 115; 13, 21, 140 | 512 |
+| Netty's pooled allocator, and no recycler | 3.57, 3.06, 1.86 | 12, 23, 120 | 510 |
+| Shenandoah | 3.58, 2.84, 1.82 | 20, 48, 131 | 421 |
+| G1 | 3.52, 2.90, 1.76 | 28, 45, 152 | 418 |
+| The JVM's own inlining, and earlier optimizing | 3.74, 3.20, 1.81 | 13, 90, 118 | 481 |
+
+Nothing changed. ZGC's wide pointers are a fifth of the garbage, and it still has the best tail.
+
+## Copies
+
+Each byte of the log was copied eight times on the heap, and each byte of a save six times. These are from profiles on a crowded machine, in KB a purchase.
+
+| Change | Gain |
+| --- | --- |
+| An entry is encoded by the log's thread, straight into its buffer (`Value.Sealed`) | About 26 |
+| A follower passes slices of a diff to RocksDB | About 18 |
+| The scrubber verifies a frame's checksum without decompressing it, in one buffer | 10 to 80, while it runs |
+| Keys are split without a `ByteBuffer` | About 7 |
+
+## Not built
+
+| Idea | Why not |
+| --- | --- |
+| A wheel of timers | We had announced it. Netty's heap of timers then turned out to cost 12 µs a purchase. |
+| `O_DSYNC` for a write and a sync | 127 to 139 µs against 128 to 148, and the same CPU, in three pairs. |
+| A thinner Raft | MicroRaft and its adapter take 20 to 34 µs a purchase. It is not the limit. |
+| No LZ4 in the log | It costs 36 µs off the lanes, and the log would be about three times as large. |
+| Compressing once, at the leader | By the profile it would save the lanes about as much as it costs them. Not run. |
+| Sending the sealed entry itself | It would save two of the five copies that are left. Every reader of entries would have to carry two forms. |
