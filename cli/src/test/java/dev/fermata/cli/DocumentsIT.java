@@ -31,7 +31,7 @@ class DocumentsIT {
   private static final Pattern WORD = Pattern.compile("'[^']*'|\"[^\"]*\"|\\S+");
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]*)#?([^)]*)");
   private static final Pattern HASH =
-      Pattern.compile("\\b(?=\\w*[a-f])(?=\\w*\\d)[0-9a-f]{7,40}\\b");
+      Pattern.compile("\\b(?!ed25519\\b)(?=\\w*[a-f])(?=\\w*\\d)[0-9a-f]{7,40}\\b");
   private static final List<String> RELEASES = List.of("d5e6845", "ed741bd2", "c80dc072");
   private static final Pattern NUMBER_OF_A_BUG_OR_FORMAT =
       Pattern.compile("(?i)\\b(bug|issue|format)s?\\s+(is\\s+)?(now\\s+)?#?\\d");
