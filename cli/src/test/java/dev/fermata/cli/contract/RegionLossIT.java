@@ -137,7 +137,6 @@ class RegionLossIT {
       storeFault.run();
       old.kill(NODES.get(number % NODES.size()));
       tradeSome();
-      Await.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(500)));
       lostAt = Instant.now();
       NODES.stream().filter(old::isRunning).forEach(old::kill);
       clients.forEach(Thread::interrupt);
@@ -191,6 +190,8 @@ class RegionLossIT {
       while (!tokens.containsKey(id)) {
         Thread.sleep(50);
       }
+      // Otherwise all clients would keep step with the cuts, and seldom commit just before a loss.
+      Thread.sleep(ThreadLocalRandom.current().nextInt(1_500));
       client.reply(tokens.get(id), new Errand.Nothing());
     }
     return client.await(id).position();
