@@ -51,3 +51,52 @@ SeaweedFS 4.18 honours `If-None-Match` and `If-Match`: `ObjectStoresIT` races wr
 rivals can outlast a timeout of 10 s. A new server takes one write and then none for 15 s. We first blamed that on its ring of locks, and then on its gRPC ports, and both guesses were wrong: its
 master waits for volume servers. The SDK's retries are off, since a hidden retry of a conditional write loses to its own first try.
 
+## What checks it
+
+[`model.py`](experiments/archive/model.py) tries every interleaving of a deed, two rival cutters and a promotion. It was written after the code, and has neither tails nor waivers.
+
+| Mistake | States | With a deed that the promoted cluster does not know |
+| --- | --- | --- |
+| None | 74,572 | 0 |
+| The fence is a flag | 79,036 | 355 |
+| A deed waits for the cut that is open already | 75,220 | 644 |
+| A cutter takes the next free number | 128,896 | 834 |
+| A cutter takes a rival's cut for its own | 93,220 | 278 |
+
+- The simulation's negative seeds have an archive, whose store is slow, away, or writes late after it has failed. A standby follows one copy of it, and is promoted from a later one.
+  Seeds -168 to -1 passed. The first runs failed only because the final check wants logs that stand still, so the archive is now stopped before it.
+- `ArchiveTest` uses deeds whose keys differ in every run. With three mistakes planted at once (an earlier ticket, no second permit, no log kept), 18 of its 22 cases failed.
+- `RegionLossIT` loses a cluster of real processes, promotes its standby, and then loses that. Its first version passed 8 losses in a row, but lost no ack in most of them:
+  its clients had fallen into step with the cuts. They now pause at random.
+
+## The window, the time to serve, and the cost
+
+All on three cores of a crowded machine, with little data. None of it was measured at Tidewell's peak, or with a store that is far away.
+
+`RegionLossIT` with `-Dlosses=6`, and 100 clients. The first archive is encrypted in SeaweedFS, and the others are folders.
+
+| Loss | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| From the first ack that was lost to the loss, in ms | 35 | 335 | 180 | none lost | 432 | 149 |
+| From typing `promote` to the first read, in s | 6.4 | 3.8 | 2.5 | 2.9 | 2.4 | 2.1 |
+
+[`cost.py 400 s3`](experiments/archive/cost.py) switches the archive on and off on one warm cluster of 3 nodes, at 400 purchases a second. It gives µs of the nodes' CPU for a purchase, in turns of 12 s:
+
+| | Turn 1 | Turn 2 | Turn 3 |
+| --- | --- | --- | --- |
+| With | 3,890 | 4,267 | 4,360 |
+| Of which the store's threads: LZ4, signing and HTTP | 198 | 179 | 162 |
+| Without | 4,383 | 4,288 | 4,717 |
+
+So the store's threads take 4 to 5%, and the total does not rise. Our guess is that deeds which leave together share their writes, and so pay for the rest. The cores
+were nearly full, so a purchase cost over twice what it does on a quiet machine. This does not show that the cost is under a tenth there.
+
+## What is left
+
+- **A shard that a resharding adds needs an image before the next cut,** so deeds wait and the window grows for as long as that takes. It could inherit its parent's image and log up to the
+  split. But the replay would have to change its ownership midway, and the retention would have to spare the parent's objects.
+- An image begins again if its shard's leader changes.
+- A retry of a keyed deed waits for a cut of its own, though the archive has its intent. A deed that waits also holds a place under its service's limit, takes two permits of its rate, and
+  counts as the service's failure if it times out.
+- Images, spans and tails are bounded for each shard, but are not in the memory ledger.
+- A restore goes through one process, and fetches each cut since the image. A standby has no metric of its lag.
