@@ -82,7 +82,7 @@ class MemoryBudgetTest {
   }
 
   @Test
-  void commitsForAShardThatIsDownWaitInTheStoreAndThenStartsAreRefused() {
+  void commitsForAShardThatIsDownWaitInTheStore() {
     var key = namesOn(1).findFirst().orElseThrow();
     var attempts = new ArrayList<HomeCommand>();
     onHomeCommand(
@@ -134,6 +134,26 @@ class MemoryBudgetTest {
     assertThat(results(List.of(late))).containsOnly("0");
 
     expectBystandersToCommit(down);
+  }
+
+  @Test
+  void whileNoShardIsDownAFullBacklogRefusesOnlyTheTypeThatFillsIt() {
+    var names = namesOn(0).limit(402).toList();
+    var backlog = names.subList(0, 400);
+    long due = wallMillis() + 200_000;
+    backlog.forEach(id -> start(id, "due", report(due, "x".repeat(BYTES))));
+    cluster.pass(Duration.ofMillis(due - wallMillis() - 1_000));
+    cluster.commitMillis = 50;
+    cluster.pass(Duration.ofSeconds(4));
+
+    assertThat(tryToStart(names.get(400), "due", report(due, "x")))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class, it -> assertThat(it.why()).isEqualTo(Outcome.Why.OVERLOADED));
+    start(names.get(401), "approve", filing(names.get(401), 0));
+
+    cluster.pass(Duration.ofSeconds(120));
+    assertThat(census(0).getRunning()).isZero();
+    start(names.get(400), "due", report(due, "x"));
   }
 
   private void expectTheBacklogToFit() {

@@ -7,6 +7,7 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.program.ProgramCache;
 import dev.fermata.core.program.ProgramLoader;
@@ -35,6 +36,7 @@ class JarCollectionTest {
   private static final long ROUND_MILLIS = 150_000;
   private static final ByteString OLD = Program.pack(List.of(OldRelay.class));
   private static final ByteString NEW = Program.pack(List.of(NewRelay.class));
+  private static final ByteString MENDED = Program.pack(List.of(MendedRelay.class));
 
   private Fleet fleet = founded(Duration.ofSeconds(1));
   private int rounds;
@@ -111,6 +113,30 @@ class JarCollectionTest {
   }
 
   @Test
+  void soIsAMigrationToIt() {
+    deploy(OLD);
+    start("w", 86_400_000, 0);
+    deploy(MENDED);
+    var lost = new ArrayList<HomeRequest>();
+    fleet.dropped =
+        (_, packet) ->
+            packet.getRequest().getHome().hasMigrate() && lost.add(packet.getRequest().getHome());
+    int home = Groups.ofShard(ShardMap.of(fleet.view()).shardOf("w"));
+    var other = fleet.view().getGroups(home).getPreferredLeader().equals("n1") ? "n2" : "n1";
+    var lane = fleet.node(other).lane(0);
+    lane.migrator().migrate(List.of("w"), new Migrator.Options(false, false), _ -> {});
+    fleet.awaitThat("the migration is sent", () -> !lost.isEmpty());
+    deploy(OLD);
+    collect();
+    assertThat(isStored(MENDED)).isFalse();
+
+    fleet.dropped = (_, _) -> false;
+    HomeResponse response =
+        fleet.await(then -> lane.router().askHome("w", lost.getFirst().toBuilder(), then));
+    assertThat(response.getMigrated()).isFalse();
+  }
+
+  @Test
   void aLateRemovalSparesAJarThatWasDeployedAgain() {
     deploy(OLD);
     deploy(NEW);
@@ -183,6 +209,15 @@ final class OldRelay {
     for (int i = 0; i < leg.children; i++) {
       flow.startAfterCommit("relay", new Leg(0, 0));
     }
+  }
+}
+
+final class MendedRelay {
+  record Leg(long sleepMillis, int children) {}
+
+  @Workflow
+  static void relay(Flow flow, Leg leg) {
+    flow.sleep(Duration.ofMillis(leg.sleepMillis));
   }
 }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.schema.BackupRequest;
@@ -15,7 +16,10 @@ import dev.fermata.core.schema.Fetch;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.Seal;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
@@ -131,6 +135,20 @@ class RestoreFaultsTest {
     fleet.machines.keySet().forEach(fleet::kill);
     fleet.machines.keySet().forEach(fleet::start);
     fleet.scheduler.runFor(150_000);
+    assertThat(napHasEnded()).isTrue();
+  }
+
+  /** The removal is in the log's tail, but the stamp that made it harmless is in no backup. */
+  @Test
+  void aLateRemovalDuringABackupSparesTheJarInTheCopyToo() {
+    nap(40);
+    var removal =
+        ProgramRequest.newBuilder().setRemove(fleet.view().getTypesOrThrow("nap")).setVersion(1);
+    var request = Request.newBuilder().setProgram(removal).build();
+    var router = fleet.node("n1").lane(0).router();
+    restore(backUp(() -> fleet.<Response>await(then -> router.ask(Groups.ofShard(0), request, then))));
+
+    fleet.scheduler.runFor(60_000);
     assertThat(napHasEnded()).isTrue();
   }
 
@@ -292,7 +310,12 @@ class RestoreFaultsTest {
   }
 
   private Backup backUp() {
+    return backUp(() -> {});
+  }
+
+  private Backup backUp(Runnable afterTheImage) {
     var image = step(BackupRequest.newBuilder().setOpen(1));
+    afterTheImage.run();
     var manifest = step(BackupRequest.newBuilder().setDescribe(true)).getManifest();
     var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition());
     step(BackupRequest.newBuilder().setSeal(seal.setImage(image.getImage())));
