@@ -514,6 +514,9 @@ These changed then:
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | The `Load` of the tests of moves wrote chunks of a program that was never deployed | It deploys a program first, and writes further chunks of that | Chunks of no program are now garbage. The writes, their pace and the check that each is still there are the same |
+
+**Second reader: as strict.** Only the program of the chunks and their first index differ.
+
 ## A count claims a hash
 
 | Old | New | Why it is as strict |
@@ -541,6 +544,14 @@ These changed then:
 | `StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` was expected to fail | It must pass, and the workflow must also commit | Stricter |
 | `ReproductionsIT.otherClientsCommitBesideAWorkflowThatKeepsStartingSuccessors` excused a put that timed out | It must pass | Stricter |
 | `LedgerTest.greedyHoldersPassACeilingByOneItemEachAtMost` | Leaves out the new `WAITING_STARTS` | That has no ceiling of its own. The first test checks that it lies within that of open requests |
+
+**Second reader: `MemoryBudgetTest` is weaker in two ways.**
+
+- It passed with the refusal for a full backlog deleted. `whileNoShardIsDownAFullBacklogRefusesOnlyTheTypeThatFillsIt` now fails then.
+- It no longer bounds the *number* of workflows that wait for a dead shard, and nothing but the disk does. That bound cannot come back beside the test of 97, since a start does not show which shards it will need.
+
+The other rows hold. `ColdStartTest` is unchanged, and so are the limits of `OverloadTest` since its first commit: the door's numbers of early refusals were fitted to them, with little margin.
+The test of 96 is stricter without its mark, but no run shows that its rare timeout is gone.
 
 ## Holding over 64 MiB is a limit
 

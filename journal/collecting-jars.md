@@ -40,4 +40,4 @@ A start costs one look at the view's types, and none in a cluster that has never
 A JAR that one parked workflow keeps costs a pass over all records after each deploy and every six hours, at 2,560 records a second and shard. A change of leader begins that shard's pass again.
 
 - A node that wakes with an old view may ask for a removed JAR until it restarts, at the download's longest backoff.
-- `RestoreFaultsTest` keeps a JAR across a restore. A removal in the middle of a backup is only argued above.
+- `RestoreFaultsTest` keeps a JAR across a restore. It also has a late removal in a backup's tail. A removal between the images of two shards, and the archive, are only argued above.

@@ -9,7 +9,9 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +53,34 @@ class OverloadTest {
   @Test
   void aRushForTwoItemsByClientsThatRepeatAtOnceStopsNothing() {
     expectGoodput(new Trade(3 * CAPACITY, 2, 3).run(), 75);
+  }
+
+  @Test
+  void belowCapacityAScheduleKeepsItsTimes() {
+    expectAScheduleToKeepUpBeside(50);
+  }
+
+  @Test
+  @KnownBug(number = 450, failsWith = "runs of the schedule")
+  void soItDoesDuringAFlood() {
+    expectAScheduleToKeepUpBeside(300);
+  }
+
+  private static void expectAScheduleToKeepUpBeside(int percentOfCapacity) {
+    var trade = new Trade(CAPACITY * percentOfCapacity / 100, 1_000, 0);
+    var spec =
+        """
+        {"kind": "schedule", "type": "order", "cron": "* * * * * *", "overlap": "allow",
+         "input": {"buyer": "b", "item": "i"}}""";
+    var triggers = trade.fleet.node("n1").lane(0).triggers();
+    Outcome<Json> defined =
+        trade.fleet.await(
+            then -> triggers.define("often", Json.parse(ByteString.copyFromUtf8(spec)), then));
+    assertThat(defined).isInstanceOf(Outcome.Done.class);
+
+    assertThat(trade.run().approvedAt.keySet().stream().filter(id -> id.startsWith("often@")))
+        .as("runs of the schedule")
+        .hasSizeGreaterThanOrEqualTo(20);
   }
 
   private static void expectGoodput(Trade trade, int percent) {

@@ -146,7 +146,8 @@ class RestoreFaultsTest {
         ProgramRequest.newBuilder().setRemove(fleet.view().getTypesOrThrow("nap")).setVersion(1);
     var request = Request.newBuilder().setProgram(removal).build();
     var router = fleet.node("n1").lane(0).router();
-    restore(backUp(() -> fleet.<Response>await(then -> router.ask(Groups.ofShard(0), request, then))));
+    restore(
+        backUp(() -> fleet.<Response>await(then -> router.ask(Groups.ofShard(0), request, then))));
 
     fleet.scheduler.runFor(60_000);
     assertThat(napHasEnded()).isTrue();
