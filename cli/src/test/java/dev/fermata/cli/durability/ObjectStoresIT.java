@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.node.objects.StoreClients;
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.S3Server;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,6 +67,37 @@ class ObjectStoresIT {
   void onlyOneOfRivalWritesWins(String kind) throws IOException {
     var store = open(kind);
     sideBySide(RACES, race -> race(store, "races/" + race));
+  }
+
+  /** Two copies of one disk could both redeem its stop token there. */
+  @Test
+  void aServiceThatIgnoresIfMatchIsRefused() throws IOException {
+    var careless = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    careless.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            boolean creates = exchange.getRequestHeaders().containsKey("If-None-Match");
+            exchange.sendResponseHeaders(creates ? 412 : 200, 0);
+            exchange
+                .getResponseBody()
+                .write(bytes(exchange.getRequestMethod().equals("GET") ? "valid" : ""));
+          }
+        });
+    careless.start();
+    try {
+      var store =
+          StoreClients.open(
+              "s3://bucket/prefix?region=any&endpoint=http://127.0.0.1:"
+                  + careless.getAddress().getPort());
+
+      assertThatThrownBy(() -> store.compareAndSet("token", bytes("valid"), bytes("spent")))
+          .isInstanceOf(ObjectStore.Unavailable.class)
+          .hasMessageContaining("ignores the condition If-Match");
+    } finally {
+      careless.stop(0);
+    }
   }
 
   @Test

@@ -38,6 +38,7 @@ final class S3Store implements ObjectStore {
   private final S3Client client;
   private final String bucket;
   private final String prefix;
+  private volatile boolean honoursIfMatch;
 
   /**
    * @param prefix empty, or ends with '/'
@@ -85,6 +86,7 @@ final class S3Store implements ObjectStore {
   public boolean compareAndSet(String name, byte[] expected, byte[] content) {
     return call(
         () -> {
+          requireIfMatch(name + ".probe");
           var found = fetch(name);
           return found != null
               && Arrays.equals(found.asByteArrayUnsafe(), expected)
@@ -116,6 +118,19 @@ final class S3Store implements ObjectStore {
   @Override
   public void delete(String name) {
     call(() -> client.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
+  }
+
+  /** Tries a write that must be refused, since some services know only the other condition. */
+  private void requireIfMatch(String probe) {
+    if (honoursIfMatch) {
+      return;
+    }
+    byte[] content = {0};
+    create(probe, content);
+    if (put(probe, content, PutObjectRequest.builder().ifMatch('"' + "0".repeat(32) + '"'))) {
+      throw SdkException.create("it ignores the condition If-Match of a write", null);
+    }
+    honoursIfMatch = true;
   }
 
   private @Nullable ResponseBytes<GetObjectResponse> fetch(String name) {
