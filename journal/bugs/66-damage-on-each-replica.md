@@ -41,10 +41,11 @@ While a database is reopened, a lane that reads it waits, and so may the node's 
 A second reviewer ran 480 random histories with up to three damaged keys on every replica, load that reads them, crashes and broken links. None gave a wrong value or lost a write. Two were never repaired,
 both with a machine that shares no diffs, which is probably what is left above. On real nodes, taking each damaged tuple under load also held.
 
-## Why the rest is a limit
+## An argument that the rest has no fix, which does not hold
 
 The first follower stopped at an entry that reads x, which it has lost. The others have applied that entry, so x's old value is on no disk. What the entry wrote depends on that value.
 Two histories that differ only in it can leave the same readable bytes everywhere, and different values in the others' damaged places. No repair can be right in both.
 Keeping the keys of each save would decide many such cases, at a cost to every save, until that list is damaged too.
 
-It takes damage on every disk of the group at once, where the promises cover a minority. So it is now an assumption for progress. Its test also demands that the status names all three replicas.
+That shows only that *some* such histories cannot be repaired. The test's own can: no entry touches the tuple that rots on the leader, both followers can read it, and the leader can read all else.
+Nor is it a clear refusal. The status names all three replicas as damaged, which the test demands, but the repair is tried for ever and nothing says that it cannot end. So it stays a known bug.

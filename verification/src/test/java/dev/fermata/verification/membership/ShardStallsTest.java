@@ -24,6 +24,7 @@ import dev.fermata.core.tuple.Patterns;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.verification.known.Assumption;
+import dev.fermata.verification.known.KnownBug;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -71,7 +72,7 @@ class ShardStallsTest {
 
   /** Each follower stops at the entry that takes the tuple which it cannot read. */
   @Test
-  @Assumption(that = "Some replica stays undamaged", failsWith = "all damage is repaired")
+  @KnownBug(number = 66, failsWith = "all damage is repaired")
   void aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs() {
     var fleet = damagedOnEachReplica();
     var leader = fleet.overview().shards().getFirst().leader();
