@@ -531,6 +531,8 @@ These changed then:
 | --- | --- | --- |
 | `PipelineTest.nearReplicasStillShareAnEntryForEachRoundTrip` | `aWriteBetweenNearReplicasDoesNotWaitForTheOneBefore`, `theWritesOfOneTurnShareAnEntry` | It demanded the wait that was removed. The new ones state the latency, and the batching that is left. |
 | `PipelineTest.aWriteTakesLittleMoreThanOneRoundTrip` bounded the entries sent by the writes | It bounds them by the entries in the log | Writes used to share entries, so the old bound let each be sent nearly twice. The new one is exact. |
+
+A second reader agrees with both.
 ## One admission at the door, and one at the home
 
 | Old | New | Why it is as strict |
@@ -570,3 +572,14 @@ The test of 96 is stricter without its mark, but no run shows that its rare time
 | `NewcomerTest`, with 71 as a known bug | The same test, as an assumption | Only the mark differs. A new test checks the message and the cure. |
 | `ContainersIT` rendered the chart for Helm's default Kubernetes | It renders it for 1.35 | That gives the pods the command line that they had. `KubernetesIT` covers the zone before 1.35. |
 | The patches `token-not-spent` and `unproven-votes-count` | The same mistakes, in the lines that have moved | |
+
+A second reader found the histories of the three stalls and their messages as strict as before. The argument for 62 holds, and 71 is a limit with a message and a cure.
+[That for 66 does not hold](bugs/66-damage-on-each-replica.md), so it is a known bug again.
+
+That reader changed these for [bug 400](bugs/400-trusted-disk-beside-its-token.md), and nobody else has read them yet:
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| The simulation's `Operator` only trusted disks | It also starts blank nodes, if a trusted replica names a holder that is gone for good | The old one demanded progress that loses writes. No other wait gets this help. |
+| `EvictionWalk` kept its members | A third case moves five voters among six servers | The two old cases draw the same numbers. |
+| The patches `token-not-spent` and `token-outlives-incarnation` | The same mistakes, beside the changed lines | |

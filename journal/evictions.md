@@ -49,7 +49,7 @@ The last to stop has no peer, so the token needs a keeper outside.
 | **The archive's kind of store, under an option of its own** | Chosen. One object for each replica, changed only by compare-and-set, and never with the same content twice. |
 | The store and a peer, whichever answers | Unsafe (`STORE_AND_PEER`). So a stop with a store has no proxy: if one node *crashes* and a second is evicted, the group waits for the second. |
 
-Each write is followed by a create of the same object, which must be refused. That catches a service that ignores conditions, though not one that ignores only `If-Match`.
+Each write is followed by a create of the same object, which must be refused. That catches a service that ignores conditions. One that ignores only `If-Match` is [caught by its client](bugs/401-store-ignores-if-match.md).
 
 ## Five that have lost a zone
 
@@ -84,8 +84,7 @@ The same verdict might remove the price of dropping a voter of three. That was n
 The walk is weak against these mistakes. Of 200 seeds, 2 failed without `PROXY_COMPARES_LOGS`, and none without `PROXY_IS_FENCED` or `REDEEMER_FOLLOWS_ITS_PROXY`.
 Before there were verdicts, 9 failed without `ABSENTEES_NEED_TWO_SURVIVORS`. `RulesTest` has a story for each. Proxies among five voters are covered only by the walk and one story.
 
-One gap is known. If an operator trusts a disk that has left a token, its proxy lives on until the holder hears from that node or of its new incarnation.
-A holder that was cut off all that time, and then meets only a blank third node, elects itself with an old log.
+Neither model has an operator. Trusting a disk that had left a token [lost a write](bugs/400-trusted-disk-beside-its-token.md).
 
 ## The Helm chart
 

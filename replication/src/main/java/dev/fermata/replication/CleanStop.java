@@ -204,9 +204,10 @@ final class CleanStop {
             ? "the token store"
             : keeper + ", for want of " + String.join(", ", missing()) + ",");
     phase = Phase.LEAVING;
-    log.stopWith(StopTokens.token(keeper, token));
-    // A replica that will trust its disk could count again while its proxy still does.
+    // A proxy would make a replica that is to trust its disk wait for the holder.
     boolean appoints = !stored && host.settings.trustDiskAfterMillis() == 0;
+    var own = StopTokens.token(keeper, token);
+    log.stopWith(appoints ? own.toBuilder().setProxy(Proxy.getDefaultInstance()).build() : own);
     log.whenDurable(appoints ? () -> enter(Phase.APPOINTING) : this::end);
   }
 

@@ -3,6 +3,7 @@ package dev.fermata.replication;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.schema.Standing;
+import dev.fermata.replication.schema.StopToken;
 import dev.fermata.replication.store.DurableLog;
 import dev.fermata.replication.store.StateStore;
 import java.util.function.Supplier;
@@ -14,7 +15,8 @@ import org.slf4j.LoggerFactory;
  * configured wait, or at an operator's word.
  *
  * <p>Invariant: only an operator proves a disk that is known to have lost data, unless it is blank
- * and its group has no keys yet.
+ * and its group has no keys yet. Trust stands in for a stop token, but not for the answer of its
+ * keeper, who would otherwise go on voting as a proxy, or prove a copy of the stopped disk.
  */
 final class DiskTrust {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -26,6 +28,7 @@ final class DiskTrust {
   private final long startedAt;
   private String damage;
   private boolean newGroup;
+  private boolean awaitsKeeper;
   private String awaitedIfAlone = "";
 
   /** The guard is asked for each time, since a replica replaces it. */
@@ -68,7 +71,10 @@ final class DiskTrust {
    */
   private void trustDiskIfDue() {
     long after = host.settings.trustDiskAfterMillis();
+    StopToken token = log.ownToken();
+    boolean hasProxy = token != null && token.hasProxy();
     if (after > 0
+        && !(hasProxy && awaitsKeeper)
         && log.standing() == Standing.UNPROVEN
         && !host.disk.logHasGap()
         && host.now() - startedAt >= after) {
@@ -78,7 +84,7 @@ final class DiskTrust {
           group,
           after);
       host.count(ReplicaEvent.DISK_TRUSTED);
-      log.prove();
+      proveUnless(hasProxy);
     }
   }
 
@@ -124,10 +130,23 @@ final class DiskTrust {
 
   void trustDisk() {
     guard.get().elections.trustDisk();
-    // With a token, the new incarnation fences the proxy at its holder.
-    if (log.incarnation() < log.fenceOf(host.self) || log.ownToken() != null) {
+    if (log.incarnation() < log.fenceOf(host.self)) {
       guard.get().incarnations.renew(log.term());
     }
-    log.prove();
+    StopToken token = log.ownToken();
+    proveUnless(
+        token != null && (!token.getNode().equals(StopTokens.STORE) || host.tokenStore() != null));
+  }
+
+  /** Whether this disk is trusted, and counts as soon as the keeper of its token has answered. */
+  boolean awaitsKeeper() {
+    return awaitsKeeper;
+  }
+
+  private void proveUnless(boolean keeperMustAnswer) {
+    awaitsKeeper = keeperMustAnswer;
+    if (!keeperMustAnswer) {
+      log.prove();
+    }
   }
 }

@@ -111,7 +111,7 @@ final class HeldTokens {
     if (!log.isProven() || request.getStanding() != Standing.UNPROVEN) {
       return;
     }
-    if (tokenNamedIn(from, request) != null) {
+    if (tokenNamedIn(from, request) != null || request.getTokenStep().getTrusted()) {
       redeemed.put(from, redemption);
       depositFloors.put(from, guard.envelopes.round() + 1);
       if (host.enforces(Rule.TOKEN_IS_SPENT)) {

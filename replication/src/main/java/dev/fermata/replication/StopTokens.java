@@ -9,6 +9,7 @@ import dev.fermata.replication.schema.StopToken;
 import dev.fermata.replication.schema.TokenStep;
 import dev.fermata.replication.schema.TokenStep.Kind;
 import dev.fermata.replication.store.DurableLog;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ final class StopTokens {
   private @Nullable CleanStop stop;
   private long sentAt;
   private long asksStoreAt;
+  private boolean storeRefused;
   private String storeTrouble = "";
 
   StopTokens(Guard guard) {
@@ -71,10 +73,11 @@ final class StopTokens {
     if (stop != null) {
       stop.advance();
     } else if (own != null && own.getNode().equals(STORE)) {
-      redeemInStore(own);
+      askStore(own);
     } else if (own != null) {
       var step = TokenStep.newBuilder().setKind(Kind.REDEEM).setValue(own.getValue());
-      var envelope = guard.envelopes.envelope(log.term()).setTokenStep(step);
+      var envelope =
+          guard.envelopes.envelope(log.term()).setTokenStep(step.setTrusted(isTrusted()));
       guard.envelopes.sendNow(own.getNode(), envelope, false);
     }
   }
@@ -101,8 +104,11 @@ final class StopTokens {
   }
 
   private void onRedeemed(String holder, Envelope answer) {
+    StopToken own = log.ownToken();
     if (answer.getAnswersStart() != guard.envelopes.start
-        || !token(holder, answer.getTokenStep().getValue()).equals(log.ownToken())) {
+        || own == null
+        || !own.getNode().equals(holder)
+        || own.getValue() != answer.getTokenStep().getValue()) {
       return;
     }
     // As a proxy, the holder may have voted in any term up to its own.
@@ -113,27 +119,34 @@ final class StopTokens {
     guard.owner.restartEngine();
   }
 
-  private void redeemInStore(StopToken own) {
+  private boolean isTrusted() {
+    return guard.owner.trust().awaitsKeeper();
+  }
+
+  private void askStore(StopToken own) {
     TokenStore store = host.tokenStore();
-    if (store == null || host.now() < asksStoreAt) {
+    if (store == null || host.now() < asksStoreAt || (storeRefused && !isTrusted())) {
       return;
     }
     asksStoreAt = Long.MAX_VALUE;
-    store.redeem(
-        guard.group,
-        own.getValue(),
-        guard.envelopes.start,
-        confirmed -> {
-          if (!confirmed) {
-            noteStoreTrouble("it does not have that token");
-          } else if (own.equals(log.ownToken())) {
-            prove("the token store");
-          }
-        },
-        why -> {
-          asksStoreAt = host.now() + host.timings.raft().leaderTimeoutMillis;
-          noteStoreTrouble(why);
-        });
+    Consumer<Boolean> then = confirmed -> onStoreAnswer(own, confirmed);
+    if (isTrusted()) {
+      // A token that is on no disk takes the place of whichever the store has.
+      store.deposit(guard.group, host.uniqueNumber(), then, this::noteStoreTrouble);
+    } else {
+      store.redeem(
+          guard.group, own.getValue(), guard.envelopes.start, then, this::noteStoreTrouble);
+    }
+  }
+
+  private void onStoreAnswer(StopToken own, boolean confirmed) {
+    asksStoreAt = host.now();
+    storeRefused = !confirmed;
+    if (!confirmed) {
+      noteStoreTrouble("it does not have that token");
+    } else if (own.equals(log.ownToken())) {
+      prove("the token store");
+    }
   }
 
   private void noteStoreTrouble(String why) {
@@ -141,10 +154,15 @@ final class StopTokens {
       LOG.warn("Group {}: the token store has not confirmed this disk: {}", guard.group, why);
     }
     storeTrouble = why;
+    asksStoreAt = host.now() + host.timings.raft().leaderTimeoutMillis;
   }
 
   private void prove(String keeper) {
-    LOG.info("Group {}: {} confirms that this is the disk that stopped", guard.group, keeper);
+    String what =
+        isTrusted()
+            ? "has given up the token of this trusted disk"
+            : "confirms that this is the disk that stopped";
+    LOG.info("Group {}: {} {}", guard.group, keeper, what);
     host.count(ReplicaEvent.TOKEN_REDEEMED);
     log.prove();
   }

@@ -26,6 +26,9 @@ final class WaitReason {
       return guard.hasCaughtUp ? "" : "catching up with " + leader;
     }
     StopToken token = guard.log.ownToken();
+    if (token != null && guard.owner.trust().awaitsKeeper()) {
+      return keeperOfTrustedDisk(token.getNode());
+    }
     if (token != null && token.getNode().equals(StopTokens.STORE)) {
       String trouble = guard.stopTokens.storeTrouble();
       return "it stopped cleanly; waiting for the token store%s, or for all the other replicas"
@@ -51,6 +54,13 @@ final class WaitReason {
           + ", and there is no other replica; restore its data folder, or run 'fermata unsafe-trust-disk' to go on with what it has";
     }
     return doubt + "; " + election(guard);
+  }
+
+  private static String keeperOfTrustedDisk(String keeper) {
+    return keeper.equals(StopTokens.STORE)
+        ? "its disk is trusted, but the token store must give up its token. If the store is gone for good, start all nodes without --token-store"
+        : "its disk is trusted, but %s must give up its token, and must count for that. If nodes are gone for good, start blank ones under their ids"
+            .formatted(keeper);
   }
 
   private static String doubt(Standing standing, String damage) {

@@ -31,11 +31,13 @@ final class EvictionWalk extends World {
   /** Gets all messages but those with entries, so it can hold a token while it lags. */
   private Server starved;
 
+  private final List<String> target = new ArrayList<>(initialMembers);
   private boolean cutsAtNextChange;
   private boolean healed;
 
-  EvictionWalk(long seed, int size, Settings settings) {
-    super(seed, size, 0, settings);
+  /** With spares, the group is also moved from one server to another. */
+  EvictionWalk(long seed, int size, int spares, Settings settings) {
+    super(seed, size, spares, settings);
     store = random.nextInt(size) > 1 ? new SlowStore(this) : null;
   }
 
@@ -43,7 +45,7 @@ final class EvictionWalk extends World {
     for (Server server : servers) {
       images.put(server, new ArrayList<>(List.of(Image.EMPTY)));
       oldMachines.put(server, new ArrayList<>());
-      server.start(true);
+      server.start(initialMembers.contains(server.name));
     }
     steer();
     runFor(2000);
@@ -60,6 +62,9 @@ final class EvictionWalk extends World {
   }
 
   private void step(Server server) {
+    if (!target.contains(server.name) && random.nextInt(3) == 0) {
+      target.set(random.nextInt(target.size()), server.name);
+    }
     int choice = random.nextInt(24);
     trace("step " + choice + " on " + server.name);
     if (choice < 4) {
@@ -75,7 +80,7 @@ final class EvictionWalk extends World {
     } else if (choice < 18) {
       bringOneBack();
     } else if (choice < 22) {
-      changeMachine(suspects.size() < servers.size() / 2 ? server : pick(List.copyOf(suspects)));
+      changeMachine(suspects.size() < target.size() / 2 ? server : pick(List.copyOf(suspects)));
     } else if (choice < 23 && store != null) {
       store.reachable = random.nextInt(4) > 0;
       store.losesAnswers = random.nextInt(4) == 0;
@@ -132,12 +137,13 @@ final class EvictionWalk extends World {
   }
 
   private boolean isWhole(long goal) {
-    return servers.stream()
+    return target.stream()
+        .map(this::server)
         .allMatch(
             s ->
                 s.isProven()
                     && s.hashMachine.count() >= goal
-                    && s.report().voters().size() == servers.size());
+                    && Set.copyOf(s.report().voters()).equals(Set.copyOf(target)));
   }
 
   /** Plays the control group and the clients. */
@@ -151,7 +157,7 @@ final class EvictionWalk extends World {
     if (!leader.leads()) {
       return;
     }
-    leader.hashMachine.log.moveTo(initialMembers);
+    leader.hashMachine.log.moveTo(List.copyOf(target));
     for (Server other : servers) {
       if (dropsAbsent && !(other.isUp() && areLinked(leader, other))) {
         leader.hashMachine.log.dropAbsent(other.name);

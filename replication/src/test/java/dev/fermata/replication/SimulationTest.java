@@ -91,16 +91,17 @@ class SimulationTest {
     assertThat(failures.toList()).isEmpty();
   }
 
-  @ParameterizedTest(name = "{0} replicas")
-  @ValueSource(ints = {3, 5})
-  void norWhenSeveralAreEvictedAtOnce(int size) {
+  @ParameterizedTest(name = "{0} replicas, {1} spare")
+  @CsvSource({"3, 0", "5, 0", "5, 1"})
+  void norWhenSeveralAreEvictedAtOnce(int size, int spares) {
     var failures =
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
             .parallel()
             .boxed()
             .flatMap(
                 seed ->
-                    apart(seed, () -> new EvictionWalk(seed, size, Settings.TINY).run()).stream()
+                    apart(seed, () -> new EvictionWalk(seed, size, spares, Settings.TINY).run())
+                        .stream()
                         .map(failure -> "seed " + seed + ": " + failure));
 
     assertThat(failures.toList()).isEmpty();

@@ -22,7 +22,7 @@ abstract class World {
 
   final Scheduler scheduler;
   final RandomGenerator random;
-  final Settings settings;
+  Settings settings;
   final List<Server> servers = new ArrayList<>();
   final List<String> initialMembers;
   final Set<String> failures = new TreeSet<>();

@@ -222,16 +222,19 @@ public final class DurableLog {
     write();
   }
 
-  /** Sets the incarnation, and drops this replica's token, which is valid only for the old one. */
+  /**
+   * Sets the incarnation, and voids this replica's token, which is valid only for the old one. Its
+   * keeper stays known, since it has not given the token up.
+   */
   public void setIncarnation(long incarnation) {
     head.setIncarnation(incarnation);
-    if (host.enforces(Rule.NEW_INCARNATION_DROPS_TOKEN)) {
-      head.clearOwnToken();
+    if (head.hasOwnToken() && host.enforces(Rule.NEW_INCARNATION_DROPS_TOKEN)) {
+      head.setOwnToken(head.getOwnToken().toBuilder().clearValue());
     }
     write();
   }
 
-  /** The token that can still prove this disk, if there is one. */
+  /** The token that this disk stopped with, until the disk is proven or lost. */
   public @Nullable StopToken ownToken() {
     return head.hasOwnToken() && standing() == Standing.UNPROVEN ? head.getOwnToken() : null;
   }

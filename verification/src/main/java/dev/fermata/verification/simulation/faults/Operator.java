@@ -25,6 +25,8 @@ final class Operator {
   /** How long the operator waits after the faults before trusting disks, if a machine was lost. */
   private static final long TRUST_AFTER_MILLIS = 30_000;
 
+  private static final long READ_STATUS_AFTER_MILLIS = 1_000;
+
   private static final Pattern AWAITED = Pattern.compile("waiting to hear from (.+), or for");
 
   private final SimulatedCluster fleet;
@@ -109,9 +111,7 @@ final class Operator {
     }
     var needed = lost.stream().filter(this::isOneOfTwoVoters).toList();
     if (!needed.isEmpty()) {
-      fleet.world.trace(() -> "the operator starts blank nodes under the ids " + needed);
-      lost.removeAll(needed);
-      needed.forEach(Computer::revive);
+      startBlank(needed);
       afterFaults();
       return;
     }
@@ -120,6 +120,31 @@ final class Operator {
     fleet.all().stream()
         .filter(disks::hasItsData)
         .forEach(computer -> computer.runOnLane(lane -> lane.admin().trustDisk(_ -> {})));
+    fleet.world.scheduler.after(READ_STATUS_AFTER_MILLIS, this::replaceGoneTokenHolders);
+  }
+
+  /** A trusted disk still waits for the holder of its token, or else for every other voter. */
+  private void replaceGoneTokenHolders() {
+    if (lost.stream().anyMatch(this::holdsTheTokenOfATrustedDisk)) {
+      startBlank(List.copyOf(lost));
+    }
+  }
+
+  private void startBlank(List<Computer> gone) {
+    fleet.world.trace(() -> "the operator starts blank nodes under the ids " + gone);
+    lost.removeAll(gone);
+    gone.forEach(Computer::revive);
+  }
+
+  private boolean holdsTheTokenOfATrustedDisk(Computer gone) {
+    return reportsOfGroupsOn(gone)
+        .anyMatch(it -> it.waitingFor().contains("but " + gone.id + " must give up its token"));
+  }
+
+  private Stream<Log.Report> reportsOfGroupsOn(Computer computer) {
+    return Views.groupsOn(fleet.view(), computer.id).stream()
+        .flatMap(group -> fleet.all().stream().flatMap(node -> node.replicaOf(group).stream()))
+        .map(WatchedMachine::report);
   }
 
   /**
@@ -128,9 +153,7 @@ final class Operator {
    * this help, whatever it asks for.
    */
   private boolean isOneOfTwoVoters(Computer gone) {
-    return Views.groupsOn(fleet.view(), gone.id).stream()
-        .flatMap(group -> fleet.all().stream().flatMap(node -> node.replicaOf(group).stream()))
-        .map(WatchedMachine::report)
+    return reportsOfGroupsOn(gone)
         .filter(report -> report.voters().size() <= 3)
         .map(Log.Report::waitingFor)
         .anyMatch(reason -> reason.contains("needs both of") && reason.contains(gone.id));

@@ -1,0 +1,118 @@
+package dev.fermata.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.memory.MemoryDisk.Image;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** B has left a stop token. Its disk is current, and is trusted without the token's keeper. */
+class TrustedDiskTest {
+  private Script s = new Script(3, Settings.TINY);
+
+  @AfterEach
+  void nothingWasLost() {
+    assertThat(s.failures).isEmpty();
+  }
+
+  @Test
+  void itDoesNotCountBesideItsProxy() {
+    leaveTokenWithA();
+    rebootAndTrust(s.b);
+    holderMeetsABlankDisk();
+  }
+
+  @Test
+  void norIfItIsStartedAgainWithATimeAfterWhichToTrustIt() {
+    leaveTokenWithA();
+    s.settings = Settings.TINY.withTrustDiskAfter(1000);
+    s.b.restart(MemoryDisk::cutPower);
+    holderMeetsABlankDisk();
+  }
+
+  @Test
+  void norAfterAnAdmissionThatWasCutShort() {
+    s = new Script(5, Settings.TINY);
+    s.connect("ABCD");
+    s.stopCleanly(s.b);
+    boolean[] numbered = {false};
+    s.links =
+        (from, to, sent) -> {
+          numbered[0] |= sent.hasAdmit();
+          return from != s.a && to != s.a && !(numbered[0] && (from == s.e || to == s.e));
+        };
+    s.runFor(5000);
+    s.b.start(false);
+    assertThat(s.runUntil(() -> numbered[0], 5000)).isTrue();
+    s.runFor(100);
+    s.b.hashMachine.log.trustDisk();
+    s.writeOn("BCD");
+
+    s.connect("ACE");
+    s.c.restart(MemoryDisk::wipe);
+    assertThat(s.writeOn("ACE")).isTrue();
+  }
+
+  @Test
+  void norWhileACopyOfItCouldRedeemItsTokenInTheStore() {
+    s = Script.withStore(3);
+    s.stopCleanly(s.b);
+    Image stopped = s.b.disk.image();
+    s.store.reachable = false;
+    s.connect("BC");
+    rebootAndTrust(s.b);
+    s.writeOn("BC");
+    s.store.reachable = true;
+    assertThat(s.writeOn("BC")).isTrue();
+
+    s.connect("AB");
+    s.b.replaceMachine(stopped);
+    assertThat(s.writeOn("AB")).isFalse();
+  }
+
+  @Test
+  void itCountsOnceItsHolderIsTrustedToo() {
+    leaveTokenWithA();
+    s.a.restart(MemoryDisk::cutPower);
+    s.connect("AB");
+    rebootAndTrust(s.b);
+    assertThat(s.writeOn("AB")).isFalse();
+    assertThat(s.b.report().waitingFor()).contains("its disk is trusted", "A must give up");
+
+    s.a.hashMachine.log.trustDisk();
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
+  @Test
+  void itLeadsBlankNodesIfBothOthersAreGoneForGood() {
+    leaveTokenWithA();
+    rebootAndTrust(s.b);
+    s.a.replaceMachine(Image.EMPTY);
+    s.c.replaceMachine(Image.EMPTY);
+    s.connectAll();
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  private void leaveTokenWithA() {
+    s.connect("AB");
+    s.stopCleanly(s.b);
+    s.connect("BC");
+  }
+
+  private void rebootAndTrust(Server server) {
+    server.restart(MemoryDisk::cutPower);
+    s.runFor(100);
+    server.hashMachine.log.trustDisk();
+  }
+
+  private void holderMeetsABlankDisk() {
+    s.writeOn("BC");
+    s.connect("AC");
+    s.c.restart(MemoryDisk::wipe);
+    s.writeOn("AC");
+    s.connectAll();
+    s.expectWhole("ABC");
+  }
+}
