@@ -17,7 +17,7 @@ A token bucket would allow twice the rate in one window, so permits are spaced e
 
 A limit below the number of shards uses the same requests, which also report the calls in flight. Higher limits keep their shares, since a call that waits costs one more entry in the log.
 
-It is a limit on load, and no promise of safety. These can exceed it for a moment: a leader that does not know that it has been replaced, a shard that is unheard for 5 s, a sender that stalls, and the repeats of a lost sender's keyed calls.
+It is a limit on load, and no promise of safety. These can exceed it for a moment: a leader that does not know that it has been replaced, a shard that is unheard for 5 s, and a sender that stalls. The repeats of a lost sender's keyed calls [did too](bugs/crash-bursts-a-rate.md).
 
 Three nodes with 8 shards called three services. Each node was then frozen for 3 s, and one was killed. The most that a service saw, in one run each:
 
@@ -33,7 +33,7 @@ Suppliers agree on nothing here. One scheme, be it RFC 9421, would serve few, an
 
 ## The proxy
 
-A tunnel for everything would be one path. But Squid by default allows `CONNECT` only to port 443, so plain HTTP/1.1 is forwarded request by request, as curl does. An unusable setting fails its calls as unsent. Going round it would break a company's rule in silence, and refusing to start would stop a node over a variable that it had always ignored.
+A tunnel for everything would be one path. But Squid by default allows `CONNECT` only to port 443, so plain HTTP/1.1 is forwarded request by request, as curl does, unless the proxy [might repeat a once call](bugs/squid-repeats-a-once-call.md). An unusable setting fails its calls as unsent. Going round it would break a company's rule in silence, and refusing to start would stop a node over a variable that it had always ignored.
 
 ## DNS
 

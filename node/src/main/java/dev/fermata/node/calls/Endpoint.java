@@ -2,14 +2,17 @@ package dev.fermata.node.calls;
 
 import org.jspecify.annotations.Nullable;
 
-/** All that decides how a connection is opened. Calls may share one only if theirs are equal. */
-record Endpoint(Target origin, @Nullable Proxy proxy, @Nullable ServiceTls tls) {
+/**
+ * All that decides how a connection is opened. Calls may share one only if theirs are equal.
+ *
+ * @param forwarded whether the proxy is given each request, and not asked for a tunnel
+ */
+record Endpoint(Target origin, @Nullable Proxy proxy, boolean forwarded, @Nullable ServiceTls tls) {
   Endpoint(Target origin) {
-    this(origin, null, null);
+    this(origin, null, false, null);
   }
 
-  /** The proxy that is given each request. Only plain HTTP/1.1 goes so: the rest needs a tunnel. */
   @Nullable Proxy forwarder() {
-    return origin.secure() || origin.multiplexed() ? null : proxy;
+    return forwarded ? proxy : null;
   }
 }

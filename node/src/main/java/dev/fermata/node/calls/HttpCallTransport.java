@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class HttpCallTransport implements CallTransport {
   private static final long SWEEP_MILLIS = 250;
 
-  private record Service(String name, String baseUrl) {}
+  /** A proxy may repeat a request with an idempotent method (RFC 9110, 9.2.2), and Squid does. */
+  private static final Set<String> NOT_IDEMPOTENT = Set.of("POST", "PATCH");
+
+  private record Service(String name, String baseUrl, boolean needsTunnel) {}
 
   /** A pool's key: the endpoint, and the service's name, which is empty for a shared pool. */
   private record Owner(Endpoint endpoint, String service) {}
@@ -128,12 +132,14 @@ public final class HttpCallTransport implements CallTransport {
       routes.clear();
       tokens.keySet().removeIf(client -> !credentials.has(client));
     }
-    return routes.computeIfAbsent(new Service(post.service(), post.baseUrl()), this::routeTo);
+    boolean needsTunnel = post.once() && !NOT_IDEMPOTENT.contains(post.method());
+    return routes.computeIfAbsent(
+        new Service(post.service(), post.baseUrl(), needsTunnel), this::routeTo);
   }
 
   private void askForToken(Post post, Consumer<Result> then) {
     var target = Target.parse(post.baseUrl());
-    var endpoint = endpointOf(target);
+    var endpoint = endpointOf(target, false);
     var pool = pools.computeIfAbsent(new Owner(endpoint, ""), this::open);
     pool.send(
         new PendingCall(
@@ -148,7 +154,7 @@ public final class HttpCallTransport implements CallTransport {
 
   private Route routeTo(Service service) {
     var target = Target.parse(service.baseUrl());
-    var endpoint = endpointOf(target);
+    var endpoint = endpointOf(target, service.needsTunnel());
     var owner = new Owner(endpoint, target.multiplexed() ? "" : service.name());
     var pool = pools.computeIfAbsent(owner, this::open);
     return new Route(
@@ -161,9 +167,11 @@ public final class HttpCallTransport implements CallTransport {
         credentials.closest(OAuthClient.class, target));
   }
 
-  private Endpoint endpointOf(Target target) {
+  private Endpoint endpointOf(Target target, boolean needsTunnel) {
+    var proxy = proxies.of(target);
+    boolean forwarded = proxy != null && !needsTunnel && !target.secure() && !target.multiplexed();
     return new Endpoint(
-        target.origin(), proxies.of(target), credentials.closest(ServiceTls.class, target));
+        target.origin(), proxy, forwarded, credentials.closest(ServiceTls.class, target));
   }
 
   private ConnectionPool open(Owner owner) {

@@ -3,6 +3,7 @@ package dev.fermata.node.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpServer;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
@@ -12,11 +13,14 @@ import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,6 +136,33 @@ class RealServersTest {
         .contains("matching localhost");
   }
 
+  /** Squid repeats an idempotent request whose connection, if it is a used one, ends in silence. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "GET", "PUT", "POST", "PATCH"})
+  void theProxyRepeatsNoOnceCall(String method) throws IOException {
+    var arrivals = new AtomicInteger();
+    var bank = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    bank.createContext(
+        "/",
+        exchange -> {
+          if (arrivals.incrementAndGet() == 1) {
+            exchange.sendResponseHeaders(204, -1);
+          }
+          exchange.close();
+        });
+    bank.start();
+    try {
+      var transport = through("ann:p%40ss");
+      var url = "http://bank.test:" + bank.getAddress().getPort();
+      var http = HttpOptions.newBuilder().setMethod(method).build();
+      assertThat(call(transport, url, http, ByteString.EMPTY)).isEmpty();
+      assertThat(call(transport, url, http, ByteString.EMPTY)).isNotEmpty();
+      assertThat(arrivals).hasValue(2);
+    } finally {
+      bank.stop(0);
+    }
+  }
+
   private void save(String text) throws IOException {
     Files.writeString(file, text);
     credentials.poll();
@@ -147,8 +178,10 @@ class RealServersTest {
 
   private String call(HttpCallTransport transport, String scheme, String host) {
     var url = "%s://%s:%d/v2".formatted(scheme, host, ports.get(scheme));
-    var body = ByteString.copyFromUtf8("{}");
-    var http = HttpOptions.getDefaultInstance();
+    return call(transport, url, HttpOptions.getDefaultInstance(), ByteString.copyFromUtf8("{}"));
+  }
+
+  private String call(HttpCallTransport transport, String url, HttpOptions http, ByteString body) {
     var post =
         new Post("bank", url, "pay", "w", "key", "token", "", body, 20_000, http, false, true);
     var result = new CompletableFuture<Result>();
