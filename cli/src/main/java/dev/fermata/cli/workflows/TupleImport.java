@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class TupleImport {
   private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
   private static final int NOT_FOUND = 404;
+  private static final int CONFLICT = 409;
 
   /**
    * @param put how many lines this run has put
@@ -73,6 +74,13 @@ final class TupleImport {
       put += isRepeat ? 0 : batch.tuples;
       putBefore += isRepeat ? batch.tuples : 0;
     } catch (RefusedException | UnknownOutcomeException e) {
+      if (e instanceof RefusedException refused && refused.status() == CONFLICT) {
+        throw new IllegalStateException(
+            ("%s differ from those that an earlier run sent as --id %s. Change them back to go on."
+                    + " A new id would put all lines again, so give added lines a file of their own.")
+                .formatted(linesOf(batch), id),
+            e);
+      }
       throw new IllegalStateException(
           "%s: %s%nAll before them are put. To go on, also with later lines corrected, repeat this with --id %s"
               .formatted(linesOf(batch), e.getMessage(), id),

@@ -135,7 +135,8 @@ class CompanyIT {
         .contains("Put 500 tuples.", "the other 2,000");
     assertThat(
             put("offers", save("changed", "{\"buyer\": 1}\n" + offers(2_500)), "--id=may").fails())
-        .contains("Lines 1 to 1000 of");
+        .contains("Lines 1 to 1000 of", "differ from")
+        .doesNotContain("Choose a new one");
     assertThat(client.read(Query.of("offers")).count(0)).isEqualTo(2_500);
 
     put("bids", Files.writeString(dir.resolve("clean"), offers(3)), "--json").succeeds();
@@ -154,6 +155,8 @@ class CompanyIT {
         .contains("Line 1501 of " + cut + " is not JSON");
     var wide = Files.writeString(dir.resolve("wide"), offers(1), UTF_16);
     assertThat(put("never", wide, "--json").fails()).contains(wide + " is not text in UTF-8");
+    var twice = save("twice", offers(1) + "{\"buyer\": 1, \"cents\": 5, \"cents\": 500}");
+    assertThat(put("never", twice, "--json").fails()).contains("Line 2 of " + twice, "'cents'");
     assertThat(put("never", save("empty", ""), "--json").fails()).contains("holds no tuples");
     assertThat(client.read(Query.of("never")).count(0)).isZero();
   }
