@@ -509,6 +509,10 @@ These changed then:
 | `SilentServicesTest`, whose services took one read for a request | They read to the end of the headers | The assertions are the same. |
 | `aOnceCallWaitsForRoomAndAKeyedOneIsGivenUp`, whose once call waited for over 10 s | It waits for 1 s. `aOnceCallWhoseConnectionNeverGetsRoomIsUnsent` has the longer wait | Both demand that the call is not lost. After 10 s it is now unsent, and so is offered again. |
 | `callWhileTheServiceHangsUp` sent a once call on a new connection | A keyed call there, and still a once call on a used one | It demands that no request which has left counts as unsent. A once call no longer leaves on such a new connection. |
+
+**Second reader, by reading: as strict.** The once call that left `callWhileTheServiceHangsUp` is in `aOnceCallWhoseConnectionNeverGetsRoomIsUnsent`. Both cases of the deleted `ServiceHeadersTest` are in `ServiceCredentialsTest`.
+`ImpatientServiceTest`'s service still takes one read for a request. In 840 short copies whose service was already waiting when the first call came, that lost no call.
+
 ## Unused JARs are removed
 
 | Old | New | Why it is as strict |

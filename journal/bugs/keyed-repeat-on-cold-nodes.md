@@ -37,7 +37,7 @@ A home now says for how long it held a slow request. The rest of the round trip 
 | Only the new limit | It was the first plan. But a leader that is frozen between a commit and its reply counts the freeze as held, and so would send ten seconds after it was replaced. Both limits stay. |
 | The home tells the sender when a call has ended | That notice would queue behind the very grant that is late. |
 
-The cost: a sender whose round trips to a home always take over a second sends none of that home's calls.
+The cost: a sender whose round trips to a home always take over a second sends none of that home's calls. [That was a stall](slow-grants-stall-calls.md), and now ends after 20 s.
 
 ## The window
 

@@ -208,7 +208,7 @@ public final class Caller {
    */
   private void askForCalls(
       String workflow, HomeRequest.Builder request, BiConsumer<HomeResponse, Boolean> then) {
-    var isStale = grantTimer.start(request);
+    var isStale = grantTimer.start(router.shardOf(workflow), request);
     router.askHome(
         workflow,
         request,
