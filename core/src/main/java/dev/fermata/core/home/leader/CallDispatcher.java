@@ -259,6 +259,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     then.run();
   }
 
+  Set<String> ratedServices() {
+    return router.view().getServiceRatesMap().keySet();
+  }
+
   /** Whether any call waits in the queue, and so needs shard time to advance. */
   boolean hasQueued() {
     return services.values().stream().anyMatch(Service::hasQueued);

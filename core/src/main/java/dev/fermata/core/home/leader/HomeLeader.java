@@ -385,8 +385,12 @@ public final class HomeLeader implements Home.Listener {
     watches.sendAgain(workflow);
   }
 
-  private static Reclaim bounded(Reclaim reclaim) {
-    return reclaim.toBuilder().setMaxBytes(MAX_RECLAIM_BYTES).build();
+  private Reclaim bounded(Reclaim reclaim) {
+    var bounded = reclaim.toBuilder().setMaxBytes(MAX_RECLAIM_BYTES);
+    if (reclaim.hasLost()) {
+      bounded.addAllRatedServices(dispatcher.ratedServices());
+    }
+    return bounded.build();
   }
 
   private HomeResponse lookUp(Start start) {

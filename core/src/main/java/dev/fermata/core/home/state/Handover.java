@@ -27,7 +27,7 @@ record Handover(CallTable table, Reclaim reclaim, Grant grant) {
     long room = room();
     for (var entry : List.copyOf(table.unanswered())) {
       if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
-        if (room > 0 || entry.kind == Intent.Kind.ONCE) {
+        if (entry.kind == Intent.Kind.ONCE || (room > 0 && !hasRate(entry))) {
           room -= entry.kind == Intent.Kind.ONCE ? 0 : entry.delivery.intent().getSerializedSize();
           handOver(entry);
         } else {
@@ -46,6 +46,10 @@ record Handover(CallTable table, Reclaim reclaim, Grant grant) {
         && reclaim.getNewOwner().equals(entry.delivery.owner())) {
       handOver(entry);
     }
+  }
+
+  private boolean hasRate(CallEntry entry) {
+    return reclaim.getRatedServicesList().contains(entry.delivery().intent().getService());
   }
 
   private void handOver(CallEntry entry) {
