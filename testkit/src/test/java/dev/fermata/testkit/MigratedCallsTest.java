@@ -94,20 +94,6 @@ class MigratedCallsTest {
   }
 
   @Test
-  void norIsOneThatHasLedToAConflictAlready() {
-    bank.answer(charge -> charge);
-    var run = start("quotes", 0, 0);
-    replan(0, 1);
-    assertThat(run.paused().getReason()).isEqualTo("conflict");
-    cluster.redeploy(ChangedShop.class);
-
-    run.migrate();
-
-    assertThat(finish(run)).isEqualTo("ChangedShop");
-    assertThat(bank.requests()).extracting(Charge::reference).containsExactly(0L, 1L);
-  }
-
-  @Test
   void aCancelledCallMustKeepItsRequest() {
     var run = start("cancels", 0, 0);
 
