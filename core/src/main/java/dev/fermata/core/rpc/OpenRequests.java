@@ -153,7 +153,7 @@ final class OpenRequests {
   boolean isCutOffFrom(int group) {
     // The first request has waited longest, so the others need no check.
     var oldest = stranded.getOrDefault(group, Set.of()).iterator();
-    return oldest.hasNext() && isCutOff(oldest.next()) && hasSilentReplica(group);
+    return oldest.hasNext() && isCutOff(oldest.next()) && hearsNoMajorityOf(group);
   }
 
   int countFor(int group) {
@@ -357,13 +357,15 @@ final class OpenRequests {
   }
 
   private Stream<PendingRequest> cutOffFrom(int group) {
-    return hasSilentReplica(group)
+    return hearsNoMajorityOf(group)
         ? stranded.getOrDefault(group, Set.of()).stream().takeWhile(this::isCutOff)
         : Stream.empty();
   }
 
-  private boolean hasSilentReplica(int group) {
-    return leaders.candidates(group).stream().anyMatch(pinger::isSuspect);
+  /** A majority that this node hears will elect a leader, and no other node could do better. */
+  private boolean hearsNoMajorityOf(int group) {
+    var replicas = leaders.candidates(group);
+    return replicas.stream().filter(pinger::isSuspect).count() > (replicas.size() - 1) / 2;
   }
 
   private boolean isCutOff(PendingRequest ask) {

@@ -46,7 +46,7 @@ public final class PendingRequest {
   }
 
   /**
-   * Sets what to run if the request finds no leader for longer than an election takes, while some
+   * Sets what to run if the request finds no leader for longer than an election takes, while half
    * of the group's replicas are silent. This node may be cut off, and another may succeed.
    */
   public void ifCutOff(Runnable giveUp) {
