@@ -37,8 +37,7 @@ final class CollectionHashes {
   }
 
   void apply(ClassNode type) {
-    var written = type.methods.stream().filter(CollectionHashes::isHashCode).findFirst();
-    if (!hashesItself(type.name) || (written.isEmpty() && hashesItself(type.superName))) {
+    if (!hashesItself(type.name)) {
       return;
     }
     String ofSuper = hashesItself(type.superName) ? OWN : "hashCode";
@@ -50,6 +49,10 @@ final class CollectionHashes {
           call.name = ofSuper;
         }
       }
+    }
+    var written = type.methods.stream().filter(CollectionHashes::isHashCode).findFirst();
+    if (written.isEmpty() && hashesItself(type.superName)) {
+      return;
     }
     written.ifPresentOrElse(
         method -> method.name = OWN,

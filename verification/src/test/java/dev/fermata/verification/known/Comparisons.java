@@ -13,7 +13,7 @@ final class Comparisons {
   record None() {}
 
   /** Spells out the hash that {@code List} specifies, as Guava's lists do. */
-  static final class One extends AbstractList<Object> {
+  static class One extends AbstractList<Object> {
     private final Object item;
 
     One(Object item) {
@@ -39,6 +39,21 @@ final class Comparisons {
     public int hashCode() {
       return 31 + get(0).hashCode();
     }
+  }
+
+  static final class Heir extends One {
+    Heir(Object item) {
+      super(item);
+    }
+
+    int inheritedHash() {
+      return super.hashCode();
+    }
+  }
+
+  @Workflow
+  static int inheritedHash(Flow flow, None none) {
+    return new Heir(DayOfWeek.MONDAY).inheritedHash();
   }
 
   @Workflow

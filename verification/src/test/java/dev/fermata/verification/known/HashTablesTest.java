@@ -12,4 +12,11 @@ class HashTablesTest {
 
     assertThat(run.result(Boolean.class)).as("an equal list is found").isTrue();
   }
+
+  @Test
+  void aSubclassGetsNoIdentityFromTheHashOfItsSuperclass() {
+    var run = TestCluster.of(Comparisons.class).start("inheritedHash", new Comparisons.None());
+
+    assertThat(run.result(Integer.class)).isEqualTo(31 + "MONDAY".hashCode());
+  }
 }
