@@ -1,7 +1,6 @@
 package dev.fermata.client;
 
 import dev.fermata.client.json.EqualRecords;
-import dev.fermata.client.json.Spellings;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +42,7 @@ final class MissCheck {
     return searches.keySet().stream().map(Search::query).toList();
   }
 
-  /** Throws if a take had enough equal tuples, of which some are not stored as it is written. */
+  /** Throws if a take had enough equal tuples, of which a node misses some. */
   void confirm(Snapshot snapshot) {
     var results = snapshot.results().iterator();
     searches.forEach((search, takes) -> confirm(results.next(), search.type, takes));
@@ -58,7 +57,7 @@ final class MissCheck {
       var take = takes.get(text);
       if (take != null) {
         equal.merge(text, row.count(), Long::sum);
-        if (!Spellings.isFoundAsWritten(take.record, row.tuple())) {
+        if (!EqualRecords.isFoundByANode(take.record, row.tuple())) {
           examples.putIfAbsent(text, row);
         }
       }

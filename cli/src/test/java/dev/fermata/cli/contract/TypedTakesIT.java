@@ -152,6 +152,26 @@ class TypedTakesIT {
   }
 
   @Test
+  void oneThatTheNodeFindsIsNotBlamedForTheMissOfAnother() {
+    record Party(Set<String> names, Optional<String> note) {
+      Party {
+        if (names.contains("nobody")) {
+          names.remove("nobody");
+        }
+      }
+    }
+    var party = new Party(Set.of("ann", "bob"), Optional.empty());
+    var kept = filled("typed-kept", Party.class, "{'names': ['bob', 'ann']}");
+    var both = new Transaction().take(kept, party, 1).take("typed-none", "k", Map.of(), 1);
+
+    assertThat(client.transact("typed-kept-both", both).reason()).isEqualTo("no-match");
+    assertThat(takes(kept, party)).isTrue();
+
+    var pruned = filled("typed-pruned", Party.class, "{'names': ['ann', 'bob', 'nobody']}");
+    assertThatIllegalArgumentException().isThrownBy(() -> takes(pruned, party));
+  }
+
+  @Test
   void aReadIsRefusedAtAPositionThatTheClusterDoesNotHave() {
     var read = "{'queries': [{'channel': 'typed-at'}], 'at': '%s'}";
     var term = client.read(Query.of("typed-at")).position().substring(0, 17);

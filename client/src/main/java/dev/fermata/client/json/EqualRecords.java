@@ -30,6 +30,13 @@ public final class EqualRecords {
     return fields;
   }
 
+  /** Whether a node's take of the record finds this tuple, which is read as an equal one. */
+  public static boolean isFoundByANode(Record record, JsonNode tuple) {
+    var type = record.getClass();
+    return Spellings.isFoundAsWritten(record, tuple)
+        || (OutlineWriter.isComplete(type) && ValueReader.readsUnchanged(tuple, type));
+  }
+
   /** A text that is the same for records which a take counts as equal. */
   public static String textOf(Record record) {
     return CanonicalText.of(JsonValues.toJson(record), false);

@@ -52,7 +52,7 @@ public final class JsonValues {
    */
   public static Object fromJson(JsonNode json, Type type) {
     var declared = TypeFactory.defaultInstance().constructType(type);
-    var value = ValueReader.read(json, declared, "value");
+    var value = ValueReader.PLAIN.read(json, declared, "value");
     if (value == null) {
       throw new IllegalArgumentException("value is null. Ask for an Optional if it may be.");
     }

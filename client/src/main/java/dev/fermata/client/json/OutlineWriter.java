@@ -83,7 +83,11 @@ public final class OutlineWriter {
   /** Whether a component that is not null is stored under one name, and in one spelling. */
   static boolean isStoredAsWritten(Class<?> record, int component) {
     var types = KNOWN.get(record).types;
-    return types.size() < MAX_TYPES && isAsWritten(types.path(0).path("parts").path(component));
+    return isComplete(record) && isAsWritten(types.path(0).path("parts").path(component));
+  }
+
+  static boolean isComplete(Class<?> record) {
+    return KNOWN.get(record).types.size() < MAX_TYPES;
   }
 
   private static boolean isAsWritten(JsonNode part) {

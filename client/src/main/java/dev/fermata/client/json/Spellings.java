@@ -46,7 +46,7 @@ public final class Spellings {
   }
 
   /** Whether a match of the record's own JSON finds the tuple. */
-  public static boolean isFoundAsWritten(Object record, JsonNode stored) {
+  static boolean isFoundAsWritten(Object record, JsonNode stored) {
     try {
       var written = JsonValues.toJson(record).properties();
       return written.isEmpty()

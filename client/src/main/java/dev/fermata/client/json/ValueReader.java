@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,9 +17,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns JSON into a value of a declared type, or says at which path it does not fit. */
 final class ValueReader {
-  private ValueReader() {}
+  static final ValueReader PLAIN = new ValueReader(false);
 
-  static @Nullable Object read(JsonNode json, JavaType type, String path) {
+  /** Whether JSON fits only if no constructor changes it, and no deserializer may have. */
+  private final boolean refusesChanges;
+
+  private ValueReader(boolean refusesChanges) {
+    this.refusesChanges = refusesChanges;
+  }
+
+  static boolean readsUnchanged(JsonNode json, Class<?> type) {
+    try {
+      return new ValueReader(true).read(json, Trees.JACKSON.constructType(type), "value") != null;
+    } catch (IllegalArgumentException changed) {
+      return false;
+    }
+  }
+
+  @Nullable Object read(JsonNode json, JavaType type, String path) {
     var raw = type.getRawClass();
     if (raw == JsonNode.class) {
       return json.isMissingNode() ? null : json;
@@ -42,6 +58,7 @@ final class ValueReader {
     } else if (Records.isSealedInterface(raw) && !JsonNames.of(raw).isCustom()) {
       return read(json, Records.specialize(type, variant(json, raw, path)), path);
     }
+    require(!refusesChanges, path, "has a deserializer");
     try {
       return Trees.JACKSON.treeToValue(json, type);
     } catch (JsonProcessingException e) {
@@ -58,14 +75,14 @@ final class ValueReader {
     }
   }
 
-  private static List<@Nullable Object> items(JsonNode json, JavaType type, String path) {
+  private List<@Nullable Object> items(JsonNode json, JavaType type, String path) {
     require(json.isArray(), path, "must be an array");
     var items = new ArrayList<@Nullable Object>();
     json.forEach(item -> items.add(read(item, type, path + "[" + items.size() + "]")));
     return items;
   }
 
-  private static Object map(JsonNode json, JavaType type, String path) {
+  private Object map(JsonNode json, JavaType type, String path) {
     require(json.isObject(), path, "must be an object");
     var map = new LinkedHashMap<@Nullable Object, @Nullable Object>();
     for (var field : json.properties()) {
@@ -78,7 +95,7 @@ final class ValueReader {
     return map;
   }
 
-  private static Object record(JsonNode json, JavaType type, String path) {
+  private Object record(JsonNode json, JavaType type, String path) {
     require(json.isObject(), path, "must be an object");
     var names = JsonNames.of(type.getRawClass());
     @Nullable Object[] values = new Object[names.members().size()];
@@ -99,6 +116,21 @@ final class ValueReader {
               ? Array.get(Array.newInstance(field.getType(), 1), 0)
               : read(value, Records.typeOf(field, type), path + "." + name);
     }
+    if (!refusesChanges) {
+      return construct(type, values, path);
+    }
+    // A constructor may change a collection in place, so this comes first.
+    var given = JsonValues.toJson(Arrays.asList(values));
+    var record = construct(type, values, path);
+    var kept = names.members().stream().map(it -> ValueWriter.valueOf(it, record)).toList();
+    require(
+        Arrays.asList(values).equals(kept) && given.equals(JsonValues.toJson(kept)),
+        path,
+        "is changed by its constructor");
+    return record;
+  }
+
+  private static Object construct(JavaType type, @Nullable Object[] values, String path) {
     try {
       return Records.constructor(type.getRawClass()).newInstance(values);
     } catch (InvocationTargetException e) {

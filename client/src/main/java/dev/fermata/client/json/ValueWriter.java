@@ -65,7 +65,7 @@ final class ValueWriter {
   }
 
   /** Reads the field and not the accessor, as a node does. */
-  private static @Nullable Object valueOf(Field field, Object record) {
+  static @Nullable Object valueOf(Field field, Object record) {
     try {
       return field.get(record);
     } catch (IllegalAccessException e) {
