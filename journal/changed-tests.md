@@ -484,7 +484,7 @@ These changed then:
 
 ## Hash tables find equal collections
 
-`KnownBugsTest.aListOfObjectsWithoutAHashFindsAnEqualListThatHashesForItself` is now in `HashTablesTest`, unchanged but for its mark.
+`KnownBugsTest.aListOfObjectsWithoutAHashFindsAnEqualListThatHashesForItself` is now in `HashTablesTest`, unchanged but for its mark. **Second reader: stricter**, since it must now pass.
 
 ## A count's page brings the total
 
@@ -529,6 +529,8 @@ These changed then:
 | `KnownCountBugsTest`, 210: a count's first request is not for a full page | `CensusTest.aLaterCountOpensOnlyAFewPages` | It counts the tuples that are opened, against a real shard. The old test looked at one request, and no right count can avoid opening each tuple once. |
 | `PagedCountTest` gave a total if `with_total` was set | It gives one if `reader` is set | The field has replaced the other. |
 
+**Second reader, by reading.** The first is stricter, and the third as strict. The second bounds only later counts, where the old one, which was expected to fail, spoke of the first. The manual states that limit.
+
 ## The log is always pipelined
 
 | Old | New | Why it is as strict |
@@ -568,6 +570,9 @@ The test of 96 is stricter without its mark, but no run shows that its rare time
 
 `SpaceModelTest` and `ArchiveTest` pass two new arguments, an empty map and a confirmation that comes at once, and assert what they did. The planted `unconfirmed-shard-leader` and `read-skips-holds` make the same mistakes in `SnapshotReader`.
 `PostgresMirrorIT` now gives every mirror a heap of 64 MB, which is stricter.
+
+**Second reader, by reading: as strict.** Both patches apply. The model never gives a read a decision, so that is left to `DecidedHoldsTest` and the simulation.
+
 ## Evictions, and three stalls that are limits
 
 | Old | New | Why it is as strict |

@@ -122,7 +122,7 @@ final class PageRead {
               && shards.isFromAnotherHistory(cursor.getPosition(), now)) {
             var why =
                 "That snapshot is another cluster's, perhaps from before a restore. Leave out"
-                    + " \"after\" to start a new one.";
+                    + " \"after\" and \"at\" to start a new one.";
             finish(new Outcome.Refused<>(Outcome.Why.GONE, why));
           } else if (cursor.equals(Cursors.firstPageAt(cursor.getPosition()))) {
             startAt(cursor.getPosition(), now);

@@ -144,7 +144,7 @@ paths:
                 type: object
                 required: [position, results, next]
                 properties:
-                  position: { type: string, description: It shows exactly the commits below this. }
+                  position: { type: string, description: It shows exactly the commits at or below this. }
                   results:
                     type: array
                     items:
