@@ -82,5 +82,7 @@ On the way, a test found an older fault. A checkpoint that was taken after the r
 
 - Equal calls are told apart by their order. If a new run adds an equal call and a wait before the others, the tuple goes to the wait after the same *number* of them.
 - A take that has not reached the home is forgotten if its worker dies. Nothing outside has learned of such a take, and if a deed came between the waits, the rule for owed deeds covers it.
-- The memos are evicted with other unused entries, from 30,000 on.
+- [From 30,000 memos on](bugs/421-late-tuples-are-forgotten.md), any undone timeout pauses the workflow.
+- [A wait may pass over its own tuple](bugs/420-deed-after-a-false-timeout.md), and the workflow is then paused before its next deed.
+- [An untaken reply to a question](bugs/422-reply-to-a-question-during-a-rewind.md) goes to whichever wait has restarted.
 - A wait that timed out before a checkpoint of format 8 keeps its strict claim.

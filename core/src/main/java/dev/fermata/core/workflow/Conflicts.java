@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,18 @@ public final class Conflicts {
         - Give each wait a channel or a pattern of its own, or wait once in place of polling.
         - Make the matches that may turn false after the waits."""
             .formatted(reader.location(), LATE_TUPLE));
+  }
+
+  static Stop overAnOversight(Branch sender, Intent deed) {
+    return new Stop(
+        REASON,
+        """
+        It would send the deed %s (%s) after a timeout, though that wait has passed over %s. \
+        A rewind has changed the waits, and the tuple may have been this one's.
+        Nothing was committed. Resume the workflow with --waive if the deed is to be sent. \
+        Otherwise cancel it."""
+            .formatted(
+                Descriptions.textOf(Descriptions.label(deed)), sender.location(), LATE_TUPLE));
   }
 
   private static String describe(CallFacts deed, KnownCalls calls) {

@@ -11,6 +11,7 @@ import dev.fermata.core.schema.IntentOrBuilder;
  */
 final class Keys {
   private static final int KEY_BYTES = 16;
+  private static final ByteString LASTING = ByteString.copyFromUtf8("last");
 
   private Keys() {}
 
@@ -34,6 +35,22 @@ final class Keys {
     var text = Scratch.empty().add(secret).addLong(number);
     int name = text.beginPart();
     return text.add(purpose).endPart(name).add(request).hash().first(KEY_BYTES);
+  }
+
+  /** Marks a memo's key, so that whoever loads the call table knows not to evict it. */
+  static ByteString lasting(ByteString key) {
+    return key.substring(0, KEY_BYTES - LASTING.size()).concat(LASTING);
+  }
+
+  static boolean isLasting(ByteString key) {
+    // Every answer comes by here, and endsWith would allocate.
+    int from = key.size() - LASTING.size();
+    for (int i = 0; i < LASTING.size(); i++) {
+      if (from < 0 || key.byteAt(from + i) != LASTING.byteAt(i)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Hashes a call's operation and request, whichever branch makes it. */

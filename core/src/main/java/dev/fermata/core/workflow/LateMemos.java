@@ -19,6 +19,9 @@ final class LateMemos {
   /** Beyond so many takes of equal tuples, the oldest counts as being as late as the next. */
   private static final int MAX_TAKES = 64;
 
+  /** With so many memos, a further tuple gets none. Silences always do. */
+  private static final int MAX_MEMOS = 30_000;
+
   private final KnownCalls calls;
   private final ByteString secret;
   private final Map<ChannelId, List<Silence>> silences = new HashMap<>(0);
@@ -64,7 +67,16 @@ final class LateMemos {
         : Stored.parse(LateTakes.parser(), memo.getBody().toByteArray()).getTakesList();
   }
 
+  /** Whether a tuple without a memo may have been taken all the same. */
+  boolean isFull() {
+    return calls.lastingMemos() >= MAX_MEMOS;
+  }
+
   void write(ChannelId channel, ByteString tuple, List<Take> takes) {
+    var key = keyOf(channel, tuple);
+    if (isFull() && calls.answerTo(key) == null) {
+      return;
+    }
     var kept = new ArrayList<Take>();
     for (var take : takes) {
       if (!kept.isEmpty() && continues(kept.getLast(), take)) {
@@ -77,7 +89,7 @@ final class LateMemos {
       kept.addFirst(joined(kept.removeFirst(), kept.removeFirst()));
     }
     var memo = LateTakes.newBuilder().addAllTakes(kept).build();
-    calls.replaceMemo(keyOf(channel, tuple), memo.toByteString());
+    calls.replaceMemo(key, memo.toByteString());
   }
 
   /** How often an operator has waived a conflict over a late tuple. */
@@ -92,6 +104,17 @@ final class LateMemos {
   /** Returns the key of a memo that stands for such a conflict among what the workflow owes. */
   ByteString askForWaiver() {
     var key = keyOfWaiver(waivers());
+    calls.replaceMemo(key, ByteString.EMPTY);
+    return key;
+  }
+
+  /** Whether an operator has let deeds follow this timer's wait, though it passed over a tuple. */
+  boolean isTimeoutWaived(long timer) {
+    return calls.isWaived(keyOfTimeout(timer));
+  }
+
+  ByteString askForWaiverOfTimeout(long timer) {
+    var key = keyOfTimeout(timer);
     calls.replaceMemo(key, ByteString.EMPTY);
     return key;
   }
@@ -126,16 +149,20 @@ final class LateMemos {
   }
 
   private ByteString keyOf(ChannelId channel, int silence) {
-    return Keys.derive(secret, silence, "silence", channel.toByteString());
+    return Keys.lasting(Keys.derive(secret, silence, "silence", channel.toByteString()));
   }
 
   private ByteString keyOf(ChannelId channel, ByteString tuple) {
-    return Keys.derive(
-        secret, channel.getSerializedSize(), "takes", channel.toByteString().concat(tuple));
+    var both = channel.toByteString().concat(tuple);
+    return Keys.lasting(Keys.derive(secret, channel.getSerializedSize(), "takes", both));
   }
 
   private ByteString keyOfWaiver(int number) {
-    return Keys.derive(secret, number, "waiver", ByteString.EMPTY);
+    return Keys.lasting(Keys.derive(secret, number, "waiver", ByteString.EMPTY));
+  }
+
+  private ByteString keyOfTimeout(long timer) {
+    return Keys.derive(secret, timer, "passed over", ByteString.EMPTY);
   }
 
   private ByteString keyOfRewind(ByteString timer) {

@@ -33,9 +33,21 @@ import org.jspecify.annotations.Nullable;
  * While a deed is owed, a copy that no run has taken may be the reply to it, and needs proof too.
  *
  * <p>Without proof, a wait passes over the copy as long as its turn is plainly still to come. After
- * that the workflow is paused, and a waiver stands in for the proof.
+ * that the workflow is paused, and a waiver stands in for the proof. So it is if such a timeout
+ * would lead to a new deed before the copy has found its wait.
  */
 final class LateTuples {
+  /**
+   * A timeout that only passing over a late tuple has brought about.
+   *
+   * @param taken how many copies of it the run had taken by then
+   */
+  record Oversight(int branch, long timer, Pattern tuple, long taken) {}
+
+  record Saved(List<Timeout> timeouts, List<Oversight> oversights) {
+    static final Saved NOTHING = new Saved(List.of(), List.of());
+  }
+
   private final KnownCalls calls;
   private final Ledger ledger;
   private final JournalTail journal;
@@ -45,6 +57,8 @@ final class LateTuples {
 
   /** The patterns that have timed out since the last drain. Nothing outside knows of that yet. */
   private final Set<Pattern> undrained = new LinkedHashSet<>(0);
+
+  private final List<Oversight> oversights = new ArrayList<>(0);
 
   private boolean mustDrain;
   private boolean mustAppend;
@@ -85,8 +99,22 @@ final class LateTuples {
     return memos.askForWaiver();
   }
 
+  /** Returns the timeouts whose tuple is still to find its wait, and that nobody has waived. */
+  List<Oversight> openOversights() {
+    oversights.removeIf(it -> taken(it.tuple()) > it.taken() || memos.isTimeoutWaived(it.timer()));
+    return oversights;
+  }
+
+  boolean hasOversights() {
+    return !oversights.isEmpty();
+  }
+
+  List<ByteString> askForWaiverOfOversights() {
+    return oversights.stream().map(it -> memos.askForWaiverOfTimeout(it.timer())).toList();
+  }
+
   /** Notes a match that has ended after its timer fired, in a replay too. */
-  void expired(Branch branch, Wait.Matching matching, Fit fit) {
+  void expired(Branch branch, Wait.Matching matching, Fit fit, Finding finding) {
     long timer = Keys.number(Objects.requireNonNull(matching.timer()).getCall());
     var patterns = new LinkedHashSet<Pattern>();
     for (int i = 0; i < matching.wants().size(); i++) {
@@ -99,6 +127,10 @@ final class LateTuples {
       timeouts.add(new Timeout(pattern, timer, branch.past.latestDeed(), branch.lastCall));
     }
     undrained.addAll(patterns);
+    if (finding.hasPassedOver()) {
+      var tuple = finding.getPassedOver();
+      oversights.add(new Oversight(branch.number(), timer, tuple, taken(tuple)));
+    }
   }
 
   /** Copies whose takes were dropped with their branch are spare, and no longer late. */
@@ -142,12 +174,17 @@ final class LateTuples {
     }
   }
 
-  List<Timeout> save() {
-    return timeouts.save();
+  Saved save() {
+    return new Saved(timeouts.save(), List.copyOf(oversights));
   }
 
-  void restore(List<Timeout> saved) {
-    saved.forEach(timeouts::add);
+  void restore(Saved saved) {
+    saved.timeouts().forEach(timeouts::add);
+    oversights.addAll(saved.oversights());
+  }
+
+  private long taken(Pattern tuple) {
+    return channels.taken(tuple.getChannel(), tuple.getExact());
   }
 
   private boolean anyTimedOut(List<Want> wants) {
@@ -176,6 +213,8 @@ final class LateTuples {
       channels.forEachTaken(pattern, (tuple, copies) -> noteTimely(pattern, tuple, copies));
     } else if (ledger.isInDebt() && !missed.include(earlier.getLateness())) {
       return; // The run that sent what is owed had got further.
+    } else if (memos.isFull() && isUndone(earlier)) {
+      return; // It stands in for the memos that there was no room for.
     }
     var deed = ByteString.EMPTY;
     for (var timeout : missed.all()) {
@@ -184,6 +223,13 @@ final class LateTuples {
     var lateness = missed.named().setWaivers(memos.waivers());
     memos.write(
         Silence.newBuilder().setPattern(pattern).setLateness(lateness).setDeed(deed).build());
+  }
+
+  /** Whether a rewind has undone those timeouts, and no waiver has come since. */
+  private boolean isUndone(Silence silence) {
+    var lateness = silence.getLateness();
+    return !timeouts.of(silence.getPattern()).include(lateness)
+        && lateness.getWaivers() == memos.waivers();
   }
 
   /** Notes the copies that were taken before there was a reason to note any. */
@@ -221,6 +267,9 @@ final class LateTuples {
 
     private boolean lacksProof;
 
+    /** The first tuple that it passes over only since an earlier run had more timeouts. */
+    private @Nullable Pattern passedOver;
+
     Read(Branch branch, Wait.Matching matching) {
       this.branch = branch;
       this.matching = matching;
@@ -249,7 +298,9 @@ final class LateTuples {
         memos.rewoundInVain(rewoundTo);
       }
       noteTakes(finding);
-      return finding;
+      return finding.getOverlooks() && passedOver != null
+          ? finding.toBuilder().setPassedOver(passedOver).build()
+          : finding;
     }
 
     /** Returns how many of the committed copies that are left the match may not have. */
@@ -264,10 +315,24 @@ final class LateTuples {
           late += take.getCopies();
           boolean deedIsToCome = canWait() && ledger.owes(take.getDeed());
           lacksProof |= !deedIsToCome && !timeoutsAreToCome(take.getLateness(), missed);
+          if (!deedIsToCome && passedOver == null) {
+            passedOver = Patterns.exactly(channel, tuple);
+          }
         }
       }
       long untaken = left - late - Math.max(0, allowed);
-      return untaken > 0 && mayAnswerAnOwedDeed(channel, tuple) ? late + untaken : late;
+      return untaken > 0 && (mayLackItsMemo(channel, tuple) || mayAnswerAnOwedDeed(channel, tuple))
+          ? late + untaken
+          : late;
+    }
+
+    private boolean mayLackItsMemo(ChannelId channel, ByteString tuple) {
+      boolean may =
+          memos.isFull()
+              && memos.silencesBrokenBy(channel, tuple).stream()
+                  .anyMatch(LateTuples.this::isUndone);
+      lacksProof |= may;
+      return may;
     }
 
     private boolean mayHave(Take take, Missed missed) {

@@ -48,6 +48,17 @@ public final class Tearing {
     return reader.join() + " " + heard;
   }
 
+  /** The check that finds the permit gone comes between its second take and the next append. */
+  @Workflow
+  public static String listensTwice(Flow flow, Note note) {
+    boolean pending = flow.tryRead(NOTES.at("pending")).isPresent();
+    boolean first = flow.take(NOTES.at("late"), Duration.ofSeconds(1)).isPresent();
+    flow.call(PAY.question(), note);
+    boolean second = flow.take(NOTES.at("late"), Duration.ofSeconds(1)).isPresent();
+    flow.call(PAY, new Note("thanks"));
+    return pending + " " + first + " " + second;
+  }
+
   /** Reads a busy key once, and then a quiet one before each of its timers. */
   @Workflow
   public static String paces(Flow flow, Note note) {

@@ -172,6 +172,18 @@ class TornViewTest {
     assertThat(cluster.status("w").getEnding().getResult().toStringUtf8()).contains("false true");
   }
 
+  @Test
+  void aTakeInASandboxIsLateThoughItsHomeHasNotHeardOfIt() {
+    overrunsOnce = true;
+    start("listensTwice", "");
+    cluster.pass(Duration.ofSeconds(3));
+    movePermit();
+    transact("late", "{\"put\":" + putAt("late") + "}");
+    cluster.pass(Duration.ofSeconds(30));
+
+    assertThat(cluster.result("w")).isEqualTo("false false true");
+  }
+
   private void paceBesideAWriter(String text) {
     start("paces", text);
     for (int i = 0; i < 7; i++) {

@@ -16,6 +16,7 @@ final class Questions {
 
   static final Channel<Text> REPLIES = Channels.named("replies", Text.class).at("");
   static final Channel<Text> PRICES = Channels.named("prices", Text.class).at("");
+  static final Channel<Text> VOTES = Channels.named("votes", Text.class).at("");
   static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class);
   static final Operation<Text, Text> GATE = Operation.of("gate", "pass", Text.class).question();
 
@@ -122,6 +123,69 @@ final class Questions {
       flow.take(REPLIES, PATIENCE).ifPresent(it -> texts.add(it.text()));
     }
     return pass(flow, String.join(" ", texts));
+  }
+
+  /** It polls until a fixed time, so a later run has fewer waits. */
+  @Workflow
+  static String pollsUntilADeadline(Flow flow, Text unused) {
+    var deadline = flow.now().plus(Duration.ofMinutes(40));
+    var price = flow.read(PRICES).text();
+    while (flow.now().isBefore(deadline)) {
+      var reply = flow.take(REPLIES, PATIENCE);
+      if (reply.isPresent()) {
+        return pass(flow, price + " " + reply.get().text());
+      }
+    }
+    flow.call(MAIL, new Text("you never replied"));
+    return "expired";
+  }
+
+  @Workflow
+  static String pollsBesideAPrice(Flow flow, Text unused) {
+    var price =
+        flow.fork(
+            branch -> {
+              var text = pass(branch, branch.read(PRICES).text());
+              return branch.call(MAIL, new Text(text)).text();
+            });
+    int polls = 1;
+    while (flow.take(REPLIES, PATIENCE).isEmpty()) {
+      polls++;
+    }
+    return price.join() + " " + polls + " polls";
+  }
+
+  /** The new price adds a round, and all rounds look the same from outside. */
+  @Workflow
+  static String asksTheSame(Flow flow, Text unused) {
+    var replies = new ArrayList<String>();
+    for (int round = flow.read(PRICES).text().equals("new") ? 0 : 1; round < 3; round++) {
+      flow.call(MAIL, new Text("well?"));
+      replies.add(reply(flow));
+    }
+    return pass(flow, String.join(" ", replies));
+  }
+
+  record Crowd(int voters) {}
+
+  @Workflow
+  static String hearsACrowd(Flow flow, Text unused) {
+    flow.read(PRICES);
+    var yes = REPLIES.where(Text::text, "yes");
+    if (flow.await(yes.take().or(VOTES.take()), PATIENCE).isPresent()) {
+      return "in time";
+    }
+    flow.take(yes);
+    return pass(flow, "late, and " + flow.takeAll(VOTES).size());
+  }
+
+  @Workflow
+  static int votes(Flow flow, Crowd crowd) {
+    int voters = crowd.voters();
+    for (int voter = 0; voter < voters; voter++) {
+      flow.put(VOTES, new Text("" + voter));
+    }
+    return voters;
   }
 
   private static void ask(Flow flow, Asking asking, String text) {

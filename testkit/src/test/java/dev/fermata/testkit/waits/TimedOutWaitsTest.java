@@ -370,6 +370,59 @@ class TimedOutWaitsTest {
     assertThat(pass(run).split(" ")).containsExactlyInAnyOrder("b", "c", "d");
   }
 
+  @Test
+  void noNewDeedFollowsATimeoutThatPassedOverALateTuple() {
+    var run = atTheOldPrice("pollsUntilADeadline", 3);
+    reply("yes");
+    changeThePrice();
+    gate.next().answer(new Text(""));
+    cluster.skip(ofMinutes(11));
+
+    assertThat(mail.requests()).isEmpty();
+    run.resume();
+    assertThat(run.paused().getDetail()).contains("you never replied");
+    assertThat(mail.requests()).isEmpty();
+    run.waive();
+    cluster.skip(ofMinutes(1));
+    assertThat(mail.requests()).hasSize(1);
+    assertThat(cluster.count(REPLIES)).isOne();
+  }
+
+  @Test
+  void aLoopThatPollsIsNotPausedByAnotherBranchsRewind() {
+    var run = atTheOldPrice("pollsBesideAPrice", 3);
+    reply("yes");
+    changeThePrice();
+
+    assertThat(pass(run)).isEqualTo("new 4 polls");
+  }
+
+  @Test
+  void aReplyStaysBehindAsManyEqualDeedsAsWereSentBeforeIt() {
+    var run = atTheOldPrice("asksTheSame", 1);
+    reply("yes");
+    changeThePrice();
+    gate.next().answer(new Text(""));
+    cluster.skip(ofMinutes(21));
+
+    assertThat(run.result(String.class)).isEqualTo("none yes none");
+    assertThat(mail.requests()).hasSize(3);
+  }
+
+  /** The price of the rule: nothing shows that the later tuples are for the later polls. */
+  @Test
+  void aLoopThatLosesATupleFromBeforeItsTimeoutIsPaused() {
+    reply("a");
+    var run = afterTimeouts("collects", 1);
+    List.of("b", "c", "d").forEach(this::reply);
+    cluster.take(REPLIES, new Text("a"), 1);
+    gate.next().answer(new Text(""));
+    cluster.skip(ofMinutes(11));
+
+    waiveALateTuple(run);
+    assertThat(run.result(String.class).split(" ")).containsExactlyInAnyOrder("b", "c", "d");
+  }
+
   private Run rewoundAfterAYes(Variation how) {
     var run = atTheOldPrice("varies", how, how.change() == Change.WAIT_REMOVED ? 2 : 1);
     reply("yes");
