@@ -598,3 +598,10 @@ That reader changed these for [bug 400](bugs/400-trusted-disk-beside-its-token.m
 | The simulation's `Operator` only trusted disks | It also starts blank nodes, if a trusted replica names a holder that is gone for good | The old one demanded progress that loses writes. No other wait gets this help. |
 | `EvictionWalk` kept its members | A third case moves five voters among six servers | The two old cases draw the same numbers. |
 | The patches `token-not-spent` and `token-outlives-incarnation` | The same mistakes, beside the changed lines | |
+## A forced stop ends the archive when it can
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `ArchiveTest.aGapInTheLogIsBridgedByAnImageThatAStandbyLoadsInPlaceOfItsOwn` stopped by force while the store answered | The store is away until the archive is started again | Otherwise the archive now ends, and cannot be continued. The gap and the assertions are the same. |
+
+**Second reader** of the changes that the archive made to `BackupTest`, `RestoreTest`, `BackupIT` and `OldBackupIT`: only names of classes changed.

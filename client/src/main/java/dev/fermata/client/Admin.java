@@ -248,7 +248,7 @@ public final class Admin {
     requests.change("PUT", "/v1/admin/archive", body, TO_ANSWER, JsonNode.class);
   }
 
-  /** Ends the archive. With {@code force} the archive is not told, and must never be promoted. */
+  /** Ends the archive. With {@code force} it is told later, and must not be promoted until then. */
   public void stopArchive(boolean force) {
     requests.change("DELETE", "/v1/admin/archive?force=" + force, null, TO_ANSWER, JsonNode.class);
   }

@@ -67,7 +67,7 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   @Option(
       names = "--force",
-      description = "With --stop: does not wait for the store. NEVER promote that archive then.")
+      description = "With --stop: does not wait for the store. Do NOT promote that archive then.")
   private boolean force;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
@@ -94,9 +94,9 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   private void verify(String archive) {
     var restore = new ArchiveRestore(archive);
-    restore.verify();
+    var from = restore.verify();
     var id = restore.manifest().getOrigin().getCluster();
-    var result = new Verified(archive, id, restore.oldestPoint(), restore.point());
+    var result = new Verified(archive, id, from, restore.point());
     output.print(
         result,
         _ ->
@@ -107,8 +107,9 @@ public final class ArchiveCommand implements Callable<Integer> {
   private JsonNode start(Client client, String archive) throws InterruptedException {
     var services = waived == null ? null : waived.stream().filter(it -> !it.isEmpty()).toList();
     client.admin().startArchive(archive, every, retention, services);
-    // The next cut may have been opened already.
-    long wanted = client.admin().archive().at("/latest/cut").asLong() + 2;
+    // A status has no cut while the store is away. The next cut may have been opened already.
+    long wanted =
+        await(client, "running", status -> status.has("latest")).at("/latest/cut").asLong() + 2;
     return await(client, "running", status -> status.at("/latest/cut").asLong() >= wanted);
   }
 

@@ -4,6 +4,7 @@ import dev.fermata.client.Client;
 import dev.fermata.core.archive.Archive;
 import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.archive.PieceFeed;
+import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.Bookmark;
@@ -61,12 +62,12 @@ public final class ArchiveRestore extends Restore {
     return pointOf(goal);
   }
 
-  String oldestPoint() {
+  private String oldestPoint() {
     return pointOf(archive.cut(goal.getOldest()));
   }
 
   private static String pointOf(ArchiveCut cut) {
-    var position = SerialOrder.text(cut.getManifest().getOrigin().getPosition());
+    var position = SerialOrder.text(Archive.positionOf(cut));
     return position + " (" + Instant.ofEpochMilli(cut.getWallMillis()) + ")";
   }
 
@@ -86,7 +87,7 @@ public final class ArchiveRestore extends Restore {
         return cut -> cut.getWallMillis() <= millis;
       }
       var position = SerialOrder.parse(point);
-      return cut -> !SerialOrder.isBefore(position, cut.getManifest().getOrigin().getPosition());
+      return cut -> !SerialOrder.isBefore(position, Archive.positionOf(cut));
     } catch (DateTimeParseException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "'" + point + "' is neither a position nor a time such as 2027-01-08T14:30:00Z.", e);
@@ -96,6 +97,9 @@ public final class ArchiveRestore extends Restore {
   /** Moves the goal on, if there are later cuts. Returns false if there never will be. */
   public boolean advance() {
     var latest = archive.has(goal) ? archive.latestFrom(goal, CUTS_AT_ONCE) : archive.latest();
+    if (archive.owner() == null) {
+      throw new ObjectStore.Unavailable("The archive has been deleted, or is not mounted.", null);
+    }
     goal = archive.restorable(latest);
     return latest.getEnd() == ArchiveCut.End.NONE;
   }
@@ -116,9 +120,12 @@ public final class ArchiveRestore extends Restore {
     return goal.getWaivedList();
   }
 
-  /** Reads all that any cut up to the goal needs. */
-  public void verify() {
+  /**
+   * Reads all that any cut up to the goal needs, and returns the oldest point that is still kept.
+   */
+  public String verify() {
     onEveryShard(shard -> reader.verify(shard, goal));
+    return pointOf(archive.cut(archive.latest().getOldest()));
   }
 
   /** Unlike a file, an archive may have moved on since the cluster was founded for it. */
@@ -169,12 +176,10 @@ public final class ArchiveRestore extends Restore {
   }
 
   private void requireOpenOrAtGoal(Bookmark at, boolean closes) {
-    if (closes && PieceFeed.isClosed(at) && at.getCut() != goal.getNumber()) {
+    if (closes && PieceFeed.isClosed(at) && !at.getPosition().equals(Archive.positionOf(goal))) {
       throw new IllegalStateException(
           "An earlier restore of this cluster got as far as its last step. Finish it with 'fermata restore --at %s'."
-              .formatted(
-                  SerialOrder.text(
-                      archive.cut(at.getCut()).getManifest().getOrigin().getPosition())));
+              .formatted(SerialOrder.text(at.getPosition())));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchivedImage;
 import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.Position;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,10 +44,22 @@ public record Archive(ObjectStore store) {
   private static final int DELETED_AT_ONCE = 500;
   private static final HexFormat HEX = HexFormat.of();
 
+  public static Position positionOf(ArchiveCut cut) {
+    return cut.getManifest().getOrigin().getPosition();
+  }
+
   /** The id of the cluster that writes here, or null if this is no archive. */
   public @Nullable String owner() {
     var owner = find(OWNER, Origin.parser());
     return owner == null ? null : owner.getCluster();
+  }
+
+  void requireOwner(String cluster) {
+    if (!cluster.equals(owner())) {
+      throw new ObjectStore.Unavailable(
+          "This cluster's archive is not at that URL. It has been deleted, or is not mounted.",
+          null);
+    }
   }
 
   /** Makes the archive a cluster's, if it is nobody's. Returns why it cannot use it, or "". */

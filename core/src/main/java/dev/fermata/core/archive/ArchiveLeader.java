@@ -17,6 +17,7 @@ import dev.fermata.core.schema.OpenCut;
 import dev.fermata.core.schema.SealCut;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A shard leader's part in the archive. It is made only once the cluster has one. */
@@ -51,7 +52,9 @@ public final class ArchiveLeader {
   private final Loop loop;
   private final ArchiveAccess access;
   private final DeedGate gate;
+  private final FenceWatch fenceWatch;
   private final @Nullable Cutter cutter;
+  private final @Nullable AbandonedArchives abandoned;
   private @Nullable LogShipper shipper;
   private @Nullable Round round;
 
@@ -70,9 +73,11 @@ public final class ArchiveLeader {
     this.cuts = cuts;
     this.router = router;
     this.loop = loop;
-    this.access = new ArchiveAccess(stores);
+    this.access = new ArchiveAccess(stores, () -> router.view().getCluster());
+    this.fenceWatch = new FenceWatch(router, loop, access);
     this.gate = new DeedGate(host, loop);
     this.cutter = shard == 0 ? new Cutter(router, loop, positions, access, host::confirm) : null;
+    this.abandoned = shard == 0 ? new AbandonedArchives(router, loop, access) : null;
   }
 
   public void serve(ArchiveRequest request, Consumer<ArchiveResponse> reply) {
@@ -82,6 +87,7 @@ public final class ArchiveLeader {
       case AWAIT -> gate.await(request.getAwait(), reply);
       case WRITTEN -> {
         gate.onWritten(request.getWritten());
+        fenceWatch.onCut();
         reply.accept(problem(""));
       }
       case EXPLAIN, KIND_NOT_SET -> reply.accept(problem(cutter == null ? "" : cutter.problem()));
@@ -98,16 +104,24 @@ public final class ArchiveLeader {
       round.cut.abandon();
     }
     gate.tick();
+    fenceWatch.tick(settings);
     if (cutter != null) {
       cutter.tick();
+    }
+    if (abandoned != null) {
+      abandoned.tick(settings);
     }
   }
 
   public void close() {
     access.close();
+    fenceWatch.close();
     rest();
     if (cutter != null) {
       cutter.close();
+    }
+    if (abandoned != null) {
+      abandoned.close();
     }
   }
 
@@ -137,16 +151,11 @@ public final class ArchiveLeader {
   /** This node may see another folder at that path, or have another key. */
   private void checkStore(OpenCut request, Consumer<ArchiveResponse> reply) {
     var url = request.getUrl();
-    var cluster = router.view().getCluster();
     var node = router.self().getNode();
     access.use(
         url,
-        archive -> cluster.equals(archive.owner()),
-        own -> {
-          if (!own) {
-            reply.accept(problem(node + " does not see this cluster's archive at that URL"));
-            return;
-          }
+        Function.identity(),
+        _ -> {
           if (shipper == null || !shipper.url.equals(url)) {
             rest();
             shipper = new LogShipper(url, shard, host, log, access, loop);

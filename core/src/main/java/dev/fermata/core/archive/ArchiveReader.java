@@ -29,6 +29,21 @@ public final class ArchiveReader {
    * @throws Archive.Damaged if one of them could not be restored
    */
   public void verify(int shard, ArchiveCut latest) {
+    for (var known = latest; ; ) {
+      try {
+        readAll(shard, known);
+        return;
+      } catch (Archive.Damaged e) {
+        var now = archive.restorable(archive.latest()); // The retention goes on meanwhile.
+        if (now.getOldest() <= known.getOldest()) {
+          throw e;
+        }
+        known = now;
+      }
+    }
+  }
+
+  private void readAll(int shard, ArchiveCut latest) {
     var follower = feed(shard);
     var progress = LoadProgress.getDefaultInstance();
     var image = ArchivedImage.getDefaultInstance();

@@ -4,6 +4,7 @@ import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
@@ -13,13 +14,12 @@ import dev.fermata.core.schema.ArchiveRequest;
 import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ArchiveSettings.State;
-import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.OpenCut;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SealCut;
-import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -49,6 +49,9 @@ final class Cutter {
   private final Pruner pruner;
   private final List<PendingRequest> requests = new ArrayList<>();
 
+  /** The shards that have yet to answer. */
+  private final BitSet awaited = new BitSet();
+
   /** Null if it must be read from the archive. */
   private @Nullable ArchiveCut latest;
 
@@ -73,9 +76,12 @@ final class Cutter {
     this.warnAtMillis = loop.millis() + WARN_EVERY_MILLIS;
   }
 
-  /** Why the last try at a cut failed, or "". */
+  /** Why the present try at a cut is overdue, or else why the last one failed, or "". */
   String problem() {
-    return problem;
+    boolean overdue = loop.millis() - beganAtMillis > ShardTimings.MAX_OPEN_CUT_MILLIS;
+    return overdue && !awaited.isEmpty()
+        ? "shard %d has no leader, or waits for the store".formatted(awaited.nextSetBit(0))
+        : problem;
   }
 
   void tick() {
@@ -118,17 +124,7 @@ final class Cutter {
       open(previous);
       return;
     }
-    boolean fenced = previous.getEnd() == ArchiveCut.End.FENCED;
-    if (fenced) {
-      LOG.error(
-          "Another cluster has been promoted from this one's archive, at {}. This one becomes"
-              + " read-only, and what it committed above that position is lost",
-          SerialOrder.text(previous.getManifest().getOrigin().getPosition()));
-    }
-    var ended = settings.toBuilder().setState(fenced ? State.FENCED : State.OFF);
-    requests.add(
-        ControlRequests.control(
-            router, ControlRequest.newBuilder().setArchive(ended), _ -> end("")));
+    requests.add(FenceWatch.report(router, settings, previous, () -> end("")));
   }
 
   private void open(ArchiveCut previous) {
@@ -220,6 +216,7 @@ final class Cutter {
       IntFunction<ArchiveRequest.Builder> request,
       Consumer<List<ArchiveResponse>> then) {
     var responses = new TreeMap<Integer, ArchiveResponse>();
+    awaited.set(0, shards);
     for (int shard = 0; shard < shards; shard++) {
       int asked = shard;
       ask(
@@ -227,6 +224,7 @@ final class Cutter {
           request.apply(shard),
           response -> {
             responses.put(asked, response);
+            awaited.clear(asked);
             if (responses.size() == shards) {
               responses.entrySet().stream()
                   .filter(it -> !it.getValue().getProblem().isEmpty())

@@ -1,5 +1,7 @@
 package dev.fermata.core.archive;
 
+import static dev.fermata.core.tuple.SerialOrder.isBefore;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.backup.PieceSplitter;
@@ -75,12 +77,13 @@ public final class PieceFeed {
   private @Nullable Bookmark nextStage(LoadProgress progress, ArchiveCut goal, boolean closes) {
     var at = progress.getBookmark();
     var next = Bookmark.newBuilder().setCut(goal.getNumber()).setFirstPiece(progress.getPieces());
+    next.setPosition(Archive.positionOf(goal));
     boolean inTail = at.getStage() == Stage.TAIL;
-    boolean beyond = at.getCut() > goal.getNumber();
+    boolean beyond = at.hasPosition() && isBefore(next.getPosition(), at.getPosition());
     if (isClosed(at) || (!closes && (inTail || beyond))) {
       return null;
     }
-    if (at.getCut() < goal.getOldest() || beyond || (inTail && at.getCut() < goal.getNumber())) {
+    if (!leadsTo(at, goal) || (inTail && at.getCut() < goal.getNumber())) {
       return next.setStage(Stage.IMAGE).build();
     }
     if (!at.getComplete()) {
@@ -89,9 +92,21 @@ public final class PieceFeed {
     if (at.getCut() == goal.getNumber()) {
       return closes ? next.setStage(Stage.TAIL).build() : null;
     }
-    return partOf(at.getCut() + 1).getRestarted()
-        ? next.setStage(Stage.IMAGE).build()
-        : next.setStage(Stage.LOG).setCut(at.getCut() + 1).build();
+    var successor = reader.cut(at.getCut() + 1);
+    if (successor.getShards(shard).getRestarted()) {
+      return next.setStage(Stage.IMAGE).build();
+    }
+    next.setCut(successor.getNumber()).setPosition(Archive.positionOf(successor));
+    return next.setStage(Stage.LOG).build();
+  }
+
+  /**
+   * Whether a bookmark is of a cut that this very archive keeps, and that is not after the goal.
+   */
+  private boolean leadsTo(Bookmark at, ArchiveCut goal) {
+    return at.getCut() >= goal.getOldest()
+        && at.getCut() <= goal.getNumber()
+        && at.getPosition().equals(Archive.positionOf(reader.cut(at.getCut())));
   }
 
   private ShardCut partOf(long cut) {

@@ -200,7 +200,7 @@ public final class Backups {
             .toList();
     if (refused.isEmpty()
         && answers.values().stream()
-                .map(it -> it.getProgress().getBookmark().getCut())
+                .map(it -> it.getProgress().getBookmark().getPosition())
                 .distinct()
                 .count()
             > 1) {

@@ -4,6 +4,7 @@ import dev.fermata.core.archive.Archive;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.ObjectStores;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -58,6 +59,10 @@ public final class ArchiveAdmin {
         (job, present) -> {
           var wanted = present.getState() == State.OFF ? DEFAULTS.toBuilder() : present.toBuilder();
           change.accept(wanted.setState(State.RUNNING).setSince(present.getSince()).setUrl(url));
+          wanted.clearAbandoned();
+          present.getAbandonedList().stream()
+              .filter(it -> !it.equals(url))
+              .forEach(wanted::addAbandoned);
           var unknown = new TreeSet<>(wanted.getWaivedList());
           unknown.removeAll(jobs.router.view().getServicesMap().keySet());
           if (!unknown.isEmpty()) {
@@ -82,17 +87,15 @@ public final class ArchiveAdmin {
   /**
    * Stops archiving, once the archive says that the cluster went on without it.
    *
-   * @param force stops at once, though the archive cannot be told
+   * @param force stops at once, and tells the archive when it can
    */
   public void stop(boolean force, Stamp stamp, Consumer<Outcome<Status>> then) {
     withSettings(
         then,
         (job, present) -> {
           boolean ended = present.getState() == State.OFF || present.getState() == State.FENCED;
-          set(
-              job,
-              present.toBuilder().setState(force || ended ? State.OFF : State.STOPPING),
-              stamp);
+          var wanted = present.toBuilder().setState(force || ended ? State.OFF : State.STOPPING);
+          set(job, force && !ended ? wanted.addAbandoned(present.getUrl()) : wanted, stamp);
         });
   }
 
@@ -104,18 +107,35 @@ public final class ArchiveAdmin {
             report(job, ArchiveCut.getDefaultInstance(), "");
             return;
           }
+          var silence =
+              reportSoon(job, ArchiveCut.getDefaultInstance(), "the store does not answer");
           stores.use(
               settings.getUrl(),
               store -> new Archive(store).latest(),
-              latest -> explain(job, latest),
+              latest -> {
+                if (!job.hasEnded()) {
+                  silence.cancel();
+                  explain(job, latest);
+                }
+              },
               why -> report(job, ArchiveCut.getDefaultInstance(), why));
         });
   }
 
   private void explain(AdminJobs.Job<Outcome<Status>> job, ArchiveCut latest) {
+    reportSoon(job, latest, "shard 0 has no leader");
     var request = Request.newBuilder().setArchive(ArchiveRequest.newBuilder().setExplain(true));
     Consumer<Response> answered = it -> report(job, latest, it.getArchive().getProblem());
     job.atEnd(jobs.router.ask(Groups.ofShard(0), request.build(), answered)::cancel);
+  }
+
+  /** Reports a problem before the job's deadline, unless the job has ended by then. */
+  private Loop.Timer reportSoon(
+      AdminJobs.Job<Outcome<Status>> job, ArchiveCut latest, String problem) {
+    long millis = jobs.router.timings().request().adminTimeoutMillis / 2;
+    var timer = jobs.loop.after(millis, () -> report(job, latest, problem));
+    job.atEnd(timer::cancel);
+    return timer;
   }
 
   private void claim(AdminJobs.Job<Outcome<Status>> job, String url, Runnable claimed) {

@@ -294,6 +294,9 @@ public final class Shard implements StateMachine<Command, Object> {
     if (piece.getEntriesCount() > 0) {
       return;
     }
+    if (piece.getClear()) {
+      clock.reset(); // A command has the same effect only at the same time.
+    }
     if (piece.getClear() || !replaying) {
       save();
       replaying = !piece.getClear();

@@ -33,6 +33,11 @@ final class ShardClock {
     return applied;
   }
 
+  /** For a shard whose whole state is being replaced, perhaps by an earlier one. */
+  void reset() {
+    applied = 0;
+  }
+
   long applied() {
     return applied;
   }

@@ -786,7 +786,7 @@ paths:
         - { $ref: '#/components/parameters/Stamp' }
         - name: force
           in: query
-          description: Stops at once, without telling the archive, which must then never be promoted.
+          description: Stops at once, and tells the archive when its store is back. Until then it must not be promoted.
           schema: { type: boolean }
       responses:
         '200': { $ref: '#/components/responses/Archive' }

@@ -1,8 +1,10 @@
 package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.control.Stamps;
@@ -181,10 +183,12 @@ class ArchiveTest {
     old.start("parked", 5);
     old.awaitCuts();
     var standby = Region.standby(2, outside);
+    old.store.setConditions(20, 1);
     old.<ArchiveAdmin.Status>done(then -> old.admin().archive().stop(true, Stamps.NONE, then));
     old.finish(ids(100));
     old.fleet.scheduler.runFor(10_000);
     long before = old.archive.latest().getNumber();
+    old.store.setConditions(20, 0);
     old.startArchive(_ -> {});
     old.awaitCuts();
 
@@ -282,6 +286,18 @@ class ArchiveTest {
       assertThatThrownBy(old::verify, name).hasMessageContaining(name + " fails its checksum");
       outside.objects.put(name, whole);
     }
+  }
+
+  @Test
+  void whatTheRetentionDeletesDuringACheckIsNoDamage() {
+    var old = Region.archived(1, outside, it -> it.setRetentionMillis(10_000));
+    old.fleet.scheduler.runFor(30_000);
+    var whenItBegan = old.archive.latest();
+    var oldest = old.archive.cut(whenItBegan.getOldest());
+    old.fleet.awaitThat("the oldest cut is deleted", () -> !old.archive.has(oldest));
+
+    assertThatCode(() -> new ArchiveReader(old.archive).verify(0, whenItBegan))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -1,0 +1,78 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.cluster.ArchiveAdmin;
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.ArchiveCut;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster that cannot add to its archive. */
+class StalledArchiveTest {
+  private final Region.Outside outside = new Region.Outside();
+  private final Region old = Region.archived(1, outside, _ -> {});
+
+  /** As when a folder's volume is not mounted for a while. */
+  @Test
+  void deedsWaitWhileThePlaceIsEmptyAndTheArchiveGoesOnWhenItIsBack() {
+    var volume = new TreeMap<>(outside.objects);
+    outside.objects.clear();
+    old.start("deed", 0);
+    old.fleet.scheduler.runFor(10_000);
+
+    assertThat(outside.posts).isEmpty();
+    assertThat(problem()).contains("is not at that URL");
+
+    outside.objects.clear();
+    outside.objects.putAll(volume);
+    old.finish("deed");
+    old.awaitCuts();
+    old.verify();
+    assertThat(Region.standby(2, outside).promoted().rows("done")).containsOnlyKeys("deed");
+  }
+
+  @Test
+  void oneThatWasStoppedByForceIsEndedOnceItsStoreIsBack() {
+    old.store.setConditions(20, 1);
+    old.<ArchiveAdmin.Status>done(then -> old.admin().archive().stop(true, Stamps.NONE, then));
+    old.finish("unseen");
+    old.fleet.machines.keySet().forEach(old.fleet::kill);
+    old.fleet.machines.keySet().forEach(old.fleet::start);
+
+    old.store.setConditions(20, 0);
+    old.fleet.scheduler.runFor(10_000);
+
+    assertThat(old.archive.fenceFor("standby").getEnd()).isEqualTo(ArchiveCut.End.STOPPED);
+    assertThat(old.fleet.view().getArchive().getAbandonedList()).isEmpty();
+  }
+
+  @Test
+  void aSilentStoreIsNamed() {
+    old.store.setConditions(3_600_000, 0);
+
+    assertThat(problem()).contains("store");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aShardWithNoLeaderIsNamedAndHidesNoFence(int shard) {
+    old.fleet.dropped =
+        (_, packet) -> packet.hasReplication() && packet.getGroup() == Groups.ofShard(shard);
+    old.fleet.scheduler.runFor(15_000);
+    var problem = problem();
+
+    old.archive.fenceFor("standby");
+    old.fleet.scheduler.runFor(5_000);
+
+    assertThat(old.fleet.view().getWriteMode().getReadOnly()).isTrue();
+    assertThat(problem).contains("shard " + shard);
+  }
+
+  private String problem() {
+    return old.<ArchiveAdmin.Status>done(old.admin().archive()::status).problem();
+  }
+}

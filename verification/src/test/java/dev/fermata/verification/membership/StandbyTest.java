@@ -1,0 +1,54 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.core.cluster.ArchiveAdmin;
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.schema.Piece;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A standby that is led elsewhere than to the next cut. */
+class StandbyTest {
+  private final Region.Outside outside = new Region.Outside();
+  private final Region old = Region.archived(1, outside, _ -> {});
+
+  @Test
+  void oneThatIsTakenBackHasWholeCommits() {
+    old.finish("first");
+    old.awaitCuts();
+    var earlier = old.archive.latest();
+    old.finish("second");
+    old.fleet.scheduler.runFor(60_000);
+    var standby = Region.standby(2, outside);
+
+    standby.fleet.<Boolean>await(
+        then ->
+            standby.loader.restore(earlier, Piece.getDefaultInstance(), () -> then.accept(true)));
+
+    assertThat(standby.rows("done")).containsOnlyKeys("first");
+    assertThat(standby.status("first").getEnding()).isEqualTo(old.status("first").getEnding());
+  }
+
+  /** The new archive numbers its cuts from 1 again, and has fewer or more than the old one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30_000})
+  void oneThatFollowsItsClusterToANewArchiveMissesNothing(int millis) {
+    old.finish("first");
+    old.fleet.scheduler.runFor(10_000);
+    var standby = Region.standby(2, outside);
+    old.<ArchiveAdmin.Status>done(then -> old.admin().archive().stop(false, Stamps.NONE, then));
+    old.finish("between");
+    outside.objects.clear();
+    old.startArchive(_ -> {});
+    old.fleet.scheduler.runFor(millis);
+    old.finish("last");
+    old.awaitCuts();
+
+    standby.follow();
+    outside.objects.subMap("images", "j").clear(); // The promotion must have no image left to load.
+
+    assertThat(standby.promoted().rows("done")).containsOnlyKeys("first", "between", "last");
+  }
+}
