@@ -43,6 +43,7 @@ final class TimerQueue implements LeaderTask {
   private final NavigableSet<Due> byDeadline =
       new TreeSet<>(Comparator.comparingLong(Due::time).thenComparing(Due::workflow));
 
+  /** Never before the horizon, since only ordered timers stop the reading of the index. */
   private long orderedUntil;
 
   /** Deadlines before this time are kept in memory. */
@@ -86,15 +87,17 @@ final class TimerQueue implements LeaderTask {
   @Override
   public void tick() {
     long lookahead = loop.timings().workflow().timerLookaheadMillis;
-    if (homeLog.now() + lookahead / 2 >= orderedUntil) {
+    long soon = homeLog.now() + lookahead / 2;
+    boolean readsOn = !reading && soon >= horizon;
+    if (readsOn || soon >= orderedUntil) {
       orderedUntil = homeLog.now() + lookahead;
       byWorkflow.values().stream()
           .filter(due -> due.time() < orderedUntil)
           .forEach(byDeadline::add);
       scheduleNext();
     }
-    if (!reading && homeLog.now() + lookahead / 2 >= horizon) {
-      horizon = homeLog.now() + lookahead;
+    if (readsOn) {
+      horizon = orderedUntil;
       workflows.unwritten().forEach(this::onChange);
       reading = true;
       readSlice();

@@ -162,6 +162,21 @@ class SleepersTest {
     assertThat(expired).hasSize(SLEEPERS / 2).doesNotHaveDuplicates();
   }
 
+  @Test
+  void aCrowdOfTimersStaysInTheStoreAlsoAfterASlowRead() {
+    sleep(i -> timer(i < 300 ? 1_500 : 3_050));
+    failOverHome();
+    rig.loop.block(1_000);
+    Objects.requireNonNull(leader).tick(); // The first 300 are still being read.
+    rig.loop.block(100);
+    long before = store.work();
+    run(800);
+    assertThat(store.work() - before).isLessThan(SLEEPERS / 2);
+
+    run(3_000);
+    assertThat(expired).hasSize(SLEEPERS).doesNotHaveDuplicates();
+  }
+
   private void sleep(IntFunction<Append.Builder> how) {
     for (int i = 0; i < SLEEPERS; i++) {
       var id = "w" + i;
