@@ -61,6 +61,13 @@ class SharedKeyLifetimeTest {
         .containsOnlyOnce(keys.get(Subscriptions.MANY));
   }
 
+  @Test
+  void aFirstAttemptIsNotHeldBackByItsOwnManyDeeds() {
+    consume("renewLongAfterManyDeeds", 1, 90);
+
+    assertThat(keys).hasSize(Subscriptions.MANY + 1).doesNotHaveDuplicates();
+  }
+
   private void consume(String type, int attempts, int secondsToFail) {
     var lane = cluster.lane();
     var jar = Program.pack(List.of(Subscriptions.class));

@@ -39,6 +39,15 @@ public final class Subscriptions {
   }
 
   @Workflow
+  public static Charged renewLongAfterManyDeeds(Flow flow, Renewal renewal) {
+    for (int i = 0; i < MANY; i++) {
+      flow.call(RESERVE, new Attempt(flow.id()));
+    }
+    flow.sleep(Duration.ofMinutes(2));
+    return renew(flow, renewal);
+  }
+
+  @Workflow
   public static Charged renew(Flow flow, Renewal renewal) {
     flow.call(CHARGE, renewal);
     flow.sleep(Duration.ofSeconds(renewal.secondsToFail()));

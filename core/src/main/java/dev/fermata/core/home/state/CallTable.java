@@ -68,7 +68,8 @@ public final class CallTable {
     boolean consumes = !record.getStart().getRun().getSeries().isEmpty();
     keyAges =
         consumes || record.getStatus().hasSentKeys()
-            ? new KeyAges(record.getStatus().getSentKeys())
+            ? new KeyAges(
+                record.getStatus().getSentKeys(), record.getStart().getRun().getSentKeys())
             : null;
     var stored = pages.read(record, queue);
     for (var entry : stored) {

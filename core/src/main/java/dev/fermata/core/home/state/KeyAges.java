@@ -8,7 +8,7 @@ import dev.fermata.core.schema.SentKeys;
  * next one with it.
  *
  * <p>Invariant: no key that was sent is taken for younger than it is. One that was not sent is
- * taken for sent only in a series with more than {@link #MAX_KEYS} deeds.
+ * taken for sent only if earlier attempts have made more than {@link #MAX_KEYS} deeds.
  */
 final class KeyAges {
   /** With this many for each of its runs, a trigger's state still fits in a tuple. */
@@ -16,14 +16,18 @@ final class KeyAges {
 
   private final SentKeys.Builder sent;
 
-  KeyAges(SentKeys sent) {
+  /** This attempt's own unlisted keys do not count here, since its calls know their own times. */
+  private final long earlierOthersWallMillis;
+
+  KeyAges(SentKeys sent, SentKeys byEarlierAttempts) {
+    this.earlierOthersWallMillis = byEarlierAttempts.getOthersWallMillis();
     this.sent = sent.toBuilder();
   }
 
   /** The wall time at which a service may first have seen the key, or 0. */
   long firstSent(String key) {
     int index = indexOf(key);
-    return index < 0 ? sent.getOthersWallMillis() : sent.getKeys(index).getWallMillis();
+    return index < 0 ? earlierOthersWallMillis : sent.getKeys(index).getWallMillis();
   }
 
   /** Replaces what is known of the key, since an operator may have begun its lifetime anew. */
