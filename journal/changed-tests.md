@@ -499,7 +499,7 @@ These changed then:
 | `ImprovisationModel.judgeSignals`, and no conflict for a tame score | Listeners also move, narrow their pattern, lose their first wait and choose. A waiver after the signal excuses, and a tame score with several waits may pause over a late tuple | More programs are judged. The two allowances are the new rule's. A later take counts only in a run in which the earlier wait had timed out: without that, seed 67 blamed a wait for a signal that it had itself been the first to take, and that a run with one wait fewer had then given to the next. |
 
 **Second reader, by reading.** The first row is stricter. The three tests with a waiver demand the same results, and also the pause, so they are weaker on progress only: that is a change of the product, and the manual states it.
-The judge was wrong in seed 67, and still catches what the rule forbids. But it now excuses more than that seed: a signal that a later wait took in a run in which the earlier wait, which had timed out in a run before, got another signal.
+The judge was wrong in seed 67, and still catches the planted `late-tuple-goes-to-earlier-wait`, with which 7 of 150 seeds fail. But it now excuses more than that seed: a signal that a later wait took in a run in which the earlier wait, which had timed out in a run before, got another signal.
 The listeners report by questions, so that is [known issue 422](bugs/422-reply-to-a-question-during-a-rewind.md), which has a test of its own. Any waiver after the signal excuses too, even one for an owed deed.
 And a tame score with several waits may pause over a late tuple at any time, so needless pauses are left to `TimedOutWaitsTest`.
 
