@@ -1,7 +1,7 @@
 # The independent check of the evening of 8 January 2027
 
 A reviewer who wrote and read none of the product's code ran [the outside audit](../../verification/audit/README.md) against [the list of promises](../promises.md), which has 28 more entries.
-Of 164 promises, **21 are broken**, 65 were kept, 77 are untested, and one (O2) is withdrawn.
+Of 164 promises, **22 are broken**, 64 were kept, 77 are untested, and one (O2) is withdrawn.
 
 - **No run broke a promise.** The brief's five were kept in `3-replicas`, `reboots` and `5-rushed`.
 - As in [the last check](2027-01-08.md), *broken* covers the README's open bugs (at 22727206) and the stated limits that take back a promise, though no run met them.
@@ -35,7 +35,6 @@ The failed run's own archive was promoted again to tell which it was. All 4,207 
 The new rule wants each transaction up to the cut at its old position, and any later one at a position of the new cluster. The second run had none of the later kind. **Nobody else has read that change yet.**
 
 **Not run:** every other part, among them `upgrade`, `parked`, `rough`, `restore`, `floods`, `crowds`, `clean-reboots` and `contract`. So no upgrade, flood, `--rate`, standby or S3 store was tried, and nothing on more than one machine.
-The README also says that a long flood makes a schedule miss times. No run had such a flood, so the verdicts on triggers do not cover it.
 
 ## Broken
 
@@ -47,6 +46,7 @@ The README also says that a long flood makes a schedule miss times. No run had s
 | R7, W8 | Over 32 counts on an unindexed field can abort as `too-costly`. | Yes |
 | B1, R6, N2 | Damage on all three replicas can stop a shard (T23). | Yes |
 | B4 | A keyed repeat can arrive after its answer was recorded (T7). | Yes |
+| G1 | A flood of starts of over a minute makes a schedule miss times. | Not known then |
 | A3 | A promotion can repeat a deed after a forced stop, or at a waived service (T21). | No: it is new |
 | U1, U2, U3, R1, N8, N19 | The limits T1 to T4, T15, T17, T18, T20, T21 and T23. The last check's failed scene (T3, T4) was not run again. | All but N19, which is new |
 
@@ -55,7 +55,7 @@ The README also says that a long flood makes a schedule miss times. No run had s
 | Promises | In |
 | --- | --- |
 | B2, B5, B6, B10, R2, R3, R5, R8, R9, R10, R11, R12, R13, R20, C1, C2, C6, C9, W15, N1, N7, N12 | `3-replicas`, `5-rushed`. No clock jumped. |
-| C4, C5, C7, C10, C14, W1, W4, W7, W18, V1, G1, G2, N5, N9 | `power` |
+| C4, C5, C7, C10, C14, W1, W4, W7, W18, V1, G2, N5, N9 | `power` |
 | C3, C8, W10, W11, F1, F2, F3, F5, G3, G4, M1, M3, N3, N4, N11 | `reboots` |
 | C16, C17, C18, C19, C20, C21, W17, G6, O9 | `news` |
 | N16, N17 | `evictions`. Three nodes, and a folder as the store. |
