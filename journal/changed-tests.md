@@ -605,3 +605,9 @@ That reader changed these for [bug 400](bugs/400-trusted-disk-beside-its-token.m
 | `ArchiveTest.aGapInTheLogIsBridgedByAnImageThatAStandbyLoadsInPlaceOfItsOwn` stopped by force while the store answered | The store is away until the archive is started again | Otherwise the archive now ends, and cannot be continued. The gap and the assertions are the same. |
 
 **Second reader** of the changes that the archive made to `BackupTest`, `RestoreTest`, `BackupIT` and `OldBackupIT`: only names of classes changed.
+
+## An earlier release's count is made again
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `KnownCountBugsTest`, 441 | The same test in `OldCountsTest` | Only the mark is gone. |

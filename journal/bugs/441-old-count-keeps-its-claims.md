@@ -1,4 +1,4 @@
-# 441. A count that an earlier release made can still include malformed tuples
+# 441. A count that an earlier release made could still include malformed tuples
 
 ## How it showed
 
@@ -8,18 +8,26 @@ Of 3,399 counts that were made after the upgrade, during such swaps, splits and 
 
 ## Cause
 
-The old journal has no [hash](../counts.md), so the count claims what it did then. This is what is left of [164](164-count-misses-a-swap.md).
+The old journal has no [hash](../counts.md), so the count claimed what it did then. This was what was left of [164](164-count-misses-a-swap.md).
 
 ## Fix
 
-None. A migration rewinds a workflow to its first count, which then claims a hash.
+A replay gives a count of committed tuples that has no hash the hash of no tuples. That claim is false, so the next check rewinds the workflow, as any other false claim does.
+A worker skips an old checkpoint whose claims may be a count's, and replays in its place. New checkpoints with such claims carry a mark.
 
-A replay could give a count without a hash a false claim, and so rewind it. That would miss every count that lies before a checkpoint, which is not replayed.
+| Other options | Why they lost |
+| --- | --- |
+| The conversion rewinds to the first count | We had assumed that all old workflows are converted. Those of c80dc072 have today's `Encoder.VERSION`, and are not. |
+| Add the false claim when an old checkpoint is restored | Built first. A timer that had fired was restarted though the count was the same, since only a replay learns an old timer's past. |
 
 ## Test
 
-`KnownCountBugsTest`, which is expected to fail.
+`OldCountsTest`. Once, c80dc072's own interpreter also parked a workflow after a count, a deed and the start of a sleep. Today's refused its checkpoint, replayed it and rewound it once.
+With the same tuples it sent nothing, whether the timer was open or had fired. After a swap it gave 4 for 5, and sent only a new timer. It has not been run on real nodes.
 
 ## Cost
 
-It ends with the last workflow that counted before the upgrade.
+One rewind for each such workflow, and a replay if it has a checkpoint. If the number differs, a deed that depended on it ends in a conflict.
+
+A read-only workflow makes no claims, so it keeps the number that its release gave at its snapshot, with any malformed tuples that that release did not open.
+A commit that was under way at the stop was not examined.

@@ -39,6 +39,7 @@ public final class OwnChannels {
   private final ExpiredWaits expiredWaits = new ExpiredWaits(staging, sizeEstimate);
   private final Claims claims = new Claims(sizeEstimate, expiredWaits);
   private final PageCache pageCache;
+  private boolean restoredOldCount;
 
   /** Each note stems from a claim or a staged tuple, so notes are not counted in the size again. */
   private final Staging notes = new Staging(new SizeEstimate());
@@ -270,6 +271,7 @@ public final class OwnChannels {
     if (snapshot != null) {
       saved.setSnapshot(snapshot);
     }
+    saved.setCountsClaimHashes(mayHaveCounted());
     return saved.addAllClaims(claims.save()).build();
   }
 
@@ -282,6 +284,21 @@ public final class OwnChannels {
       pageCache.readAt(saved.getSnapshot());
     }
     saved.getClaimsList().forEach(each -> claims.add(each.getClaim(), each.getFirstEvent()));
+    restoredOldCount = !saved.getCountsClaimHashes() && mayHaveCounted();
+  }
+
+  /** Whether it was restored from claims that may be those of an earlier release's count. */
+  public boolean hasRestoredOldCount() {
+    return restoredOldCount;
+  }
+
+  private boolean mayHaveCounted() {
+    return claims.save().stream().anyMatch(it -> mayBeOfACount(it.getClaim()));
+  }
+
+  /** No other match bounds a pattern from both sides, though two can do so together. */
+  private static boolean mayBeOfACount(Claim claim) {
+    return claim.getMin() > 0 && claim.hasMax() && !Patterns.isExact(claim.getPattern());
   }
 
   private interface Margins {
@@ -296,9 +313,8 @@ public final class OwnChannels {
   /** Converts a finding, which includes staged effects, into claims on committed tuples alone. */
   private List<Claim> claimsBehind(Finding finding, List<Want> wants, Margins margins) {
     var behind = new ArrayList<Claim>();
-    if (finding.hasHash()) {
-      var changed = wants.getFirst().pattern().toBuilder().setUnlessHash(finding.getHash());
-      behind.add(Claim.newBuilder().setPattern(changed).setMax(0).build());
+    if (finding.hasHash() || countsUnnamedTuples(finding, wants.getFirst())) {
+      behind.add(hasHash(wants.getFirst().pattern(), finding.getHash()));
     }
     var picked = new HashMap<Pattern, Long>(2);
     for (var pick : finding.getPicksList()) {
@@ -322,6 +338,24 @@ public final class OwnChannels {
       }
     }
     return behind;
+  }
+
+  /**
+   * Whether this is a count of committed tuples that it does not name, which needs their hash. An
+   * earlier release journaled none. That reads as the hash of no tuples, so the claim is false, and
+   * a rewind makes the count again.
+   */
+  private boolean countsUnnamedTuples(Finding finding, Want want) {
+    return want.verb() == Want.Verb.COUNT
+        && want.shared()
+        && !Patterns.isExact(want.pattern())
+        && finding.getCount() > 0
+        && finding.getPicksCount() == 0
+        && finding.getCeilings(0).getCopies() > staging.net.of(want.pattern());
+  }
+
+  private static Claim hasHash(Pattern pattern, long hash) {
+    return Claim.newBuilder().setPattern(pattern.toBuilder().setUnlessHash(hash)).setMax(0).build();
   }
 
   private Claim atLeast(Pattern pattern, long least, long seen, Margins margins) {
