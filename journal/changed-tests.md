@@ -544,7 +544,8 @@ And a tame score with several waits may pause over a late tuple at any time, so 
 | `PipelineTest.nearReplicasStillShareAnEntryForEachRoundTrip` | `aWriteBetweenNearReplicasDoesNotWaitForTheOneBefore`, `theWritesOfOneTurnShareAnEntry` | It demanded the wait that was removed. The new ones state the latency, and the batching that is left. |
 | `PipelineTest.aWriteTakesLittleMoreThanOneRoundTrip` bounded the entries sent by the writes | It bounds them by the entries in the log | Writes used to share entries, so the old bound let each be sent nearly twice. The new one is exact. |
 
-A second reader agrees with both.
+**Second reader, by reading: as strict.** The bound on entries sent is exact while both followers get every entry. Only the writes of one turn are still shown to share an entry, which is the design.
+
 ## One admission at the door, and one at the home
 
 | Old | New | Why it is as strict |
@@ -591,18 +592,24 @@ The test of 96 is stricter without its mark, but no run shows that its rare time
 A second reader found the histories of the three stalls and their messages as strict as before. The argument for 62 holds, and 71 is a limit with a message and a cure.
 [That for 66 does not hold](bugs/66-damage-on-each-replica.md), so it is a known bug again.
 
-That reader changed these for [bug 400](bugs/400-trusted-disk-beside-its-token.md), and nobody else has read them yet:
+That reader changed these for [bug 400](bugs/400-trusted-disk-beside-its-token.md):
 
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | The simulation's `Operator` only trusted disks | It also starts blank nodes, if a trusted replica names a holder that is gone for good | The old one demanded progress that loses writes. No other wait gets this help. |
 | `EvictionWalk` kept its members | A third case moves five voters among six servers | The two old cases draw the same numbers. |
 | The patches `token-not-spent` and `token-outlives-incarnation` | The same mistakes, beside the changed lines | |
+
+**Second reader, by reading: sound, with one allowance.** The walk and the patches are as strict. The `Operator` acts only on a replica's status, and does what that says.
+It then starts all lost machines, and not only the holder, so in such a run another group's stall could go unseen.
+
 ## A forced stop ends the archive when it can
 
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `ArchiveTest.aGapInTheLogIsBridgedByAnImageThatAStandbyLoadsInPlaceOfItsOwn` stopped by force while the store answered | The store is away until the archive is started again | Otherwise the archive now ends, and cannot be continued. The gap and the assertions are the same. |
+
+**Second reader, by reading: as strict.** Only two lines were added, and the test still demands that every shard's log restarts after the gap.
 
 **Second reader** of the changes that the archive made to `BackupTest`, `RestoreTest`, `BackupIT` and `OldBackupIT`: only names of classes changed.
 
@@ -611,3 +618,11 @@ That reader changed these for [bug 400](bugs/400-trusted-disk-beside-its-token.m
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `KnownCountBugsTest`, 441 | The same test in `OldCountsTest` | Only the mark is gone. |
+
+## Two more second readings
+
+**The control of [bug 450](bugs/450-a-flood-starves-triggers.md) is sound.** It shares its code and its bound with the failing test, and only the load differs. It demands 20 runs in 25 s, so it shows that a schedule is not starved, and not that it misses no time.
+
+**[The early 503](bugs/early-503-during-elections.md) gives no wrong answer, but two cases are slower.** The rule counts nodes that are heard, whether or not they can vote.
+A node that is cut off together with replicas that are unproven or dropped now waits out its ten seconds, though another node could serve the client. So does one whose heard majority cannot elect,
+and its requests stay open ten times as long. Snapshot reads and the change feed use the same rule. No test in virtual time covers the change.
