@@ -626,3 +626,8 @@ It then starts all lost machines, and not only the holder, so in such a run anot
 **[The early 503](bugs/early-503-during-elections.md) gives no wrong answer, but two cases are slower.** The rule counts nodes that are heard, whether or not they can vote.
 A node that is cut off together with replicas that are unproven or dropped now waits out its ten seconds, though another node could serve the client. So does one whose heard majority cannot elect,
 and its requests stay open ten times as long. Snapshot reads and the change feed use the same rule. No test in virtual time covers the change.
+
+## Second reading of the last changes
+
+- `KnownCountBugsTest` moved into `OldCountsTest` with the same assertion, and without its mark.
+- The audit's new rule for a promotion is as strict: nothing below the cut may be missing, and whatever is there from above it must have a position of the new cluster.

@@ -85,3 +85,44 @@ Each byte of the log was copied eight times on the heap, and each byte of a save
 | No LZ4 in the log | It costs 36 µs off the lanes, and the log would be about three times as large. |
 | Compressing once, at the leader | By the profile it would save the lanes about as much as it costs them. Not run. |
 | Sending the sealed entry itself | It would save two of the five copies that are left. Every reader of entries would have to carry two forms. |
+
+## All changes together
+
+Against `c80dc072` with 12 shards, in turn, on two machines. Today's build had 9. Each cell is p50 / p99 in ms, and CPU ms. A star marks a run whose cores waited over 30 s in all for their host.
+
+| Build | 2,000 a second | 3,000 | 3,600 | 4,800 | 5,400 or 5,800 |
+| --- | --- | --- | --- | --- | --- |
+| `c80dc072` | 15.3 / 25, 3.56 | 24 / 96, 3.19 | 28 / 51, 2.79 | | |
+| `e0488460` | 5.5 / 12.5, 3.48 | 7.7 / 22, 2.91 | | 16 / 36, 2.10 | 31 / 88, 1.84 |
+| `c80dc072` | 10.4 / 18, 3.29 | 21 / 35, 2.97 | 23 / 44, 2.54 | | |
+| `e0488460` * | 9.2 / 20, 3.43 | 19 / 51, 2.77 | | 39 / 78, 2.01 | 67 / 186, 1.77 |
+| `c80dc072` * | 15.9 / 26, 3.49 | 42 / 101, 2.98 | 36 / 97, 2.65 | | |
+| `e0488460` * | 10.0 / 22, 3.36 | 12 / 31, 2.84 | | 34 / 95, 2.02 | 63 / 129, 1.76 |
+| `c80dc072` * | 203 / 519, 3.67 | 25 / 68, 3.10 | 624 / 3,799, refusals | | |
+| `22727206` * | 7.5 / 26, 4.00 | 77 / 209, 2.36 | | 35 / 115, 2.09 | 93 / 748, 1.81 |
+| `c80dc072` * | 14.8 / 43, 3.49 | 31 / 106, 2.94 | 30 / 102, 2.58 | | |
+| `22727206` | 5.4 / 12.8, 3.40 | 8.0 / 32, 2.83 | | 21 / 87, 2.07 | 40 / 145, 1.97 |
+| `c80dc072` | 12.3 / 23, 3.41 | 21 / 45, 2.90 | 26 / 71, 2.67 | | |
+| `22727206` | 6.2 / 14.7, 3.64 | 8.7 / 31, 2.99 | | 21 / 73, 2.16 | 48 / 126, 1.99 |
+
+**The wait has halved, and the cost has hardly moved.** At equal rates the CPU is the same, since what the code saves goes into smaller batches. 4,800 a second, which is about 1.5 times the old limit,
+stayed within 50 ms in one run of six. So even the first stage's targets are missed: 1.6 times the rate, 0.65 times the CPU, 12 ms and 400 KB. The skeleton is still 4.5 times cheaper.
+
+**Wrong guess: that trimming each layer side by side would add up to a new path.** Each layer's garbage fell by a third to two thirds in one thread. Real nodes allocate far more than that harness,
+through HTTP, frames and wide pointers. And no layer removed a command, a message or a saved key, which are what the layers below are paid for. What is left is of that kind:
+
+1. Never write a young workflow. Each answer now reaches the followers twice, in the log and in a diff, and RocksDB three times.
+2. Let settles ride on prepares, and log a purchase's twelve intents as one row.
+3. Netty's HTTP/2 codec and buffers, which take about 230 µs for 15 exchanges.
+
+These are single pairs at `043fbf97`, on a host that was somewhat short of CPUs. They can show a large loss, and no gain.
+
+| | `c80dc072` | Now |
+| --- | --- | --- |
+| Quotes of 4 KB at 1,000 a second: p99 | 90 ms, on a starved host | 23 ms |
+| HTTP/1.1 calls, two reads, three lines and 3 to 18 suppliers, at 1,500: p99 of acks; of reads | 47; 55 ms | 56; 50 ms |
+| `hot-item`, scarce: settled; the others' p99 | 0.94 s; 113 ms | 0.80 s; 84 ms |
+| `death-at-peak`, three silent deaths at 2,000: p99 of those affected; worst | 949; 1,267 ms | 889; 1,057 ms |
+| A cold start at 1,000 a second: p99 in its first 5 s; about 25 s after the launch | starved | 1,745 ms; 16 ms |
+
+Not run: the peers, `overload`, ten minutes with purging, and the AOT cache.

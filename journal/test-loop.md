@@ -55,3 +55,7 @@ Each job has a network namespace of its own, since a port is tested before it is
 | `./fermata check` after a change in `core`, on 21 cores | 86 | 2,025, and 100 seeds |
 
 The libraries were already downloaded. The whole suite has not yet run on two cores under this runner.
+
+## On two cores
+
+At `7c7bf97b` the whole suite took 88 minutes on two cores. 3,937 tests passed, and [one failed](bugs/early-503-during-elections.md).
