@@ -5,9 +5,11 @@ import static dev.fermata.core.tuple.SerialOrder.isBefore;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.backup.PieceSplitter;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.Bookmark;
 import dev.fermata.core.schema.Bookmark.Stage;
+import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.LogSpan;
 import dev.fermata.core.schema.Piece;
@@ -158,12 +160,22 @@ public final class PieceFeed {
       }
       var piece = Piece.newBuilder().setNumber(number++);
       for (long bytes = 0; bytes < FrozenShard.PIECE_BYTES && hasCommands(); ) {
-        bytes += commands.element().size();
-        piece.addCommands(commands.remove());
+        var command = commands.remove();
+        bytes += command.size();
+        piece.addCommands(command);
+        if (isSliceOfLongWork(command)) {
+          break;
+        }
       }
       boolean complete = !hasCommands();
       piece.setLast(complete && stage.getStage() == Stage.TAIL);
       return piece.setBookmark(stage.toBuilder().setComplete(complete));
+    }
+
+    /** A piece is applied without a break, so it must not join what the log has kept apart. */
+    private static boolean isSliceOfLongWork(ByteString command) {
+      var space = Stored.parse(Command.parser(), command.toByteArray()).getSpace();
+      return space.hasExtendIndex() || space.hasApplyPuts();
     }
 
     private boolean hasCommands() {

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * only from a parent that has one, or after it has been deployed again.
  */
 final class ProgramFence {
-  private static final int RECORDS_IN_A_TICK = 256;
+  /** Each takes up to four reads of the store. */
+  private static final int RECORDS_IN_A_TICK = 56;
 
   /** One pass over the home's records, and all children that have arrived since it began. */
   private static final class Survey {
