@@ -631,3 +631,10 @@ and its requests stay open ten times as long. Snapshot reads and the change feed
 
 - `KnownCountBugsTest` moved into `OldCountsTest` with the same assertion, and without its mark.
 - The audit's new rule for a promotion is as strict: nothing below the cut may be missing, and whatever is there from above it must have a position of the new cluster.
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `BatchedAttemptTest.whileVotesAreSlow…`, with 1 ms on each link | 5 ms | "Slow" meant over half the batch window, by a guess that is gone. It now means over the whole window. |
+| `DamagedFilesTest` listed tables with `Files.walk` | It lists folders itself | The walk failed when RocksDB deleted a trash file under it. The same files are listed. |
+
+These two rows have had no second reader.

@@ -7,8 +7,8 @@ Shards were read one after another, each tuple of a small channel was fetched by
 
 | Build | A month, s |
 | --- | --- |
-| With all four changes, in three sessions | **1.3 to 2.0** |
-| With all four, in the session of the rows below | 1.7, 1.8 |
+| With all four changes, in three runs | **1.3 to 2.0** |
+| With all four, in the run of the rows below | 1.7, 1.8 |
 | Without shards that scan side by side (`PageRead`) | 2.9, 2.7 |
 | Without one scan in place of lookups (`IndexedContents.fewNames`) | 3.4, 3.7 |
 | Without parsing only the fields that are tested (`Json.parseOnly`) | 2.5, 2.6 |

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -374,12 +375,20 @@ class DamagedFilesTest {
   }
 
   private static List<String> tablesIn(Path folder) throws IOException {
-    try (var files = Files.walk(folder)) {
-      return files
-          .map(file -> String.valueOf(file.getFileName()))
-          .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
-          .toList();
+    // Files.walk would fail if RocksDB emptied its trash meanwhile.
+    var tables = new ArrayList<String>();
+    try (var files = Files.newDirectoryStream(folder)) {
+      for (Path file : files) {
+        String name = String.valueOf(file.getFileName());
+        if (Files.isDirectory(file)) {
+          tables.addAll(tablesIn(file));
+        }
+        if (name.endsWith(".sst") || name.endsWith(".blob")) {
+          tables.add(name);
+        }
+      }
     }
+    return tables;
   }
 
   @Test

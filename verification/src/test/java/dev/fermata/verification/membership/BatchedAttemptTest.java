@@ -28,7 +28,7 @@ class BatchedAttemptTest {
 
   @Test
   void whileVotesAreSlowTheAttemptDoesNotWaitForThem() {
-    fleet.machines.keySet().forEach(node -> fleet.extraDelayMillis.put(node, 1L));
+    fleet.machines.keySet().forEach(node -> fleet.extraDelayMillis.put(node, 5L));
     var _ = entriesOfATransaction();
     assertThat(entriesOfATransaction()).isEqualTo(2);
   }
