@@ -29,5 +29,14 @@ With the same tuples it sent nothing, whether the timer was open or had fired. A
 
 One rewind for each such workflow, and a replay if it has a checkpoint. If the number differs, a deed that depended on it ends in a conflict.
 
-A read-only workflow makes no claims, so it keeps the number that its release gave at its snapshot, with any malformed tuples that that release did not open.
-A commit that was under way at the stop was not examined.
+A commit that was under way at the stop ends as its own release would have ended it.
+
+## Read-only workflows
+
+The first fix missed them, since they make no claims. `OldCounts` now makes each old count again at its snapshot, after the replay. Until all have come out the same, the workflow has a claim that cannot be true.
+So a number that differs, or a snapshot that is gone, rewinds it to its first read.
+
+| Other options | Why they lost |
+| --- | --- |
+| Always rewind to the first read | A new snapshot changes the figures of every report on a busy channel, and so puts those that have sent them into a conflict. Nearly all were right. |
+| Rewind to the count | A report that has waited for longer than the change retention would abort. |

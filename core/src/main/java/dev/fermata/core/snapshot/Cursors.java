@@ -37,7 +37,9 @@ final class Cursors {
     try {
       var sealed = Base64.getUrlDecoder().decode(text);
       var cursor = ReadCursor.parseFrom(Arrays.copyOfRange(sealed, Integer.BYTES, sealed.length));
-      boolean inRange = cursor.getQuery() >= 0 && cursor.getQuery() < queries.size();
+      boolean inRange =
+          cursor.equals(firstPageAt(cursor.getPosition()))
+              || (cursor.getQuery() >= 0 && cursor.getQuery() < queries.size());
       return inRange && text(cursor, queries).equals(text) ? cursor : null;
     } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
       return null;

@@ -215,7 +215,7 @@ final class PageRead {
     shardQuery.askedRows = rows;
     var read =
         Read.newBuilder()
-            .setPosition(position)
+            .setPosition(SerialOrder.previous(position)) // A client may name a commit's own.
             .setQuery(queries.get(shardQuery.query))
             .setLimit(Math.max(rows, 1))
             .setAfter(shardQuery.range.getAfter());

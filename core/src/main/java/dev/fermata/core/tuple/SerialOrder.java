@@ -27,9 +27,10 @@ public final class SerialOrder {
     return isBefore(a, b) ? a : b;
   }
 
-  /** The value just below one that the sequencer has given out, whose counter is never 0. */
+  /** The value just below. One with the counter 0, which no commit has, stays as it is. */
   public static Position previous(Position position) {
-    return position.toBuilder().setCounter(position.getCounter() - 1).build();
+    long counter = position.getCounter();
+    return counter == 0 ? position : position.toBuilder().setCounter(counter - 1).build();
   }
 
   public static String text(Position position) {

@@ -38,7 +38,7 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
   }
 
   private void commit(Pause.Returned returned) {
-    if (returned.ending().hasPosition()) {
+    if (returned.ending().hasPosition() && execution.claims().isEmpty()) {
       end(returned.ending()); // A read-only workflow is ordered at its snapshot.
       return;
     }

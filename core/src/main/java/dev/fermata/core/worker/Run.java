@@ -288,7 +288,7 @@ final class Run {
   private void read(ExecutionHandle execution, Find find, boolean betweenOtherWork) {
     if (find.hasSnapshot()) {
       permit.release(); // An old snapshot may take long to read.
-      Runnable tooOld = () -> giveUp(Endings.SNAPSHOT_TOO_OLD);
+      Runnable tooOld = () -> verify(execution, () -> giveUp(Endings.SNAPSHOT_TOO_OLD));
       cancelRequest =
           worker.snapshots.find(
               find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooOld)));

@@ -111,6 +111,36 @@ class SnapshotsTest {
   }
 
   @Test
+  void aReadAtTheOwnPositionOfACommitShowsOnlyThoseBelow() {
+    var transfers = new ArrayList<Transfer>();
+    var random = new Random(1);
+    rig.commitNow(openAccounts());
+    while (transfers.size() < 5) {
+      transfer(rig, random, transfers);
+      rig.loop.runFor(1_500);
+    }
+
+    for (var transfer : transfers) {
+      var rows = new LinkedHashMap<String, Long>();
+      for (var after = Snapshots.firstPageAt(transfer.position(), ALL_MONEY); after != null; ) {
+        var page = ((Outcome.Done<Snapshots.Reading>) read(rig, ALL_MONEY, 7, after)).value();
+        assertThat(page.position()).isEqualTo(transfer.position());
+        page.results().getFirst().forEach(row -> rows.put(row.getKey(), row.getCount()));
+        after = page.next();
+      }
+      assertThat(rows).isEqualTo(replay(transfers, transfer.position()));
+    }
+  }
+
+  @Test
+  void aReadAtAPositionNeedsNoQuery() {
+    var at = readAll(rig, List.of(), 1).getFirst().position();
+
+    assertThat(read(rig, List.of(), 1, Snapshots.firstPageAt(at, List.of())))
+        .isEqualTo(new Outcome.Done<>(new Snapshots.Reading(at, List.of(), null)));
+  }
+
+  @Test
   void theLimitCapsTheRowsOfAllQueriesTogether() {
     rig.commitNow(openAccounts());
     var one = Query.newBuilder().setPattern(Messages.pattern("money/a3", "*")).build();

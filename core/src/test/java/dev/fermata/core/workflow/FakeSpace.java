@@ -24,6 +24,9 @@ final class FakeSpace {
 
   int finds;
 
+  /** The position of a new snapshot. */
+  long now = 1;
+
   FakeSpace with(String channel, int n, long copies) {
     var tuple = ByteString.copyFromUtf8("{\"n\":" + n + "}");
     var tuples = channels.computeIfAbsent(channel, _ -> new LinkedHashMap<>());
@@ -38,6 +41,10 @@ final class FakeSpace {
     }
     var rows = rows(find.getPattern());
     var found = Found.newBuilder().setSteered(steers && !find.getTaker().isEmpty());
+    if (find.hasSnapshot()) {
+      long asked = find.getSnapshot().getCounter();
+      found.getSnapshotBuilder().setCounter(asked == 0 ? now : asked);
+    }
     if (!find.getReader().isEmpty()) {
       var all = MultisetHash.of(rows);
       found.setTotal(all.copies()).setHash(all.hash());

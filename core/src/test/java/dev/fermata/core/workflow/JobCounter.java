@@ -31,4 +31,9 @@ final class JobCounter {
     flow.sleep(Duration.ofHours(1));
     return count;
   }
+
+  @Workflow(readOnly = true)
+  static long report(Flow flow, None none) {
+    return count(flow, none);
+  }
 }

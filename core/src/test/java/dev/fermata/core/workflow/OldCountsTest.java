@@ -47,7 +47,7 @@ class OldCountsTest {
 
   @Test
   void aCountThatComesOutTheSameRepeatsNoDeedAndRestartsNoTimer() throws Exception {
-    var run = replayedWithoutHashes();
+    var run = replayedWithoutHashes("count", () -> {});
 
     assertThat(run.rewindIfStale()).isTrue();
     assertThat(run.settle()).isInstanceOf(Pause.Returned.class);
@@ -58,12 +58,40 @@ class OldCountsTest {
 
   @Test
   void theNewCountLeavesOutAMalformedTuple() throws Exception {
-    var run = replayedWithoutHashes();
+    var run = replayedWithoutHashes("count", () -> {});
     space.with("jobs", 1, 4).with("jobs", -1, 1);
 
     assertThat(run.rewindIfStale()).isTrue();
     assertThat(run.result()).isEqualTo("4");
     assertThat(run.sent).noneMatch(Ledger::isDeed);
+  }
+
+  @Test
+  void aReadOnlyWorkflowWhoseCountWasRightKeepsItsSnapshot() throws Exception {
+    var run = replayedWithoutHashes("report", () -> {});
+
+    assertThat(run.execution.claims()).isEmpty();
+    assertThat(run.finish().getPosition().getCounter()).isEqualTo(1);
+  }
+
+  @Test
+  void aReadOnlyWorkflowThatCountedAMalformedTupleRunsAgain() throws Exception {
+    var run = replayedWithoutHashes("report", () -> space.with("jobs", 1, 4).with("jobs", -1, 1));
+
+    assertThat(run.rewindIfStale()).isTrue();
+    assertThat(run.result()).isEqualTo("4");
+    assertThat(run.finish().getPosition().getCounter()).isEqualTo(2);
+    assertThat(run.sent).noneMatch(Ledger::isDeed);
+    assertThat(run.execution.claims()).isEmpty();
+  }
+
+  @Test
+  void aSnapshotInACheckpointIsDoubtedOnlyIfAnEarlierReleaseSavedIt() {
+    var old = SavedChannels.newBuilder();
+    old.getSnapshotBuilder().setCounter(1);
+
+    assertThat(restored(old.build()).hasRestoredOldCount()).isTrue();
+    assertThat(restored(restored(old.build()).save()).hasRestoredOldCount()).isFalse();
   }
 
   @Test
@@ -85,8 +113,9 @@ class OldCountsTest {
   }
 
   /** Returns a replay, up to its commit, of a workflow whose call and timer have been answered. */
-  private ExecutionHarness replayedWithoutHashes() throws InvalidProtocolBufferException {
-    var old = new ExecutionHarness(PROGRAM, "count", space);
+  private ExecutionHarness replayedWithoutHashes(String type, Runnable upgrade)
+      throws InvalidProtocolBufferException {
+    var old = new ExecutionHarness(PROGRAM, type, space);
     assertThat(old.result()).isEqualTo("5");
     var history = old.history(0, old.length()).toBuilder();
     for (var segment : history.getSegmentsBuilderList()) {
@@ -96,6 +125,8 @@ class OldCountsTest {
           .forEach(it -> it.getFindingBuilder().clearHash());
       segment.setEvents(events.build().toByteString());
     }
+    upgrade.run();
+    space.now++;
     var run = new ExecutionHarness(PROGRAM, history.build(), space);
     assertThat(run.result()).isEqualTo("5");
     return run;

@@ -134,7 +134,7 @@ paths:
                   description: The `next` of the page before. It lasts at least 30 s; then it is 410.
                 at:
                   type: [string, 'null']
-                  description: A position to read at, such as a transaction's. It lasts as long. A new one if left out.
+                  description: A position to read at, such as a transaction's, whose own changes the read then lacks. It lasts as long. A new one if left out.
       responses:
         '200':
           description: A list of rows for each query.
@@ -144,7 +144,7 @@ paths:
                 type: object
                 required: [position, results, next]
                 properties:
-                  position: { type: string, description: It shows exactly the commits at or below this. }
+                  position: { type: string, description: It shows exactly the commits below this. }
                   results:
                     type: array
                     items:

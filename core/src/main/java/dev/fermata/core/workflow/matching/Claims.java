@@ -84,6 +84,11 @@ public final class Claims {
     }
   }
 
+  void withdrawAll() {
+    byPattern.clear();
+    checked();
+  }
+
   /** Has the next check confirm that a wait was right to time out. */
   void confirmTimeout(Pattern pattern, long max, long event) {
     expiredWaits.confirm(pattern, max, event);

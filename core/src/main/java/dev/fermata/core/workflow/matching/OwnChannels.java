@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 
 /** One workflow's tuples: those on its private channels, those it has staged, and its claims. */
 public final class OwnChannels {
@@ -38,6 +39,7 @@ public final class OwnChannels {
   private final Staging staging = new Staging(sizeEstimate);
   private final ExpiredWaits expiredWaits = new ExpiredWaits(staging, sizeEstimate);
   private final Claims claims = new Claims(sizeEstimate, expiredWaits);
+  private final OldCounts oldCounts = new OldCounts(claims);
   private final PageCache pageCache;
   private boolean restoredOldCount;
 
@@ -160,7 +162,11 @@ public final class OwnChannels {
     }
     // A match that its private channels decided may come before the first read of the space.
     var snapshot = pageCache.pagesAt();
-    return snapshot == null ? finding : finding.toBuilder().setSnapshot(snapshot).build();
+    if (snapshot == null) {
+      return finding;
+    }
+    var atSnapshot = finding.toBuilder().setSnapshot(snapshot);
+    return (finding.getCount() > 0 ? atSnapshot.setHash(finding.getHash()) : atSnapshot).build();
   }
 
   /** Adds the claims that a finding depends on, and then takes the tuples that it picked. */
@@ -203,6 +209,27 @@ public final class OwnChannels {
       }
     }
     apply(finding.toBuilder().clearCeilings().build(), wants, observer, event);
+  }
+
+  /** Sees each finding of a replay, before it is applied. */
+  public void replaying(Finding finding, List<Want> wants, Supplier<Fit> fit, long event) {
+    if (finding.hasSnapshot() && !hasSnapshot()) {
+      oldCounts.snapshotEvent = event;
+    }
+    if (finding.hasSnapshot()
+        && !finding.hasHash()
+        && countsUnnamedTuples(finding, wants.getFirst())) {
+      oldCounts.doubt(finding, wants, fit.get());
+    }
+  }
+
+  /** See {@link OldCounts}. */
+  public void confirmOldCounts() {
+    try {
+      oldCounts.confirm(this);
+    } catch (PageWanted _) {
+      // The page cache now holds the request.
+    }
   }
 
   /** Whether a journaled finding is of a read-only workflow while this is not, or the reverse. */
@@ -287,13 +314,13 @@ public final class OwnChannels {
     restoredOldCount = !saved.getCountsClaimHashes() && mayHaveCounted();
   }
 
-  /** Whether it was restored from claims that may be those of an earlier release's count. */
+  /** Whether it was restored from a checkpoint that may hold an earlier release's count. */
   public boolean hasRestoredOldCount() {
     return restoredOldCount;
   }
 
   private boolean mayHaveCounted() {
-    return claims.save().stream().anyMatch(it -> mayBeOfACount(it.getClaim()));
+    return hasSnapshot() || claims.save().stream().anyMatch(it -> mayBeOfACount(it.getClaim()));
   }
 
   /** No other match bounds a pattern from both sides, though two can do so together. */
