@@ -638,3 +638,13 @@ and its requests stay open ten times as long. Snapshot reads and the change feed
 | `DamagedFilesTest` listed tables with `Files.walk` | It lists folders itself | The walk failed when RocksDB deleted a trash file under it. The same files are listed. |
 
 These two rows have had no second reader.
+
+## Three known issues that were closed
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `ResumingTest.aMigrationKeepsACheckpointThatNeedsPieces` was expected to fail | It must pass | The test is the same. |
+| `FullChannelTest.smallCountsCommitWhileOthersUseAllExtraIndexes` was expected to fail as `too-costly` | `beyondTheLimitOfIndexes…` | It demands that abort, with the limit in its text, and commits both within the limit and once a place is free. |
+| `ShardStallsTest.aShardOutlives…TwoMissTheirDiffs` was a `@KnownBug` | It is an `@Assumption` | The history and the expected failure are the same. A new test demands the advice in the status. |
+
+These rows have had no second reader.

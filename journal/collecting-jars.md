@@ -16,7 +16,7 @@ Triggers name only types. A scan followed by a delete misses the last three, and
 
 | Reference | What protects it |
 | --- | --- |
-| 1 and 2 | Each home passes over its records, 256 in a tick, once its fence is applied. It stops as soon as all candidates have turned up. |
+| 1 and 2 | Each home passes over its records, 56 in a tick and one for each start, once its fence is applied. It stops as soon as all candidates have turned up. |
 | 3 | A home also notes the children that arrive after its survey began, and all surveys are read a second time, with the same ids. So there is one moment at which no home refers to the JAR. A child can then not be on its way, since its parent lists it until it has started. |
 | 4 | `ProgramFence` lets a request name only a program that is *open* in the leader's view: a type's, or one that was replaced in the last minute or two. The logged fence says how new that view must be. |
 | 5 | An upload stamps its JAR with its view's version, and a removal spares what is stamped at or after its closing. A deploy whose upload began before a closing uploads again. |
@@ -37,7 +37,10 @@ If an image lacks a JAR, the last reference had gone before that image was taken
 ## Cost, and what is left
 
 A start costs one look at the view's types, and none in a cluster that has never closed a program. A start that the fence refuses gets 429, and its repeat chooses again.
-A JAR that one parked workflow keeps costs a pass over all records after each deploy and every six hours, at 2,560 records a second and shard. A change of leader begins that shard's pass again.
+A JAR that one parked workflow keeps costs a pass over all records after each deploy and every six hours, at 560 records a second and shard. A change of leader begins that shard's pass again.
+
+With ticks alone, a pass never ended while ascending ids arrived faster than that. Noting the last key at the fence would not do: `a-1`, `a-2`, … ascend for ever below one `z`.
+So each start pays for one record, and the records ahead of the pass fall by 56 a tick whatever the ids are. That is up to four reads for a start, while a pass runs.
 
 - A node that wakes with an old view may ask for a removed JAR until it restarts, at the download's longest backoff.
 - `RestoreFaultsTest` keeps a JAR across a restore. It also has a late removal in a backup's tail. A removal between the images of two shards, and the archive, are only argued above.

@@ -50,4 +50,6 @@ One that held a `TreeSet` copied from a descending view was paused, since the JD
 A further review found that a workflow which is loaded again at each wait could pass a multiple of 9,000 unpaused, since it had not yet tried a checkpoint in that load. It now tries one first (`UnsavedHistoryTest`).
 
 A tester of the pieces held 12 to 45 MiB through kills, rewinds, a resharding and a restore. But a migration's verdict can carry only a whole checkpoint, so such a workflow
-replayed all its 30,000 events after one. That is left (`ResumingTest.aMigrationKeepsACheckpointThatNeedsPieces`).
+replayed all its 30,000 events after one. That is now fixed (`ResumingTest.aMigrationKeepsACheckpointThatNeedsPieces`): the check has as much room as a run, the request that changes the program brings the first piece,
+and the workflow stays paused as `migrating` until the last. Sending the pieces first was rejected, since they could mix with a worker's pieces of the old program's checkpoint.
+A migration that is interrupted between two pieces has changed the program, and the workflow is replayed from its start once it is resumed.

@@ -48,4 +48,9 @@ Two histories that differ only in it can leave the same readable bytes everywher
 Keeping the keys of each save would decide many such cases, at a cost to every save, until that list is damaged too.
 
 That shows only that *some* such histories cannot be repaired. The test's own can: no entry touches the tuple that rots on the leader, both followers can read it, and the leader can read all else.
-Nor is it a clear refusal. The status names all three replicas as damaged, which the test demands, but the repair is tried for ever and nothing says that it cannot end. So it stays a known bug.
+Nor is it a clear refusal. The status names all three replicas as damaged, which the test demands, but the repair is tried for ever and nothing says that it cannot end.
+
+## Closed as a limit
+
+It is not fixed. Damage on every replica is more than the minority of bad disks that the promises assume, and some such histories have no right repair. So it is now a stated assumption, and a replica that has tried
+all its sources in vain says so in the status, with what to do (`ShardStallsTest.replicasThatCannotRepairEachOtherSayToRestoreABackup`). It still keeps trying, since a source may only be down.

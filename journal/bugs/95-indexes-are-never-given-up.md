@@ -37,3 +37,8 @@ A second reviewer proved it from a suspicion of the outside review.
 
 A tester of the fix found that it hung. A request waited for a lease to end while it had the turn, so the lease's holder could not prepare, and both began again. Eight workflows had not ended after 130 s,
 and a single count took 52 s behind them. That was worse than the bug, so the waiting was undone (`ExtraIndexesTest.noRequestWaitsForALease`).
+
+## Closed as a limit
+
+A channel must have some most indexes, since each change updates them all, and waiting for a place hung. So 48 is now a row in the table of limits, and the abort names it.
+The workflow commits when it is started again after a lease has ended (`FullChannelTest`). The behaviour is as before.

@@ -108,7 +108,11 @@ final class LimitsPage {
                   count(
                       "Fields of a channel that are indexed for good. As many more take turns",
                       ExtraIndex.PLACES,
-                      "The channel is scanned"))),
+                      "The channel is scanned"),
+                  count(
+                      "Fields of a channel that have an index at once, whoever matches on them",
+                      2 * ExtraIndex.PLACES,
+                      "Each match on a further one examines the whole channel, so over 32 can be `too-costly`"))),
           new Group(
               "Computing",
               "[What a program may do](allowed-java.md#time-and-memory) describes the sandbox, whose limits are flags.",

@@ -24,11 +24,15 @@ import org.slf4j.LoggerFactory;
 final class StateRepair {
   private static final Logger LOG = LoggerFactory.getLogger(StateRepair.class);
 
+  private static final String NO_SOURCE =
+      "; no other replica has given it a whole copy. It keeps trying, but if all of them are up and say this, restore a backup";
+
   private final Host host;
   private final int group;
   private String damage = "";
   private long foundAtMillis;
   private int attempts;
+  private boolean hasTriedAll;
   private boolean reopened;
   private long mayReopenAt;
   private @Nullable String offeredBy;
@@ -47,6 +51,7 @@ final class StateRepair {
       damage = found;
       foundAtMillis = host.loop.millis();
       attempts = 0;
+      hasTriedAll = false;
       LOG.warn(
           "The state of group {} is damaged: {}. It will be copied from another replica, if there is one.",
           group,
@@ -60,7 +65,10 @@ final class StateRepair {
 
   /** In words for an operator; empty if nothing is damaged. */
   String description() {
-    return isNeeded() ? "its state is damaged: " + damage : "";
+    if (!isNeeded()) {
+      return "";
+    }
+    return "its state is damaged: " + damage + (hasTriedAll ? NO_SOURCE : "");
   }
 
   void onMissingEntry(long index) {
@@ -75,6 +83,7 @@ final class StateRepair {
   /** The node to copy from: first the leader, whose state is the newest, then each other voter. */
   String nextSource(List<String> others, @Nullable String leader) {
     int first = leader == null ? 0 : Math.max(0, others.indexOf(leader));
+    hasTriedAll = attempts >= others.size();
     return others.get((first + attempts++) % others.size());
   }
 

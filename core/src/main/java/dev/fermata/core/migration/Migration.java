@@ -2,9 +2,11 @@ package dev.fermata.core.migration;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.home.state.Phase;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult.Kind;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Checkpoint;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.HomeRequest;
@@ -13,9 +15,10 @@ import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.PauseWorkflow;
-import dev.fermata.core.schema.Paused;
+import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
+import java.util.Iterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,12 +46,6 @@ final class Migration {
    */
   private static final int MAX_LOST_RACES = 3;
 
-  private static final Paused MIGRATING =
-      Paused.newBuilder()
-          .setReason("migrating")
-          .setDetail("It is being migrated. If that was interrupted, migrate or resume it.")
-          .build();
-
   private final Migrator migrator;
   private final String id;
   private final Migrator.Options options;
@@ -72,6 +69,9 @@ final class Migration {
   void abandon() {
     abandoned = true;
     stopWaiting.run();
+    if (equals(migrator.senderOfPieces)) {
+      migrator.senderOfPieces = null;
+    }
   }
 
   void attempt() {
@@ -148,7 +148,9 @@ final class Migration {
 
     var question =
         MigrationQuestion.newBuilder()
-            .setHistory(found.getHistory())
+            .setHistory(
+                found.getHistory().toBuilder()
+                    .setMaxCheckpointBytes(migrator.supervisor.maxCheckpointBytes()))
             .setFacts(found.getMigrationFacts())
             .setAllowRepeats(options.allowRepeats())
             .setPausedAs(found.getStatus().getPaused().getReason())
@@ -190,6 +192,8 @@ final class Migration {
       refuse(found, verdict.getDifference());
     } else if (options.dryRun()) {
       end(Kind.MIGRATED, "");
+    } else if (CheckpointPieces.areNeededFor(verdict.getCheckpoint()) && !takesTurnForPieces()) {
+      migrator.loop.after(migrator.loop.timings().rpc().retryPauseMillis, this::attempt);
     } else {
       proposed = program;
       var migrate =
@@ -199,8 +203,37 @@ final class Migration {
               .setProgram(program)
               .setEncoding(Encoder.VERSION)
               .setVerdict(verdict);
-      ask(HomeRequest.newBuilder().setMigrate(migrate), response -> onApplied(program, response));
+      send(migrate, CheckpointPieces.of(verdict.getCheckpoint()).iterator());
     }
+  }
+
+  /** A lane has room to hold one large checkpoint while it waits for a home. */
+  private boolean takesTurnForPieces() {
+    if (migrator.senderOfPieces == null && !abandoned) {
+      migrator.senderOfPieces = this;
+    }
+    return equals(migrator.senderOfPieces);
+  }
+
+  /**
+   * The first request changes the program. If the checkpoint has more pieces, the workflow is then
+   * paused until the last of them, so that no worker replays it from its start.
+   */
+  private void send(Migrate.Builder migrate, Iterator<Checkpoint> pieces) {
+    var piece = pieces.next();
+    if (piece.getPieces() > 0) {
+      migrate.getVerdictBuilder().setCheckpoint(piece);
+    }
+    ask(
+        HomeRequest.newBuilder().setMigrate(migrate),
+        response -> {
+          if (response.getMigrated() && pieces.hasNext()) {
+            var rest = MigrationVerdict.newBuilder().setUntil(piece.getAt());
+            send(migrate.setRevision(migrate.getRevision() + 1).setVerdict(rest), pieces);
+          } else {
+            onApplied(migrate.getProgram(), response);
+          }
+        });
   }
 
   /** Records the refusal first, since another try of this request may pass the check later. */
@@ -230,14 +263,17 @@ final class Migration {
       attempt();
     } else {
       var pause =
-          PauseWorkflow.newBuilder().setWorkflow(id).setPaused(MIGRATING).setUnlessProgram(program);
+          PauseWorkflow.newBuilder()
+              .setWorkflow(id)
+              .setPaused(Phase.MIGRATING)
+              .setUnlessProgram(program);
       ask(HomeRequest.newBuilder().setPause(pause), _ -> attempt());
     }
   }
 
   /** Resumes a workflow that will not be migrated, if it was paused only for the migration. */
   private void release(Extracted found, Runnable then) {
-    if (!options.dryRun() && found.getStatus().getPaused().equals(MIGRATING)) {
+    if (!options.dryRun() && found.getStatus().getPaused().equals(Phase.MIGRATING)) {
       ask(HomeRequest.newBuilder().setResume(id), _ -> then.run());
     } else {
       then.run();
@@ -272,6 +308,7 @@ final class Migration {
       LOG.info("{}: is not migrated. {}", id, detail);
       migrator.monitor.migration(false);
     }
+    abandon();
     then.accept(new MigrationResult(id, kind, detail));
   }
 }

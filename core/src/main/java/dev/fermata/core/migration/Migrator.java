@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one lane's migrations. They come in batches, and a few workflows of a batch run at a time.
@@ -48,6 +49,7 @@ public final class Migrator {
   final LaneScheduler scheduler;
   final Monitor monitor;
   final ViewRefresher refresher;
+  @Nullable Migration senderOfPieces;
   private int batches;
 
   public Migrator(

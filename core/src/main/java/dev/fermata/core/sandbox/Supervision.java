@@ -84,10 +84,8 @@ public final class Supervision {
     return usage.bytes();
   }
 
-  /** The largest checkpoint that this node has room to pass between a sandbox and a home. */
   public int maxCheckpointBytes() {
-    return Math.clamp(
-        supervisor.isolation.maxCheckpointBytes(), 0, CheckpointPieces.MAX_TOTAL_BYTES);
+    return supervisor.maxCheckpointBytes();
   }
 
   /** The workflow has reached its end. */

@@ -9,6 +9,7 @@ import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.MigrationCheck;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
@@ -114,6 +115,11 @@ public final class Supervisor {
       LOG.error("{}: the check of its {} failed", start.getWorkflow(), what, bug);
       return Optional.of("A bug in Fermata stopped the check of this " + what + ": " + bug);
     }
+  }
+
+  /** The largest checkpoint that this node has room to pass between a sandbox and a home. */
+  public int maxCheckpointBytes() {
+    return Math.clamp(isolation.maxCheckpointBytes(), 0, CheckpointPieces.MAX_TOTAL_BYTES);
   }
 
   /**

@@ -79,6 +79,9 @@ final class ProgramFence {
     if (survey != null && request.hasChild()) {
       survey.unused.remove(request.getChild().getProgram());
     }
+    if (request.hasStart() || request.hasChild()) {
+      visit(1); // Its record may lie ahead of the survey, which must gain on the starts.
+    }
     if (passes(request)) {
       home.serve(request, reply);
       return;
@@ -108,12 +111,16 @@ final class ProgramFence {
   }
 
   void tick() {
+    visit(RECORDS_IN_A_TICK);
+  }
+
+  private void visit(int records) {
     if (survey != null && survey.cursor != null) {
       var unused = survey.unused;
       survey.cursor =
           unused.isEmpty()
               ? null
-              : shard.home.visitPrograms(survey.cursor, RECORDS_IN_A_TICK, unused::remove);
+              : shard.home.visitPrograms(survey.cursor, records, unused::remove);
       survey.done = survey.cursor == null;
     }
   }

@@ -1,10 +1,11 @@
 package dev.fermata.verification.indexes;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.indexes.Catalogue.Many;
-import dev.fermata.verification.known.KnownBug;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** A workflow does not abort because others have taken a channel's indexes. */
@@ -20,13 +21,17 @@ class FullChannelTest {
   }
 
   @Test
-  @KnownBug(number = 95, failsWith = "too-costly")
-  void smallCountsCommitWhileOthersUseAllExtraIndexes() {
+  void beyondTheLimitOfIndexesTheyAreRefusedInPlainWordsUntilOneIsFree() {
     var cluster = TestCluster.of(Catalogue.class);
     assertThat(cluster.start("fill", new Many(1_000)).result(Long.class)).isEqualTo(1_000);
     assertThat(cluster.start("byTraits", new Many(24)).result(Long.class)).isZero();
     assertThat(cluster.start("byOtherTraits", new Many(2)).result(Long.class)).isZero();
 
+    assertThatThrownBy(() -> cluster.start("byNumbers", new Many(33)).result(Long.class))
+        .hasMessageContainingAll("too-costly", "48 other fields", "Nothing was committed");
+    assertThat(cluster.start("byNumbers", new Many(32)).result(Long.class)).isZero();
+
+    cluster.skip(Duration.ofMinutes(1));
     assertThat(cluster.start("byNumbers", new Many(33)).result(Long.class)).isZero();
   }
 

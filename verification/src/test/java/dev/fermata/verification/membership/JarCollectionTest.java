@@ -16,6 +16,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.ProgramHashes;
 import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
@@ -24,6 +25,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +91,26 @@ class JarCollectionTest {
     fleet.dropped = (_, _) -> false;
     collect();
     assertThat(isStored(NEW)).isFalse();
+  }
+
+  @Test
+  void aSurveyEndsWhileAscendingIdsArriveFasterThanItsTicksRead() {
+    var policy = new HomePolicy(Duration.ofSeconds(1), Duration.ofDays(1), false);
+    var cluster = new SoloCluster(1, 1, new Shard.Settings(policy), _ -> (_, _) -> {});
+    var unused = ProgramHashes.newBuilder().addHashes(Digests.sha256(OLD));
+    var survey = Request.newBuilder().setProgram(ProgramRequest.newBuilder().setSurvey(unused));
+    var put = ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"c\",\"key\":\"k\",\"tuple\":{}}]}");
+    var reports = new ArrayList<Response>();
+
+    for (int i = 0; i < 20_000; i++) {
+      cluster.lane().clientService().transact("t%06d".formatted(i), put, _ -> {});
+      cluster.scheduler().runFor(1);
+      if (i >= 3_000 && i % 1_000 == 0) {
+        cluster.lane().router().ask(Groups.ofShard(0), survey.build(), reports::add);
+      }
+    }
+
+    assertThat(reports).map(it -> it.getProgram().getSurveyed().getDone()).contains(false, true);
   }
 
   @Test

@@ -24,7 +24,6 @@ import dev.fermata.core.tuple.Patterns;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.verification.known.Assumption;
-import dev.fermata.verification.known.KnownBug;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -70,10 +69,24 @@ class ShardStallsTest {
     expectRepairOfAll(Set.of("n1"));
   }
 
-  /** Each follower stops at the entry that takes the tuple which it cannot read. */
   @Test
-  @KnownBug(number = 66, failsWith = "all damage is repaired")
+  @Assumption(that = "One replica of a shard is undamaged", failsWith = "all damage is repaired")
   void aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs() {
+    expectRepair(damagedAndOutOfStep());
+  }
+
+  @Test
+  void replicasThatCannotRepairEachOtherSayToRestoreABackup() {
+    var fleet = damagedAndOutOfStep();
+    fleet.scheduler.runFor(120_000);
+
+    assertThat(fleet.overview().shards().getFirst().damage().values())
+        .hasSize(3)
+        .allMatch(it -> it.contains("restore a backup"));
+  }
+
+  /** Each follower stops at the entry that takes the tuple which it cannot read. */
+  private static Fleet damagedAndOutOfStep() {
     var fleet = damagedOnEachReplica();
     var leader = fleet.overview().shards().getFirst().leader();
     var client = fleet.node(leader).lane(1).clientService();
@@ -93,7 +106,7 @@ class ShardStallsTest {
     fleet.machines.values().forEach(machine -> machine.disk.scrub(false));
     fleet.scheduler.runFor(5_000);
     assertThat(fleet.overview().shards().getFirst().damage()).containsOnlyKeys("n1", "n2", "n3");
-    expectRepair(fleet);
+    return fleet;
   }
 
   private static boolean isDiffOrChunk(Packet packet) {

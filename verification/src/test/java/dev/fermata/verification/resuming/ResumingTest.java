@@ -12,7 +12,6 @@ import dev.fermata.core.shard.Shard;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.SoloCluster;
 import dev.fermata.testkit.TestCluster;
-import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -149,7 +148,6 @@ class ResumingTest {
   }
 
   @Test
-  @KnownBug(number = 63, failsWith = "events that one resumption replayed")
   void aMigrationKeepsACheckpointThatNeedsPieces() {
     var cluster = running("hoardNoise");
     var jar = Program.pack(List.of(Holders.class, Resumed.None.class));

@@ -8,6 +8,7 @@ import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.Checkpoint;
 import dev.fermata.core.schema.CheckpointRef;
 import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.WorkflowRecord;
@@ -147,6 +148,17 @@ final class Journal {
     dropCheckpoints();
     cut(0);
     length = was;
+  }
+
+  /** Keeps what the verdict does, with its checkpoint, or a piece of it, in place of all others. */
+  void migrate(MigrationVerdict verdict) {
+    if (verdict.getCheckpoint().getPiece() == 0) {
+      dropCheckpoints();
+      cut(verdict.getUntil());
+    }
+    if (verdict.hasCheckpoint()) {
+      addCheckpoint(verdict.getCheckpoint());
+    }
   }
 
   void dropCheckpoints() {

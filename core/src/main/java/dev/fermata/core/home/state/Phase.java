@@ -5,6 +5,7 @@ import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.WorkflowRecord;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * the revision agree on the phase.
  */
 public sealed interface Phase {
+  Paused MIGRATING =
+      Paused.newBuilder()
+          .setReason("migrating")
+          .setDetail("It is being migrated. If that was interrupted, migrate or resume it.")
+          .build();
 
   /**
    * A worker has more to do.
@@ -52,6 +58,14 @@ public sealed interface Phase {
   /** Whether a worker may append. */
   default boolean isOpen() {
     return this instanceof Running || this instanceof Parked;
+  }
+
+  /** A migration holds the workflow until it has all the pieces of its new checkpoint. */
+  default Phase after(MigrationVerdict verdict) {
+    if (verdict.getCheckpoint().getPiece() + 1 < verdict.getCheckpoint().getPieces()) {
+      return new Held(MIGRATING);
+    }
+    return verdict.getIdle() && equals(new Parked(null)) ? this : new Running(null);
   }
 
   static Phase after(Append append) {

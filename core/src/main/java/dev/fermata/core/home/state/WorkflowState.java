@@ -19,10 +19,8 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
-import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
@@ -511,16 +509,14 @@ public final class WorkflowState {
         || verdict.getUntil() > journal.length()) {
       return false;
     }
-    chronicle.migrated(migrate, journal.length());
-    journal.dropCheckpoints();
-    var cut = Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(verdict.getUntil()));
-    journal.append(
-        (verdict.hasCheckpoint() ? cut.setCheckpoint(verdict.getCheckpoint()) : cut).build());
-    new CallMigration(calls, time).apply(migrate);
-    int encoding = Math.max(start.getEncoding(), migrate.getEncoding());
-    start = start.toBuilder().setProgram(migrate.getProgram()).setEncoding(encoding).build();
-    boolean staysParked = phase instanceof Phase.Parked && blocked() == null && verdict.getIdle();
-    enter(staysParked ? phase : new Phase.Running(null));
+    if (verdict.getCheckpoint().getPiece() == 0) {
+      chronicle.migrated(migrate, journal.length());
+      new CallMigration(calls, time).apply(migrate);
+      int encoding = Math.max(start.getEncoding(), migrate.getEncoding());
+      start = start.toBuilder().setProgram(migrate.getProgram()).setEncoding(encoding).build();
+    }
+    journal.migrate(verdict);
+    enter(phase.after(verdict));
     return true;
   }
 

@@ -85,7 +85,12 @@ final class HomeRules {
     require(
         !verdict.hasCheckpoint() || verdict.getCheckpoint().getAt() == verdict.getUntil(),
         "a checkpoint is not at the end of its journal");
-    require(verdict.getCheckpoint().getPieces() == 0, "its checkpoint is only a piece");
+    int piece = verdict.getCheckpoint().getPiece();
+    require(
+        piece >= 0
+            && piece < Math.max(1, verdict.getCheckpoint().getPieces())
+            && verdict.getCheckpoint().getPieces() >= 0,
+        "a piece of a checkpoint is misnumbered");
     for (var memo : verdict.getMemosList()) {
       require(memo.getKind() == Intent.Kind.MEMO, "a memo is of another kind");
     }
