@@ -37,13 +37,32 @@ Only the chosen designs were built. The others lost on paper.
 - **A sender learns of the archive from its grant**, and the home from its own log. Either may have an old view. The mark is logged before the first cut's index is taken, so
   every grant is either in that cut or told to wait.
 - **A waiver holds only once a written cut names it**, and ends before a cut omits it. Otherwise a promotion would not pause for a deed that had left. So nobody can
-  waive while the store is away. The same goes for stopping, and `--force` is the operator's word that this archive will never be promoted.
+  waive while the store is away. The same goes for stopping.
 - **The home answers a sender with the calls that are still its own,** after a read index check. A call may time out while it waits.
 - **Objects are named by the cut that was being made**, and not by log index. The first design used indexes. But a wrongly trusted disk can take a log backwards, and the retention would
   then have deleted the newest objects. A checksum of the last entry notices such a log.
 - **The fence names its heir.** We saw late that a second promotion, to other nodes, would have repeated every deed of the first.
 - **A rate needs a second permit.** Deeds that got their permits one by one would otherwise all leave at the cut, or all at the end of an outage.
 - **A late duplicate of an opening must not be sealed,** so the shard draws the ticket, as it draws a backup's image id.
+
+## A promotion must prove that it knows every deed
+
+Two histories still repeated a deed. Both are closed by one rule: what a promoted cluster cannot prove, it treats as a plain restore does.
+
+**A stop by force that the store never heard of.** The store holds the same bytes as after a loss, so nothing in it can tell them apart.
+
+| Option | Why it lost |
+| --- | --- |
+| No `--force`, or only if a cut allows it beforehand | Needs no clock. But a bucket that is gone would hold up all deeds for good. |
+| Every promotion pauses, unless the operator vouches for it | Every runbook would have the flag, and so the bug. |
+| A force that waits, and then takes effect by itself | It could take effect in a region that has since been cut off and replaced. |
+| **A cut is a lease** | A promotion within 10 minutes of the last cut is proven. A force is refused until cuts have stopped for 15. |
+
+The fence stores its time, so a repeated `promote` decides alike. The price: deeds wait 15 minutes for a store that is gone, clocks must agree within 5 minutes
+(which matters only after a force), and a late promotion pauses unless the operator vouches. The operator's word is now only ever about the past. `--force` used to be a word about the future.
+
+**A waived service's after-commit call.** A restored workflow was let through a commit that promises a deed, since that deed "keeps its key". It does only if its request is the same, and `now()` or
+another match changes that. So the hole was in every restore, and not only in promotions. Such a commit now pauses too, which also removed `Start.new_keys`.
 
 ## The store
 

@@ -648,3 +648,10 @@ These two rows have had no second reader.
 | `ShardStallsTest.aShardOutlives…TwoMissTheirDiffs` was a `@KnownBug` | It is an `@Assumption` | The history and the expected failure are the same. A new test demands the advice in the status. |
 
 These rows have had no second reader.
+## A promotion's proof
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `ArchiveTest.aGapInTheLog…` and `StalledArchiveTest.oneThatWasStoppedByForce…` forced a stop at once | They force it as soon as that is allowed | The assertions are the same. |
+| `ArchiveTest.aPromotionPausesOnlyBefore…` wanted a commit that promises a waived service's call | It wants the other service's deed made once, and a pause before that commit | The commit was the bug. |
+| `RestoredDeedsTest.aWorkflowOfTheBackupAndItsChild…` wanted the call unasked | It wants none until a resume | The keys are compared as before. |

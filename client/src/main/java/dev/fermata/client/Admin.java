@@ -248,7 +248,10 @@ public final class Admin {
     requests.change("PUT", "/v1/admin/archive", body, TO_ANSWER, JsonNode.class);
   }
 
-  /** Ends the archive. With {@code force} it is told later, and must not be promoted until then. */
+  /**
+   * Ends the archive. {@code force} goes on without its store, and is refused until a stop has
+   * waited 15 minutes for that.
+   */
   public void stopArchive(boolean force) {
     requests.change("DELETE", "/v1/admin/archive?force=" + force, null, TO_ANSWER, JsonNode.class);
   }

@@ -67,7 +67,9 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   @Option(
       names = "--force",
-      description = "With --stop: does not wait for the store. Do NOT promote that archive then.")
+      description =
+          "With --stop, once a stop has waited 15 minutes for the store: goes on without it."
+              + " Make sure that no standby has been promoted.")
   private boolean force;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
@@ -115,6 +117,10 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   private JsonNode stop(Client client) throws InterruptedException {
     client.admin().stopArchive(force);
+    var forceFrom = client.admin().archive().path("forceFrom");
+    if (!forceFrom.isMissingNode()) {
+      Output.tell("If the store stays away, add --force from %s on.", forceFrom.asText());
+    }
     return await(client, "stopping", _ -> false);
   }
 

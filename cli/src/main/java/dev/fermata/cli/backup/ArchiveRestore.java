@@ -35,7 +35,7 @@ public final class ArchiveRestore extends Restore {
   private final Archive archive;
   private final ArchiveReader reader;
   private ArchiveCut goal;
-  private boolean fenced;
+  private boolean hasAllDeeds;
 
   /** Prepares a restore to the latest cut. */
   public ArchiveRestore(String url) {
@@ -105,15 +105,15 @@ public final class ArchiveRestore extends Restore {
   }
 
   /** Ends the archive for the cluster that writes it, and moves the goal to its last cut. */
-  public void fenceFor(String cluster) {
-    var last = archive.fenceFor(cluster);
-    fenced = last.getHeir().equals(cluster);
+  public void fenceFor(String cluster, boolean neverForced) {
+    var last = archive.fenceFor(cluster, System.currentTimeMillis());
+    hasAllDeeds = Archive.hasAllDeeds(last, cluster, neverForced);
     goal = archive.restorable(last);
   }
 
   /** Whether the goal has every deed that has left, but for those of {@link #waived} services. */
-  boolean isFenced() {
-    return fenced;
+  boolean hasAllDeeds() {
+    return hasAllDeeds;
   }
 
   List<String> waived() {
@@ -150,7 +150,7 @@ public final class ArchiveRestore extends Restore {
   @Override
   public void load(Client client, boolean lastState, LongConsumer progress) throws IOException {
     var restore = Piece.newBuilder().setLastState(lastState).build();
-    feed(client, fenced ? PieceFeed.closingOfPromotion(goal) : restore, progress);
+    feed(client, hasAllDeeds ? PieceFeed.closingOfPromotion(goal) : restore, progress);
   }
 
   private void feed(Client client, @Nullable Piece closing, LongConsumer meter) throws IOException {

@@ -1,12 +1,14 @@
 package dev.fermata.cli.backup;
 
 import dev.fermata.cli.options.Output;
+import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.tuple.SerialOrder;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -26,6 +28,13 @@ public final class PromoteCommand implements Callable<Integer> {
   @Parameters(paramLabel = "URL", showDefaultValue = Visibility.NEVER, description = "The archive.")
   private String url = "";
 
+  @Option(
+      names = "--never-forced",
+      description =
+          "Your word that nobody has stopped this archive with --force. Without it, workflows"
+              + " pause as after a restore if the last cut is over 10 minutes old.")
+  private boolean neverForced;
+
   @Mixin private RestoreTarget target = new RestoreTarget();
   @Mixin private Output output = new Output();
 
@@ -41,9 +50,9 @@ public final class PromoteCommand implements Callable<Integer> {
             "That cluster is no standby of this archive, or serves already. Nothing was changed.");
       }
       restore.follow(client, new Meter());
-      restore.fenceFor(cluster.path("id").asText());
+      restore.fenceFor(cluster.path("id").asText(), neverForced);
       Output.tell(
-          restore.isFenced() ? "The old cluster is fenced at %s." : "The archive had ended at %s.",
+          restore.hasAllDeeds() ? "The old cluster is fenced at %s." : "The archive ends at %s.",
           restore.point());
       restore.load(client, false, _ -> {});
       target.finish(restore, client);
@@ -55,10 +64,10 @@ public final class PromoteCommand implements Callable<Integer> {
               "Cluster %s serves. What the old one committed above %s is lost.%n%s"
                   .formatted(result.cluster, position, target.place()));
     }
-    if (!restore.isFenced()) {
+    if (!restore.hasAllDeeds()) {
       Output.tell(
-          "The archive had been stopped, or another cluster was promoted first. %s",
-          RestoreCommand.PAUSES);
+          "The archive was stopped, was promoted before, or had no cut in the last %d minutes. %s",
+          CutLease.LENGTH.toMinutes(), RestoreCommand.PAUSES);
     } else if (!restore.waived().isEmpty()) {
       Output.tell("For the services %s only: %s", restore.waived(), RestoreCommand.PAUSES);
     }

@@ -135,8 +135,19 @@ public record Archive(ObjectStore store) {
   }
 
   /** Fences the archive for the cluster that takes over, unless it has ended. Returns its end. */
-  public ArchiveCut fenceFor(String heir) {
-    return end(ArchiveCut.newBuilder().setEnd(ArchiveCut.End.FENCED).setHeir(heir).build());
+  public ArchiveCut fenceFor(String heir, long wallMillis) {
+    var fence = ArchiveCut.newBuilder().setEnd(ArchiveCut.End.FENCED).setHeir(heir);
+    return end(fence.setFencedWallMillis(wallMillis).build());
+  }
+
+  /**
+   * Whether an archive with this end gives that cluster every deed that has left, but for those of
+   * waived services.
+   *
+   * @param neverForced an operator's word that it was not stopped by force
+   */
+  public static boolean hasAllDeeds(ArchiveCut end, String cluster, boolean neverForced) {
+    return end.getHeir().equals(cluster) && (neverForced || CutLease.heldAt(end));
   }
 
   ArchiveCut stop() {

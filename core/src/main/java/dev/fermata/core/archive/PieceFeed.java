@@ -33,7 +33,7 @@ public final class PieceFeed {
     this.shard = shard;
   }
 
-  /** The last cut before a fence has every deed that has left, but for those of waived services. */
+  /** The last piece for a cluster that {@linkplain Archive#hasAllDeeds has all deeds}. */
   public static Piece closingOfPromotion(ArchiveCut last) {
     return Piece.newBuilder()
         .setLastState(last.getWaivedCount() == 0)

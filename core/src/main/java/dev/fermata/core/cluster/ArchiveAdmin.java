@@ -1,6 +1,7 @@
 package dev.fermata.core.cluster;
 
 import dev.fermata.core.archive.Archive;
+import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.Stamps;
@@ -28,6 +29,8 @@ public final class ArchiveAdmin {
   public static final int MAX_CUT_MILLIS = 5_000;
   private static final int MIN_RETENTION_MILLIS = 10_000;
 
+  private static final String MAY_BE_PROMOTED =
+      "A promotion would still trust this archive to have every deed. ";
   private static final ArchiveSettings DEFAULTS =
       ArchiveSettings.newBuilder()
           .setCutMillis(500)
@@ -87,15 +90,33 @@ public final class ArchiveAdmin {
   /**
    * Stops archiving, once the archive says that the cluster went on without it.
    *
-   * @param force stops at once, and tells the archive when it can
+   * @param force stops an archive whose {@link CutLease} has run out, and tells it when it can
    */
   public void stop(boolean force, Stamp stamp, Consumer<Outcome<Status>> then) {
     withSettings(
         then,
         (job, present) -> {
           boolean ended = present.getState() == State.OFF || present.getState() == State.FENCED;
-          var wanted = present.toBuilder().setState(force || ended ? State.OFF : State.STOPPING);
-          set(job, force && !ended ? wanted.addAbandoned(present.getUrl()) : wanted, stamp);
+          var wanted = present.toBuilder();
+          if (present.getState() == State.RUNNING) {
+            wanted.setState(State.STOPPING).setStoppingWallMillis(jobs.loop.wallMillis());
+          }
+          var forceFrom = CutLease.allowsForceFrom(wanted.build());
+          if (ended || !force) {
+            set(job, ended ? wanted.setState(State.OFF) : wanted, stamp);
+          } else if (jobs.loop.wallMillis() >= forceFrom.toEpochMilli()) {
+            set(job, wanted.setState(State.OFF).addAbandoned(present.getUrl()), stamp);
+          } else if (present.getState() == State.STOPPING) {
+            refuse(
+                job,
+                MAY_BE_PROMOTED + "It can be stopped by force from %s on.".formatted(forceFrom));
+          } else {
+            refuse(
+                job,
+                MAY_BE_PROMOTED
+                    + "Stop it without force, and force it %d minutes later."
+                        .formatted(CutLease.WAIT_BEFORE_FORCE.toMinutes()));
+          }
         });
   }
 

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.rpc.Outcome;
@@ -77,6 +78,9 @@ record ArchiveRoutes(Admin admin) {
     json.writeNumberField("retentionSeconds", settings.getRetentionMillis() / 1_000);
     Documents.writeTexts(json, "waived", settings.getWaivedList());
     Documents.writeIfAny(json, "problem", status.problem());
+    if (settings.getState() == ArchiveSettings.State.STOPPING) {
+      json.writeStringField("forceFrom", CutLease.allowsForceFrom(settings).toString());
+    }
     var cut = status.latest();
     if (cut.getNumber() > 0) {
       json.writeObjectFieldStart("latest");

@@ -786,7 +786,7 @@ paths:
         - { $ref: '#/components/parameters/Stamp' }
         - name: force
           in: query
-          description: Stops at once, and tells the archive when its store is back. Until then it must not be promoted.
+          description: Goes on without the store, and tells the archive when that is back. It gets 409 until a stop has waited 15 minutes, as `forceFrom` shows.
           schema: { type: boolean }
       responses:
         '200': { $ref: '#/components/responses/Archive' }
@@ -933,6 +933,7 @@ components:
               retentionSeconds: { type: integer }
               waived: { type: array, items: { type: string } }
               problem: { type: string, description: Why the last try at a cut failed. }
+              forceFrom: { type: string, format: date-time, description: While it is stopping. }
               latest:
                 type: object
                 required: [cut, position, time]

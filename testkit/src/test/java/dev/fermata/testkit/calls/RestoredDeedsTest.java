@@ -247,6 +247,10 @@ class RestoredDeedsTest {
     restoreAfter(ofMinutes(1));
     old.cluster.pass(ofMinutes(1));
     bank.cluster.pass(ofMinutes(1));
+    assertThat(bank.keys()).as("its request could have been another").isEmpty();
+
+    bank.resume(pausedAsRestored().getFirst());
+    bank.cluster.pass(ofSeconds(5));
 
     assertThat(bank.keys()).hasSize(1).isEqualTo(old.keys());
   }

@@ -184,7 +184,7 @@ class ArchiveTest {
     old.awaitCuts();
     var standby = Region.standby(2, outside);
     old.store.setConditions(20, 1);
-    old.<ArchiveAdmin.Status>done(then -> old.admin().archive().stop(true, Stamps.NONE, then));
+    old.abandonArchive();
     old.finish(ids(100));
     old.fleet.scheduler.runFor(10_000);
     long before = old.archive.latest().getNumber();
@@ -215,7 +215,23 @@ class ArchiveTest {
 
     assertThat(waived.status("parked").getPaused().getReason()).isEqualTo("restored");
     assertThat(outside.keysOf("parked", "keyed")).isEmpty();
-    assertThat(unwaived.status("parked").getEnding().getCommitted()).isTrue();
+    assertThat(other.keysOf("parked", "keyed")).hasSize(1);
+    assertThat(unwaived.status("parked").getPaused().getDetail()).contains("bank/after");
+  }
+
+  @Test
+  void aPromotionRepeatsNoAfterCommitCallOfAWaivedService() {
+    var old = Region.archived(1, outside, it -> it.addWaived("bank"));
+    old.<Status>done(then -> old.submit("parked", "reminder", 20, then));
+    old.awaitCuts();
+    old.store.setConditions(20, 1);
+    old.fleet.awaitThat("it is sent", () -> !outside.keysOf("parked", "after").isEmpty());
+
+    var promoted = Region.standby(2, outside).promoted();
+    promoted.fleet.scheduler.runFor(30_000);
+
+    assertThat(outside.keysOf("parked", "after")).hasSize(1);
+    assertThat(promoted.status("parked").getPaused().getReason()).isEqualTo("restored");
   }
 
   @Test
@@ -243,7 +259,7 @@ class ArchiveTest {
 
     old.store.setConditions(20, 0);
     old.finish("deed");
-    assertThat(old.archive.fenceFor("another").getEnd()).isEqualTo(ArchiveCut.End.STOPPED);
+    assertThat(old.archive.fenceFor("another", 0).getEnd()).isEqualTo(ArchiveCut.End.STOPPED);
   }
 
   @Test

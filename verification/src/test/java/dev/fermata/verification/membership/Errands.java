@@ -42,6 +42,12 @@ final class Errands {
   }
 
   @Workflow
+  public static void reminder(Flow flow, Errand errand) {
+    flow.sleep(Duration.ofSeconds(errand.seconds()));
+    flow.callAfterCommit(AFTER, order(flow));
+  }
+
+  @Workflow
   public static void harmless(Flow flow, Errand errand) {
     flow.call(QUESTION, order(flow));
     flow.call(BUSINESS, new Order(flow.id(), 0));

@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** A cluster that runs {@link Errands}, and shares a store and its services with other regions. */
@@ -39,6 +40,9 @@ final class Region {
   static final class Outside {
     final NavigableMap<String, byte[]> objects = new TreeMap<>();
     final List<CallTransport.Post> posts = new ArrayList<>();
+
+    /** Each region has a time of its own. This is that of the one which writes the archive. */
+    LongSupplier clock = () -> 0;
 
     List<String> keysOf(String workflow, String operation) {
       return posts.stream()
@@ -53,7 +57,10 @@ final class Region {
   final Archive archive;
   final ArchiveLoader loader;
 
+  private final Outside outside;
+
   private Region(long seed, Outside outside) {
+    this.outside = outside;
     var reached = new AtomicReference<MemoryObjects>();
     fleet = new Fleet(seed, 0, Shard.Settings.DEFAULT.withStores(loop -> reached.get().on(loop)));
     store = new MemoryObjects(fleet.scheduler, fleet.random, outside.objects);
@@ -80,6 +87,7 @@ final class Region {
     var services = Map.of("bank", "http://bank", "shop", "http://shop");
     region.<Admin.Deployed>done(then -> region.admin().deploy(JAR, services, then));
     valueOf(region.startArchive(settings));
+    outside.clock = region.fleet.scheduler.newLoop()::wallMillis;
     region.awaitCuts();
     return region;
   }
@@ -101,6 +109,18 @@ final class Region {
     return fleet.await(then -> admin().archive().start("memory:", settings, Stamps.NONE, then));
   }
 
+  Outcome<ArchiveAdmin.Status> stopArchive(boolean force) {
+    return fleet.await(then -> admin().archive().stop(force, Stamps.NONE, then));
+  }
+
+  /** Stops the archive by force, as soon as that is allowed. */
+  void abandonArchive() {
+    valueOf(stopArchive(false));
+    while (stopArchive(true) instanceof Outcome.Refused) {
+      fleet.scheduler.runFor(10_000);
+    }
+  }
+
   /** Waits until the archive has all that has happened so far. */
   void awaitCuts() {
     long wanted = archive.latest().getNumber() + 2;
@@ -113,7 +133,8 @@ final class Region {
   }
 
   Region promoted() {
-    fleet.<Boolean>await(then -> loader.promote(() -> then.accept(true)));
+    long now = outside.clock.getAsLong();
+    fleet.<Boolean>await(then -> loader.promote(now, false, () -> then.accept(true)));
     return this;
   }
 

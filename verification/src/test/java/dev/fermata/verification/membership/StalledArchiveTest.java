@@ -3,8 +3,8 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.ArchiveAdmin;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ArchiveCut;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -38,7 +38,7 @@ class StalledArchiveTest {
   @Test
   void oneThatWasStoppedByForceIsEndedOnceItsStoreIsBack() {
     old.store.setConditions(20, 1);
-    old.<ArchiveAdmin.Status>done(then -> old.admin().archive().stop(true, Stamps.NONE, then));
+    old.abandonArchive();
     old.finish("unseen");
     old.fleet.machines.keySet().forEach(old.fleet::kill);
     old.fleet.machines.keySet().forEach(old.fleet::start);
@@ -46,8 +46,35 @@ class StalledArchiveTest {
     old.store.setConditions(20, 0);
     old.fleet.scheduler.runFor(10_000);
 
-    assertThat(old.archive.fenceFor("standby").getEnd()).isEqualTo(ArchiveCut.End.STOPPED);
+    assertThat(old.archive.fenceFor("standby", 0).getEnd()).isEqualTo(ArchiveCut.End.STOPPED);
     assertThat(old.fleet.view().getArchive().getAbandonedList()).isEmpty();
+  }
+
+  @Test
+  void aPromotionPausesIfTheArchiveNeverHeardOfAForcedStop() {
+    old.start("parked", 20);
+    old.fleet.scheduler.runFor(5_000);
+    old.store.setConditions(20, 1);
+    old.abandonArchive();
+    old.fleet.awaitThat("it commits", () -> old.rows("done").containsKey("parked"));
+
+    var promoted = Region.standby(2, outside).promoted();
+    promoted.fleet.scheduler.runFor(30_000);
+
+    assertThat(outside.keysOf("parked", "keyed")).hasSize(1);
+    assertThat(promoted.status("parked").getPaused().getReason()).isEqualTo("restored");
+  }
+
+  @Test
+  void forceIsRefusedWhileAPromotionWouldNotPause() {
+    old.store.setConditions(20, 1);
+    assertThat(old.stopArchive(true)).asString().contains("Stop it without force");
+    assertThat(old.stopArchive(false)).isInstanceOf(Outcome.Done.class);
+    assertThat(old.stopArchive(true)).asString().contains("can be stopped by force from");
+
+    old.start("deed", 0);
+    old.fleet.scheduler.runFor(10_000);
+    assertThat(outside.posts).isEmpty();
   }
 
   @Test
@@ -65,7 +92,7 @@ class StalledArchiveTest {
     old.fleet.scheduler.runFor(15_000);
     var problem = problem();
 
-    old.archive.fenceFor("standby");
+    old.archive.fenceFor("standby", 0);
     old.fleet.scheduler.runFor(5_000);
 
     assertThat(old.fleet.view().getWriteMode().getReadOnly()).isTrue();

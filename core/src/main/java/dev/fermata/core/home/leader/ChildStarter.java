@@ -56,7 +56,6 @@ final class ChildStarter implements LeaderTask {
       String parent,
       String type,
       boolean restored,
-      boolean newKeys,
       long bytes,
       Iterator<Start> unsent,
       Map<String, PendingRequest> open) {}
@@ -148,16 +147,9 @@ final class ChildStarter implements LeaderTask {
     var children = List.copyOf(parent.children());
     long bytes = children.stream().mapToLong(it -> START_BYTES + it.getSerializedSize()).sum();
     boolean restored = workflows.restores().marks(parent);
-    boolean newKeys = restored && parent.start().getNewKeys();
+
     var starts =
-        new Starts(
-            parent.id(),
-            type,
-            restored,
-            newKeys,
-            bytes,
-            children.iterator(),
-            new LinkedHashMap<>());
+        new Starts(parent.id(), type, restored, bytes, children.iterator(), new LinkedHashMap<>());
     bytesByType.merge(type, bytes, Long::sum);
     starting.put(parent.id(), starts);
     sendMore(starts);
@@ -180,7 +172,6 @@ final class ChildStarter implements LeaderTask {
     request
         .getChildBuilder()
         .setRestored(starts.restored)
-        .setNewKeys(starts.newKeys)
         .getStarterBuilder()
         .setParent(starts.parent);
     starts.open.put(

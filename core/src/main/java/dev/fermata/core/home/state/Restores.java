@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * restore marks them all with one write.
  *
  * <p>Invariant: no deed of a marked workflow is sent for what the backup takes as the first time,
- * until an operator has resumed it. After-commit calls are exempt if they keep their keys. Those of
- * a trigger's run that the backup does not have, and of its children, do not.
+ * until an operator has resumed it. Nor does it commit with the promise of a deed, which the other
+ * cluster may have sent with another request, and so another key.
  */
 public final class Restores {
   static final String REASON = "restored";
@@ -84,9 +84,7 @@ public final class Restores {
   public @Nullable Paused pauseInsteadOf(Append append, WorkflowState workflow) {
     if (marks(workflow)) {
       var intents = new ArrayList<>(append.getProgress().getIntentsList());
-      if (workflow.start().getNewKeys()) {
-        intents.addAll(append.getEnding().getCommitActions().getCallsList());
-      }
+      intents.addAll(append.getEnding().getCommitActions().getCallsList());
       for (var intent : intents) {
         boolean call =
             intent.getKind() == Intent.Kind.ONCE || intent.getKind() == Intent.Kind.KEYED;
@@ -104,11 +102,6 @@ public final class Restores {
   /** A new workflow is marked if the backup had it as still to start. */
   long knownTo(Start start) {
     return start.getRestored() || isOwedRun(start) ? 0 : latest;
-  }
-
-  /** The start as it is stored. */
-  Start admit(Start start) {
-    return isOwedRun(start) ? start.toBuilder().setNewKeys(true).build() : start;
   }
 
   private boolean isOwedRun(Start start) {

@@ -226,7 +226,7 @@ public final class WorkflowTable {
   }
 
   public WorkflowState create(Start start, long time) {
-    var workflow = WorkflowState.started(store, callQueue, restores.admit(start), time);
+    var workflow = WorkflowState.started(store, callQueue, start, time);
     workflow.knowRestore(restores.knownTo(start));
     workflow.usedAt = saves;
     expected.remove(workflow.id());

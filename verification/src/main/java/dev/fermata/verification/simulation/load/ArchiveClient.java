@@ -133,7 +133,7 @@ public final class ArchiveClient {
     new ArchiveLoader(copies.getFirst(), steps)
         .follow(
             copies.getFirst().latest(),
-            () -> new ArchiveLoader(copies.getLast(), steps).promote(() -> {}));
+            () -> new ArchiveLoader(copies.getLast(), steps).promote(0, true, () -> {}));
   }
 
   /** New shards are refused while too few nodes are up. */

@@ -20,9 +20,12 @@ public record ArchiveLoader(
   }
 
   /** Fences the archive, and lets the cluster serve from its last cut. */
-  public void promote(Runnable done) {
-    var goal = archive.restorable(archive.fenceFor("standby"));
-    restore(goal, PieceFeed.closingOfPromotion(goal), done);
+  public void promote(long wallMillis, boolean neverForced, Runnable done) {
+    var end = archive.fenceFor("standby", wallMillis);
+    var goal = archive.restorable(end);
+    boolean hasAllDeeds = Archive.hasAllDeeds(end, "standby", neverForced);
+    restore(
+        goal, hasAllDeeds ? PieceFeed.closingOfPromotion(goal) : Piece.getDefaultInstance(), done);
   }
 
   public void restore(ArchiveCut goal, Piece closing, Runnable done) {
