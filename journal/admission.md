@@ -18,7 +18,7 @@ The excess waits at the door, unparsed. The home's other refusals (the queue's b
 | `isStarved`, and the turns between promised and refusable flows | Children are a tenant |
 | `BacklogKinds`, which parsed transactions | A count by type, and no refusal during an outage |
 
-**Tenants.** A `LaneScheduler.Tenant` has its own queues for all classes, an equal part of the limit, and a backlog that holds back only its own starts. There are two: clients and children.
+**Tenants.** A `LaneScheduler.Tenant` has its own queues for all classes, an equal part of the limit, and a backlog that holds back only its own starts. There are three: clients, children and triggers.
 A namespace would be a further one, with a `Door` of its own. Shares are counted in tasks in progress, and not yet in lane time.
 
 **When the door refuses.** Cold code cannot be told from a flood in its first seconds, so a start may wait 5 s, in order. After one refusal, or once half of the room for waiting is used,

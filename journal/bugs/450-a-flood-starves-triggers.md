@@ -17,9 +17,11 @@ By reading: the triggers' controller is an ordinary client. Each run needs a rea
 
 ## Fix
 
-None yet. The controller's requests should belong to a tenant of their own, as children do. That needs a mark on them which reaches the homes and the space.
+Triggers are a `Party` of their own, and so a tenant of each lane. The controller has its own door, and its starts carry the party to their homes.
+
+That alone gave 11 runs of 25, for 4. Classes are served in strict order across tenants, so the clients' starts still used up each time slice before any read. A trigger's reads are now in the class of starts: 23 of 25, each about 2 s late.
 
 ## Test
 
-`OverloadTest.soItDoesDuringAFlood` is expected to fail. `belowCapacityAScheduleKeepsItsTimes` is its control.
+`OverloadTest.soItDoesDuringAFlood` failed before the fix. `belowCapacityAScheduleKeepsItsTimes` is its control.
 A first draft made the nodes four times slower and assumed a quarter of the capacity, to save time. Its control failed too, with 8 runs of 25: capacity falls faster than that, so both now use the measured one.

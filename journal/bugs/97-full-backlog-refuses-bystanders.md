@@ -41,3 +41,8 @@ A pass over those that are left out goes at an eighth of its pace, 1,280 workflo
 
 The price is the one foreseen: a long outage grows the disk as parked workflows do, and when the shard returns, starts of the backlog's types get 429 until it has drained.
 A healthy workflow that a timer wakes may have to wait for a pass. All this was tested in virtual time with small heaps, and not at full size on real nodes.
+
+## The third step
+
+The disk was no bound that an operator would choose. `Overflow` now counts, by type, the bytes that it leaves out, and a type is refused at half the heap's size on each home: some 800,000 small workflows at 1.6 GB.
+The count is soft state, which each pass renews, so nothing stored changed. A stored counter would be exact, but earlier releases' data lack it. `MemoryBudgetTest.butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk` has it.

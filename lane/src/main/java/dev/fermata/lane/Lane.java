@@ -28,6 +28,7 @@ import dev.fermata.core.rpc.validation.PacketValidator;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.worker.Worker;
@@ -35,6 +36,7 @@ import dev.fermata.triggers.ControllerHost;
 import dev.fermata.triggers.ListedRuns;
 import dev.fermata.triggers.Triggers;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +112,8 @@ public final class Lane implements Network.Receiver {
             nodeState.settings().budgets(),
             nodeState.memory(),
             nodeState.settings().shard().monitor());
-    var snapshots = new Snapshots(router, loop, scheduler, positions);
+    var snapshots = new Snapshots(router, loop, scheduler, Party.CLIENTS, positions);
+    var snapshotsOfTriggers = new Snapshots(router, loop, scheduler, Party.TRIGGERS, positions);
     this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
     this.localReplicas =
         new LocalReplicas(
@@ -122,7 +125,7 @@ public final class Lane implements Network.Receiver {
             logs,
             positions,
             jobs,
-            new ListedRuns(snapshots),
+            new ListedRuns(snapshotsOfTriggers),
             (start, type, answer, then) ->
                 programLoader.load(
                     start.getProgram(),
@@ -139,19 +142,26 @@ public final class Lane implements Network.Receiver {
             new WorkflowConverter(router, loop, programLoader, supervisor, scheduler),
             snapshots,
             nodeState.settings().speculateAfter());
-    this.clientService =
-        new ClientService(
-            router,
-            loop,
-            scheduler,
-            programLoader::load,
-            supervisor,
-            snapshots,
-            new ChangeFeed(router, loop, scheduler, positions),
-            new ViewRefresher(router)::refresh,
-            this::hasAllDeploys);
+    var feed = new ChangeFeed(router, loop, scheduler, positions);
+    var refresher = new ViewRefresher(router);
+    BiFunction<Party, Snapshots, ClientService> serviceFor =
+        (party, reads) ->
+            new ClientService(
+                router,
+                loop,
+                scheduler,
+                party,
+                programLoader::load,
+                supervisor,
+                reads,
+                feed,
+                refresher::refresh,
+                this::hasAllDeploys);
+    this.clientService = serviceFor.apply(Party.CLIENTS, snapshots);
     this.triggers = new Triggers(clientService, loop);
-    var _ = new ControllerHost(router, clientService, clock, loop);
+    var _ =
+        new ControllerHost(
+            router, serviceFor.apply(Party.TRIGGERS, snapshotsOfTriggers), clock, loop);
     this.admin = new Admin(jobs, positions, programLoader);
     this.inspector = new Inspector(router, loop, programLoader);
     this.migrator =

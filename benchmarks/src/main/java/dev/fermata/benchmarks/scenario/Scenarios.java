@@ -20,6 +20,7 @@ public final class Scenarios implements Iterable<String> {
               entry("lost-coordinator", new LostCoordinator()),
               entry("large-shard", new LargeShard()),
               entry("sleepers", new Sleepers()),
+              entry("mass-approval", new MassApproval()),
               entry("migration", new Migration()),
               entry("takeover", new Takeover()),
               entry("reshard", new Reshard()),

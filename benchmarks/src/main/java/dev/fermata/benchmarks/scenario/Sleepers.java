@@ -86,14 +86,8 @@ final class Sleepers implements Scenario {
   }
 
   private static void restart(Rig rig, Market market, Scorecard card) {
-    var nodes = rig.processes();
-    for (var node : nodes.ids()) {
-      nodes.kill(node);
-    }
     long restartedAt = rig.now();
-    for (var node : nodes.ids()) {
-      nodes.restart(node);
-    }
+    rig.processes().killAndRestartAll();
     var first = rig.driver().run(market.nextId(), Purchase.TYPE, market.nextPurchase());
     var restart = new Window(restartedAt, Await.join(first).seenAt());
     card.atMost("restartToCommitSeconds", restart.seconds(), RESTART_SECONDS);

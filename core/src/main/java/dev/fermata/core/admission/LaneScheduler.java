@@ -4,6 +4,7 @@ import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.timing.AdmissionTimings;
+import dev.fermata.core.schema.Party;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +42,7 @@ public final class LaneScheduler {
   public final class Tenant {
     private final List<FairQueue> queues =
         Stream.of(Priority.values()).map(priority -> new FairQueue(this, priority)).toList();
+
     private int waitingTasks;
     private int tasksInProgress;
 
@@ -140,6 +142,7 @@ public final class LaneScheduler {
   private final Refusals refusals;
   private final Tenant clients = new Tenant();
   private final Tenant children = new Tenant();
+  private final Tenant triggers = new Tenant();
 
   /** The tenants with waiting tasks, in the order of their turns. */
   private final List<Tenant> tenants = new ArrayList<>();
@@ -178,9 +181,12 @@ public final class LaneScheduler {
     return clients;
   }
 
-  /** The tenant of the workflows that commits start. They can multiply, and cannot be refused. */
-  public Tenant children() {
-    return children;
+  public Tenant tenant(Party party) {
+    return switch (party) {
+      case CLIENTS, UNRECOGNIZED -> clients;
+      case CHILDREN -> children;
+      case TRIGGERS -> triggers;
+    };
   }
 
   /** Queues work that is never refused. Whoever submits it must bound how much there is. */

@@ -210,6 +210,11 @@ public final class MemoryBudget {
     return heapBytes / 100 * use.ceilingPercent;
   }
 
+  /** How much of one type's backlog a home may leave on disk. It is read again and again. */
+  public long backlogOnDisk() {
+    return heapBytes / 2;
+  }
+
   public long used(Use use) {
     return used.get(use.ordinal());
   }

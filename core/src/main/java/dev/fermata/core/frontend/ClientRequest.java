@@ -10,6 +10,7 @@ import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class ClientRequest<T> {
   private Runnable atEnd = () -> {};
   private Door.@Nullable Window place;
   private boolean over;
+  private Party party = Party.CLIENTS;
 
   ClientRequest(
       String workflow, long timeoutMillis, Router router, Loop loop, Consumer<Outcome<T>> then) {
@@ -50,11 +52,20 @@ final class ClientRequest<T> {
       pending =
           router.ask(
               Groups.ofShard(router.shardOf(workflow)),
-              Request.newBuilder().setHome(request).setTimeoutMillis(timeoutMillis()).build(),
+              Request.newBuilder()
+                  .setHome(request)
+                  .setParty(party)
+                  .setTimeoutMillis(timeoutMillis())
+                  .build(),
               request.getAwait().getWaitMillis(),
               response -> answered.accept(response.getHome()));
       pending.ifCutOff(this::giveUp);
     }
+  }
+
+  /** Has its home queue it in this party's share. */
+  void belongTo(Party owner) {
+    party = owner;
   }
 
   /** Counts its body against its home's bound, until it completes. */

@@ -22,6 +22,7 @@ import dev.fermata.core.schema.Await;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
@@ -122,6 +123,7 @@ public final class ClientService {
     private ClientRequest<Status> open(Start.Builder start, long timeoutMillis) {
       long leftMillis = Math.max(1, arrivedAtMillis + timeoutMillis - loop.millis());
       var request = new ClientRequest<>(id, leftMillis, router, loop, then);
+      request.belongTo(party);
       request.hold(window, Priority.START, start.getInput().size());
       return request;
     }
@@ -143,6 +145,7 @@ public final class ClientService {
   private final Loop loop;
   private final RequestTimings timings;
   private final LaneScheduler scheduler;
+  private final Party party;
   private final Door door;
   private final BiConsumer<ByteString, Consumer<Program>> programLoader;
   private final Supervisor supervisor;
@@ -157,6 +160,7 @@ public final class ClientService {
       Router router,
       Loop loop,
       LaneScheduler scheduler,
+      Party party,
       BiConsumer<ByteString, Consumer<Program>> programLoader,
       Supervisor supervisor,
       Snapshots snapshots,
@@ -167,6 +171,7 @@ public final class ClientService {
     this.loop = loop;
     this.timings = loop.timings().request();
     this.scheduler = scheduler;
+    this.party = party;
     this.door = new Door(loop, scheduler);
     this.programLoader = programLoader;
     this.supervisor = supervisor;

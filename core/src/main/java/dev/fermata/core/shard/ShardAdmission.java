@@ -9,6 +9,7 @@ import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceRequest;
@@ -81,7 +82,7 @@ final class ShardAdmission implements Server {
       }
       case CHILD ->
           queue(
-              scheduler.children(),
+              scheduler.tenant(Party.CHILDREN),
               Priority.START,
               Flows.ofChildren(home.getChild().getType()),
               request,
@@ -142,28 +143,31 @@ final class ShardAdmission implements Server {
   private void queueRefusable(
       Priority priority, int flow, Request request, Consumer<Response> reply) {
     long timeoutMillis = request.getTimeoutMillis();
-    scheduler.submit(
-        priority,
-        flow,
-        timeoutMillis,
-        request.getSerializedSize(),
-        permit -> {
-          // Answers may fill the log further than starts, so they are the last to be refused.
-          long maxBytes = priority == Priority.START ? MAX_BACKLOG_BYTES : 8 * MAX_BACKLOG_BYTES;
-          if (closed) {
-            permit.release();
-          } else if (timeoutMillis > 0 && log.backlogBytes() > maxBytes) {
-            scheduler.countRefusal(priority, Cause.LOG_FULL);
-            permit.releasing(reply).accept(OVERLOADED);
-          } else if (timeoutMillis > 0
-              && priority == Priority.START
-              && findsNoRoom.test(request.getHome().getStart())) {
-            scheduler.countRefusal(priority, Cause.BACKLOG);
-            permit.releasing(reply).accept(OVERLOADED);
-          } else {
-            leader.serve(request, permit.releasing(reply));
-          }
-        },
-        _ -> reply.accept(OVERLOADED));
+    scheduler
+        .tenant(request.getParty())
+        .submit(
+            priority,
+            flow,
+            timeoutMillis,
+            request.getSerializedSize(),
+            permit -> {
+              // Answers may fill the log further than starts, so they are the last to be refused.
+              long maxBytes =
+                  priority == Priority.START ? MAX_BACKLOG_BYTES : 8 * MAX_BACKLOG_BYTES;
+              if (closed) {
+                permit.release();
+              } else if (timeoutMillis > 0 && log.backlogBytes() > maxBytes) {
+                scheduler.countRefusal(priority, Cause.LOG_FULL);
+                permit.releasing(reply).accept(OVERLOADED);
+              } else if (timeoutMillis > 0
+                  && priority == Priority.START
+                  && findsNoRoom.test(request.getHome().getStart())) {
+                scheduler.countRefusal(priority, Cause.BACKLOG);
+                permit.releasing(reply).accept(OVERLOADED);
+              } else {
+                leader.serve(request, permit.releasing(reply));
+              }
+            },
+            _ -> reply.accept(OVERLOADED));
   }
 }

@@ -5,6 +5,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.ReadCursor;
 import dev.fermata.core.schema.Row;
@@ -41,15 +42,18 @@ final class ReadQueue {
   private record Client(long deadlineMillis, Consumer<Outcome<Snapshots.Reading>> then) {}
 
   private final Loop loop;
-  private final LaneScheduler scheduler;
+  private final LaneScheduler.Tenant tenant;
+  private final Priority priority;
   private final Reader reader;
 
   /** The groups that have not started and are not full. */
   private final Map<Request, List<Client>> open = new HashMap<>();
 
-  ReadQueue(Loop loop, LaneScheduler scheduler, Reader reader) {
+  ReadQueue(Loop loop, LaneScheduler scheduler, Party party, Reader reader) {
     this.loop = loop;
-    this.scheduler = scheduler;
+    this.tenant = scheduler.tenant(party);
+    // A trigger reads in order to start something, so it takes turns with the clients' starts.
+    this.priority = party == Party.TRIGGERS ? Priority.START : Priority.READ;
     this.reader = reader;
   }
 
@@ -66,8 +70,8 @@ final class ReadQueue {
   private void submit(Request request, List<Client> group) {
     var queries = request.queries();
     long deadline = group.getFirst().deadlineMillis();
-    scheduler.submit(
-        Priority.READ,
+    tenant.submit(
+        priority,
         queries.isEmpty() ? Flows.NONE : ChannelHashes.of(queries.getFirst()),
         Math.max(1, deadline - loop.millis()),
         queries.stream().mapToInt(Query::getSerializedSize).sum(),

@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
@@ -52,13 +53,14 @@ public final class Snapshots {
   private final Sequencer sequencer;
   private int readsAwaitingPositions;
 
-  public Snapshots(Router router, Loop loop, LaneScheduler scheduler, Sequencer sequencer) {
+  public Snapshots(
+      Router router, Loop loop, LaneScheduler scheduler, Party party, Sequencer sequencer) {
     this.scheduler = scheduler;
     this.memory = new ReadMemory(scheduler);
     this.router = router;
     this.loop = loop;
     this.sequencer = sequencer;
-    this.reads = new ReadQueue(loop, scheduler, this::readPage);
+    this.reads = new ReadQueue(loop, scheduler, party, this::readPage);
   }
 
   /**

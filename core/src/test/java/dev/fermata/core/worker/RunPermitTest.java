@@ -7,6 +7,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
@@ -86,7 +87,7 @@ class RunPermitTest {
             run.close();
           };
       scheduler
-          .children()
+          .tenant(Party.CHILDREN)
           .submit(
               Priority.START,
               child.getType().hashCode(),

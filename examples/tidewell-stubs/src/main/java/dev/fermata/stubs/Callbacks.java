@@ -18,7 +18,7 @@ final class Callbacks implements AutoCloseable {
   /** Twice Tidewell's peak of suspended branches. Beyond it, requests fail. */
   private static final int MAX_OWED = 2_000_000;
 
-  /** Answers beyond these wait here, and not in the cluster's buffers. */
+  /** Answers of one {@link Line} beyond these wait here, and not in the cluster's buffers. */
   private static final int MAX_IN_FLIGHT = 8192;
 
   private record Answer(ReceivedCall call, int termsBytes) {}
@@ -26,15 +26,18 @@ final class Callbacks implements AutoCloseable {
   private final AnyNode cluster;
   private final StubListener stubListener;
   private final AtomicInteger owed = new AtomicInteger();
+  private final AtomicInteger releasedAndOwed = new AtomicInteger();
 
   /** An event loop's timers are up to 1 ms late, which would be measured as the cluster's. */
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("callbacks").factory());
 
-  private final Queue<Answer> ready = new ArrayDeque<>();
+  /** An answer that falls due does not wait in this process behind a million released ones. */
+  private final Line due = new Line(() -> {});
+
+  private final Line backlog = new Line(releasedAndOwed::decrementAndGet);
   private List<Answer> held = new ArrayList<>();
-  private int inFlight;
 
   Callbacks(AnyNode cluster, StubListener stubListener) {
     this.cluster = cluster;
@@ -57,6 +60,10 @@ final class Callbacks implements AutoCloseable {
     return owed.get();
   }
 
+  int releasedAndOwed() {
+    return releasedAndOwed.get();
+  }
+
   boolean isFull() {
     return owed() >= MAX_OWED;
   }
@@ -69,7 +76,7 @@ final class Callbacks implements AutoCloseable {
   void postAt(long micros, ReceivedCall call, int termsBytes) {
     owed.incrementAndGet();
     var answer = new Answer(call, termsBytes);
-    timer.schedule(() -> post(answer), micros - Clock.LOCAL.now(), TimeUnit.MICROSECONDS);
+    timer.schedule(() -> due.post(answer), micros - Clock.LOCAL.now(), TimeUnit.MICROSECONDS);
   }
 
   synchronized void hold(ReceivedCall call, int termsBytes) {
@@ -83,11 +90,12 @@ final class Callbacks implements AutoCloseable {
     held = new ArrayList<>();
     for (var answer : all) {
       if (which.test(answer.call())) {
-        released.add(() -> post(answer));
+        released.add(() -> backlog.post(answer));
       } else {
         held.add(answer);
       }
     }
+    releasedAndOwed.addAndGet(all.size() - held.size());
     cluster.interleave(released);
     return all.size() - held.size();
   }
@@ -98,36 +106,48 @@ final class Callbacks implements AutoCloseable {
     cluster.close();
   }
 
-  private synchronized void post(Answer answer) {
-    if (inFlight < MAX_IN_FLIGHT) {
-      inFlight++;
-      send(answer);
-    } else {
-      ready.add(answer);
+  /** Posts answers in order, with a bounded number in flight. */
+  private final class Line {
+    private final Queue<Answer> ready = new ArrayDeque<>();
+    private final Runnable posted;
+    private int inFlight;
+
+    Line(Runnable posted) {
+      this.posted = posted;
     }
-  }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A request is sent until it is answered.
-  private void send(Answer answer) {
-    var call = answer.call();
-    long sentAt = Clock.LOCAL.now();
-    var reply = Request.post("/v1/replies/" + call.token(), call.answer(answer.termsBytes()));
-    cluster
-        .send(reply.about(call.workflow()))
-        .thenAccept(
-            response -> {
-              stubListener.replied(call, sentAt, Clock.LOCAL.now(), response.status() == 200);
-              owed.decrementAndGet();
-              sendNext();
-            });
-  }
+    synchronized void post(Answer answer) {
+      if (inFlight < MAX_IN_FLIGHT) {
+        inFlight++;
+        send(answer);
+      } else {
+        ready.add(answer);
+      }
+    }
 
-  private synchronized void sendNext() {
-    var next = ready.poll();
-    if (next == null) {
-      inFlight--;
-    } else {
-      send(next);
+    @SuppressWarnings("FutureReturnValueIgnored") // A request is sent until it is answered.
+    private void send(Answer answer) {
+      var call = answer.call();
+      long sentAt = Clock.LOCAL.now();
+      var reply = Request.post("/v1/replies/" + call.token(), call.answer(answer.termsBytes()));
+      cluster
+          .send(reply.about(call.workflow()))
+          .thenAccept(
+              response -> {
+                stubListener.replied(call, sentAt, Clock.LOCAL.now(), response.status() == 200);
+                owed.decrementAndGet();
+                posted.run();
+                sendNext();
+              });
+    }
+
+    private synchronized void sendNext() {
+      var next = ready.poll();
+      if (next == null) {
+        inFlight--;
+      } else {
+        send(next);
+      }
     }
   }
 }

@@ -183,6 +183,11 @@ public final class Stubs implements AutoCloseable {
     return callbacks.owed();
   }
 
+  /** Those of them that were held, and have been released. */
+  public int releasedAndOwed() {
+    return callbacks.releasedAndOwed();
+  }
+
   public RequestCounts requestCounts() {
     return requestCounts;
   }

@@ -42,8 +42,6 @@ public final class JvmFlags {
             List.of(
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:MaxRAMPercentage=" + percentOfMemory,
-                // The first touch of a page is expensive, so the heap should not shrink and grow.
-                "-Xms" + Math.min(heapBytes >> 20, Math.clamp(192L * cores / nodes, 64, 768)) + "m",
                 "-XX:CICompilerCount=" + Math.clamp(cores / nodes, 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 // With compact headers, JDK 25's optimizer can corrupt a copied array: JDK-8380060.
@@ -58,6 +56,13 @@ public final class JvmFlags {
                 "-XX:-OmitStackTraceInFastThrow",
                 // Otherwise a pause can last as long as a write to a busy disk.
                 "-XX:+PerfDisableSharedMem"));
+    boolean sizesItsHeap =
+        own.stream().anyMatch(flag -> flag.matches("-Xmx.*|-XX:Max(RAM|HeapSize).*"));
+    if (!sizesItsHeap) {
+      // The first touch of a page is expensive, so the heap should not shrink and grow.
+      flags.add(
+          "-Xms" + Math.min(heapBytes >> 20, Math.clamp(192L * cores / nodes, 64, 768)) + "m");
+    }
     if (System.getProperty("os.name").equals("Linux")) {
       // Compiled code gains from huge pages even where ZGC's heap gets none, and warns of that.
       flags.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
@@ -65,10 +70,7 @@ public final class JvmFlags {
     // ExitOnOutOfMemoryError is not set: a program that gets that error only moves to a sandbox.
     flags.addAll(WatchdogFlags.ALL);
     if (own.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
-      boolean roomy =
-          cores / nodes >= 3
-              && heapBytes >= 2L << 30
-              && own.stream().noneMatch(flag -> flag.matches("-Xmx.*|-XX:Max(RAM|Heap).*"));
+      boolean roomy = cores / nodes >= 3 && heapBytes >= 2L << 30 && !sizesItsHeap;
       flags.addAll(roomy ? WITHOUT_PAUSES : WITH_SHORT_PAUSES);
       if (roomy) {
         // A collection slows every lane, and with a smaller heap collections run back to back.

@@ -125,6 +125,22 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk() {
+    var down = namesOn(1).findFirst().orElseThrow();
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    cluster.pass(Duration.ofSeconds(5));
+
+    var names = namesOn(0).limit(4_001).toList();
+    int accepted = 0;
+    for (var id : names.subList(1, names.size())) {
+      accepted += tryToStart(id, "file", filing(down, 1_000)) instanceof Outcome.Done ? 1 : 0;
+      cluster.pass(Duration.ofMillis(5));
+    }
+    assertThat(accepted).isBetween(1_500, 2_800);
+    start(names.getFirst(), "approve", filing(names.getFirst(), 0));
+  }
+
+  @Test
   void norDoesOneOfWorkflowsThatWaitToReadFromIt() {
     startAudits(600);
     cluster.pass(Duration.ofSeconds(30));

@@ -97,6 +97,11 @@ public final class Processes {
     cluster.restart(node);
   }
 
+  public void killAndRestartAll() {
+    ids().forEach(this::kill);
+    ids().forEach(this::restart);
+  }
+
   /** User and system time of all living nodes, with all their threads. */
   public Duration cpu() {
     return living().map(Processes::cpuOf).reduce(Duration.ZERO, Duration::plus);

@@ -11,7 +11,6 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -61,7 +60,6 @@ class OverloadTest {
   }
 
   @Test
-  @KnownBug(number = 450, failsWith = "runs of the schedule")
   void soItDoesDuringAFlood() {
     expectAScheduleToKeepUpBeside(300);
   }

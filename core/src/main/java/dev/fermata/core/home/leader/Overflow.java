@@ -2,7 +2,10 @@ package dev.fermata.core.home.leader;
 
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
+import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,24 +17,51 @@ import org.jspecify.annotations.Nullable;
  */
 final class Overflow {
   private static final int PAGE = 1_024;
+  private static final int RECORD_BYTES = 1 << 10;
 
   /** A pass runs each stuck workflow again in vain, which must leave the lane to the others. */
   private static final int PAGE_IN_AN_OUTAGE = PAGE / 8;
 
   private final WorkflowTable workflows;
+  private final long maxBytes;
+
+  /** By type, the bytes that were left out before the current pass, and that it has not visited. */
+  private Map<String, Long> unvisited = new HashMap<>();
+
+  /** The same for those that have been left out since it began. */
+  private Map<String, Long> added = new HashMap<>();
+
   private boolean needsPass;
   private boolean mayBeginPass;
 
   /** The last entry that the current pass has visited; null between passes. */
   private @Nullable Due cursor;
 
-  Overflow(WorkflowTable workflows) {
+  Overflow(WorkflowTable workflows, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.workflows = workflows;
   }
 
-  /** Notes that some runnable workflow is left out. */
-  void add() {
+  /** Notes that a runnable workflow is left out. */
+  void add(WorkflowState workflow) {
     needsPass = true;
+    added.merge(workflow.start().getType(), bytesOf(workflow), Long::sum);
+  }
+
+  /** Notes that a pass has come to a workflow that was left out. */
+  void visited(WorkflowState workflow) {
+    unvisited.computeIfPresent(
+        workflow.start().getType(), (_, bytes) -> Math.max(0, bytes - bytesOf(workflow)));
+  }
+
+  /** Whether so many of this type wait that no more may be accepted. */
+  boolean isFullOf(String type) {
+    return !isEmpty()
+        && unvisited.getOrDefault(type, 0L) + added.getOrDefault(type, 0L) >= maxBytes;
+  }
+
+  private static long bytesOf(WorkflowState workflow) {
+    return RECORD_BYTES + workflow.historyBytes();
   }
 
   /** Passes are paced, since one may only find that its workflows must be left out again. */
@@ -52,6 +82,8 @@ final class Overflow {
       }
       needsPass = false;
       mayBeginPass = false;
+      unvisited = added;
+      added = new HashMap<>();
       after = new Due(SuspendedIndex.NOW, "");
       // The index may not list these yet. By the next pass it does.
       if (!workflows.unwritten().stream().allMatch(it -> visitor.test(it.id()))) {
@@ -66,6 +98,9 @@ final class Overflow {
         cursor = entry;
         return;
       }
+    }
+    if (cursor == null) {
+      unvisited.clear();
     }
   }
 }

@@ -124,7 +124,7 @@ final class WorkflowScheduler implements LeaderTask {
     this.deferred = new DeferredWorkflows(budget, this::count);
     this.memory = budget.open(MemoryBudget.Use.WOKEN_WORKFLOWS);
     this.entryMemory = budget.open(MemoryBudget.Use.ASSIGNED_WORKFLOWS);
-    this.overflow = new Overflow(workflows);
+    this.overflow = new Overflow(workflows, budget.backlogOnDisk());
     this.hasRoomToCommit = hasRoomToCommit;
     this.workflows = workflows;
     this.workerPool = workerPool;
@@ -212,10 +212,12 @@ final class WorkflowScheduler implements LeaderTask {
 
   /**
    * Whether the backlog is full, and has too many of this start's type. While a shard is missing,
-   * nothing is refused for it: only running a workflow shows whether it needs that shard.
+   * the far larger bound on disk applies: only running a workflow shows whether it needs that
+   * shard.
    */
   boolean mustRefuse(Start start) {
-    return isBacklogged() && !hasReserve(start.getType()) && !isInOutage();
+    return overflow.isFullOf(start.getType())
+        || (isBacklogged() && !hasReserve(start.getType()) && !isInOutage());
   }
 
   private boolean isInOutage() {
@@ -310,7 +312,10 @@ final class WorkflowScheduler implements LeaderTask {
 
   /** Keeps nothing of a workflow. A watch that had fired is sent again, and so fires again. */
   private void leaveOut(String id, boolean readAgain) {
-    overflow.add();
+    var workflow = workflows.find(id);
+    if (workflow != null) {
+      overflow.add(workflow);
+    }
     if (readAgain) {
       watchAgain.accept(id);
     }
@@ -340,6 +345,7 @@ final class WorkflowScheduler implements LeaderTask {
   private boolean takeIn(String id) {
     var workflow = hasEntry(id) ? null : read(id);
     if (workflow != null && workflow.isRunnable()) {
+      overflow.visited(workflow);
       wakeOrDefer(workflow, false);
     }
     return mayAssign(false) && readBytes < MAX_READ_BYTES;

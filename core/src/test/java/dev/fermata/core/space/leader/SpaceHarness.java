@@ -20,6 +20,7 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
@@ -155,7 +156,7 @@ public final class SpaceHarness {
     router =
         new Router(Owner.newBuilder().setNode("n1").build(), Lanes.ONE, 0, loop, new NoPeers());
     scheduler = new LaneScheduler(0, loop, budgets, Monitor.NONE);
-    snapshots = new Snapshots(router, loop, scheduler, this::nextPosition);
+    snapshots = new Snapshots(router, loop, scheduler, Party.CLIENTS, this::nextPosition);
     var view = View.newBuilder().setVersion(1);
     for (int group = 0; group <= shards; group++) {
       view.addGroupsBuilder().addReplicas("n1");

@@ -1,0 +1,196 @@
+package dev.fermata.benchmarks.scenario;
+
+import dev.fermata.benchmarks.purchase.Scorecard;
+import dev.fermata.stubs.Behaviour;
+import dev.fermata.stubs.Behaviour.Delivery;
+import dev.fermata.stubs.ReceivedCall;
+import dev.fermata.stubs.Service;
+import dev.fermata.verification.driver.Await;
+import dev.fermata.verification.driver.Example;
+import dev.fermata.verification.driver.Market;
+import dev.fermata.verification.driver.Purchase;
+import dev.fermata.verification.driver.Rig;
+import dev.fermata.verification.history.Event;
+import dev.fermata.verification.history.Event.Window;
+import dev.fermata.verification.history.History;
+import dev.fermata.verification.history.Json;
+import dev.fermata.verification.history.WorkflowHistory;
+import dev.fermata.verification.plot.Figures;
+import dev.fermata.verification.plot.Latency;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The end of a quarter: soon after a restart of all nodes, a million parked branches are answered
+ * in waves, the approvals last. One buyer runs out of money, and ordinary trade goes on.
+ */
+final class MassApproval implements Scenario {
+  private static final int CROWD = 50_000;
+  private static final int BRANCHES = 20;
+  private static final List<Purchase.Supplier> SUPPLIERS = Purchase.suppliers(BRANCHES - 2, 0);
+  private static final Duration AFTER_RESTART = Duration.ofSeconds(30);
+  private static final double ANSWERED_SECONDS = 45;
+  private static final double ACK_MILLIS = 3_000;
+
+  /** That of the ordinary purchases, which a backlog would make them miss. */
+  private static final Duration QUOTE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** One in so many purchases is of the buyer who runs dry. */
+  private static final int POOR_BUYERS_TURN = 10;
+
+  /** That buyer's money for each purchase, which is about half of what one costs. */
+  private static final long POOR_BUYERS_CENTS = 3_500;
+
+  private enum Variant {
+    /** All quotes are one wave, so those of a purchase come close together. */
+    BY_SERVICE,
+    /** Each supplier's quotes are a wave, so each answer comes alone. */
+    BY_SUPPLIER
+  }
+
+  @Override
+  public void run(Terms terms, Scorecard card) throws IOException {
+    for (var variant : terms.chosen(Variant.values())) {
+      try (var rig = Rig.start(terms.setup(), Example.TIDEWELL)) {
+        run(rig, variant, terms, card.section(Terms.label(variant)));
+      }
+    }
+  }
+
+  private static void run(Rig rig, Variant variant, Terms terms, Scorecard card)
+      throws IOException {
+    var load = terms.load();
+    var name = rig.phase() + "-parked";
+    var market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
+    int size = terms.scaled(CROWD);
+    card.say("Parking %,d purchases of %d branches.".formatted(size, BRANCHES));
+    var crowd = park(rig, market, name, size);
+    load.traffic().tune(rig.stubs());
+
+    long releaseAt = rig.now() + Await.micros(terms.duration().orElse(AFTER_RESTART));
+    rig.processes().killAndRestartAll();
+    Await.join(rig.driver().run(market.nextId(), Purchase.TYPE, market.nextPurchase()));
+    crowd.watched();
+    var trading =
+        market.trade(
+            load.rate(),
+            new Window(rig.now(), Long.MAX_VALUE),
+            0,
+            it -> it.quoting(0, QUOTE_TIMEOUT));
+    rig.driver().clock().sleepUntil(releaseAt);
+
+    card.say("Releasing their answers.");
+    long releasedAt = rig.now();
+    var cpuBefore = rig.processes().cpu();
+    for (var wave : waves(variant)) {
+      rig.stubs().release(wave);
+      Await.follow("a wave to be answered", () -> -rig.stubs().releasedAndOwed(), 0);
+    }
+    var rush = new Window(releasedAt, crowd.settledAt());
+    card.note("cpuSeconds", rig.processes().cpu().minus(cpuBefore).toMillis() / 1e3);
+    trading.complete(null);
+
+    var history = rig.endPhase(market.seededChannels());
+    card.atMost("answeredSeconds", rush.seconds(), ANSWERED_SECONDS);
+    judgeCrowd(
+        history.stories().stream().filter(it -> it.id().startsWith(name)).toList(),
+        name,
+        rush,
+        card);
+    judgeBystanders(history, rush, card);
+    card.checked(rig.check(history, size / 2));
+  }
+
+  private static Crowd park(Rig rig, Market market, String name, int size) {
+    market
+        .seededChannels()
+        .fund(List.of(poorBuyer(name)), POOR_BUYERS_CENTS * size / POOR_BUYERS_TURN);
+    rig.stubs().behave(Service.SUPPLIER, Behaviour.PROMPT.by(Delivery.HELD));
+    rig.stubs().behave(Service.CREDIT, Behaviour.PROMPT.by(Delivery.HELD));
+    return Crowd.submit(
+            rig,
+            Crowd.names(name, size),
+            Purchase.TYPE,
+            n ->
+                Purchase.of(
+                    n % POOR_BUYERS_TURN == 0 ? poorBuyer(name) : market.nextBuyer(),
+                    market.nextPurchase().lines(),
+                    SUPPLIERS))
+        .parked(BRANCHES);
+  }
+
+  private static String poorBuyer(String crowd) {
+    return crowd + "-poor";
+  }
+
+  private static List<Predicate<ReceivedCall>> waves(Variant variant) {
+    var waves = new ArrayList<Predicate<ReceivedCall>>();
+    switch (variant) {
+      case BY_SERVICE -> waves.add(call -> call.service() == Service.SUPPLIER);
+      case BY_SUPPLIER ->
+          SUPPLIERS.forEach(it -> waves.add(call -> call.subject().equals(it.name())));
+    }
+    waves.add(call -> call.service() == Service.CREDIT);
+    waves.add(call -> call.service() == Service.APPROVER);
+    return waves;
+  }
+
+  private static void judgeCrowd(
+      List<WorkflowHistory> crowd, String name, Window rush, Scorecard card) {
+    long approvingFrom = crowd.stream().mapToLong(MassApproval::lastAnswerAt).min().orElseThrow();
+    card.note("approvalsSeconds", new Window(approvingFrom, rush.endedAt()).seconds());
+    card.note(
+        "receiptMs",
+        Latency.of(
+            crowd.stream()
+                .flatMap(it -> it.replies().stream())
+                .mapToLong(it -> it.endedAt() - it.sentAt())));
+    var acks =
+        Latency.of(
+            crowd.stream()
+                .mapToLong(
+                    it ->
+                        it.outcome()
+                            .map(ack -> ack.seenAt() - lastAnswerAt(it))
+                            .orElse(Latency.NEVER_MICROS)));
+    card.note("answerToAckMs", acks);
+    card.atMost("slowestAckMs", acks.max(), ACK_MILLIS);
+    long dry = crowd.stream().filter(it -> ranDry(it, poorBuyer(name))).count();
+    card.atLeast("ranDry", dry, 1);
+    card.atMost("abortedForNoReason", crowd.stream().filter(it -> !committed(it)).count() - dry, 0);
+  }
+
+  private static void judgeBystanders(History history, Window rush, Scorecard card) {
+    var figures = Figures.of(history, rush);
+    card.note("bystandersMs", figures.answerToAck());
+    card.note("bystandersRefused", figures.refused());
+    var accepted =
+        Figures.dueIn(history, new Window(0, Long.MAX_VALUE)).stream().filter(it -> !it.refused());
+    card.atMost("bystandersTimedOut", accepted.filter(it -> !hasEveryQuote(it)).count(), 0);
+  }
+
+  private static long lastAnswerAt(WorkflowHistory purchase) {
+    return purchase.replies().getLast().sentAt();
+  }
+
+  private static boolean committed(WorkflowHistory purchase) {
+    return purchase.outcome().filter(Event.Outcome::committed).isPresent();
+  }
+
+  private static boolean ranDry(WorkflowHistory purchase, String buyer) {
+    return purchase.outcome().filter(it -> "no-funds".equals(it.reason())).isPresent()
+        && purchase.submission().orElseThrow().input().contains(buyer);
+  }
+
+  private static boolean hasEveryQuote(WorkflowHistory purchase) {
+    int asked = Json.parse(purchase.submission().orElseThrow().input()).path("suppliers").size();
+    return purchase
+        .outcome()
+        .map(Event.Outcome::result)
+        .filter(order -> Json.parse(order).path("quotes").size() == asked)
+        .isPresent();
+  }
+}
