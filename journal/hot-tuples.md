@@ -28,7 +28,7 @@ what real nodes would take. Each figure is one run. `alternatives.patch` switche
 
 The rewinds are those of the losers, who run again to find that it is sold out. Here turns are worth
 next to nothing in speed. They stay on for stock because a large order could otherwise be starved by
-small ones (`reservations-on-stock.txt`).
+small ones (`turns-on-stock.txt`).
 
 A grant does not look at the other holds. A claim must survive all holds but its own, which seems to
 need one sum for each hold. Moving its own change to the other side of the inequality gives it a
@@ -148,7 +148,7 @@ real times.
 - **Who is sold out gets no turn.** An exclusive turn for each of 2,000 losers would make them find
   out one at a time.
 - **A waiter steps aside behind a hold that is 2 s old**, or a dead home would stop every purchase of the
-  item, also those for which there is stock (`reservations-behind-a-dead-home.txt`).
+  item, also those for which there is stock (`turns-behind-a-dead-home.txt`).
 
 ## Still open
 

@@ -9,11 +9,11 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Request;
-import dev.fermata.core.schema.ReservationOutcome;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.SubscriptionState;
+import dev.fermata.core.schema.TurnOutcome;
 import dev.fermata.core.schema.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
@@ -47,7 +47,7 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
     var space = request.getSpace();
     return (request.getShards() == 0 || request.getShards() >= owned.shards())
         && ownsAll(space.getPrepare().getPart())
-        && ownsAll(space.getReservation().getPart())
+        && ownsAll(space.getTurn().getPart())
         && ownsAll(space.getCheck().getClaimsList())
         && space.getSubscribe().getWatchesList().stream()
             .allMatch(it -> ownsAll(it.getClaimsList()));
@@ -71,7 +71,7 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
     var response = SpaceResponse.newBuilder();
     return switch (request.getKindCase()) {
       case PREPARE -> response.setVerdict(Verdict.UNREACHABLE);
-      case RESERVATION -> response.setReservation(ReservationOutcome.newBuilder().setGranted(true));
+      case TURN -> response.setTurn(TurnOutcome.newBuilder().setGranted(true));
       case CHECK -> response.setChecked(Checked.newBuilder().setHeldUp(true));
       case READ -> response.setPage(Page.newBuilder().setHeldUp(true));
       case READ_CHANGES -> response.setChanges(ChangePage.newBuilder().setHeldUp(true));

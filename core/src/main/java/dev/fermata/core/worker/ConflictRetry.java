@@ -8,8 +8,8 @@ import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Part;
-import dev.fermata.core.schema.Reservation;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Turn;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The worker's side of one workflow's conflicts. It keeps the workflow's age as a contender, and
- * asks the shard that refused an attempt for a reservation before the next attempt. So it does when
- * checks keep failing, since a workflow that changes nothing makes no attempts.
+ * asks the shard that refused an attempt for a turn before the next attempt. So it does when checks
+ * keep failing, since a workflow that changes nothing makes no attempts.
  */
 final class ConflictRetry {
-  /** After this many checks have failed in a row, the next try needs a reservation. */
+  /** After this many checks have failed in a row, the next try needs a turn. */
   private static final int FAILED_CHECKS_FOR_QUEUEING = 3;
 
   /** How much longer a turn may be than the one before, so that one stall counts for little. */
@@ -37,8 +37,8 @@ final class ConflictRetry {
   private Contender contender;
   private @Nullable Conflict conflict;
 
-  /** By shard: its reservations, and its place in a queue. */
-  private final Map<Integer, Part> reservations = new TreeMap<>();
+  /** By shard: its turns, and its place in a queue. */
+  private final Map<Integer, Part> turns = new TreeMap<>();
 
   private int failedChecks;
   private long tryBegan = NO_TRY;
@@ -74,19 +74,19 @@ final class ConflictRetry {
   }
 
   /**
-   * Returns the contender for a new attempt. Its age is fixed at the first attempt. A reservation
-   * on one of the attempt's shards is left for the attempt to use.
+   * Returns the contender for a new attempt. Its age is fixed at the first attempt. A turn on one
+   * of the attempt's shards is left for the attempt to use.
    */
   Contender attempt(List<Part> parts, long wallMillis) {
     fixAge(wallMillis);
     endTry();
-    if (!reservations.isEmpty()) {
-      var used = new TreeMap<>(reservations);
+    if (!turns.isEmpty()) {
+      var used = new TreeMap<>(turns);
       used.keySet().retainAll(parts.stream().map(Part::getShard).toList());
-      reservations.keySet().removeAll(used.keySet());
-      giveUpReservations();
+      turns.keySet().removeAll(used.keySet());
+      giveUpTurns();
       if (isSlow()) {
-        reservations.putAll(used); // A shard may keep it if the attempt fails, and it lapses late.
+        turns.putAll(used); // A shard may keep it if the attempt fails, and it lapses late.
       }
     }
     return contender;
@@ -96,13 +96,13 @@ final class ConflictRetry {
     conflict = met;
   }
 
-  /** Counts a check that found false claims. Returns whether the next try needs a reservation. */
+  /** Counts a check that found false claims. Returns whether the next try needs a turn. */
   boolean checkFailed() {
     return ++failedChecks >= FAILED_CHECKS_FOR_QUEUEING;
   }
 
-  boolean hasReservation() {
-    return !reservations.isEmpty();
+  boolean hasTurn() {
+    return !turns.isEmpty();
   }
 
   /** Returns and clears the last attempt's conflict, or null if the run has already handled it. */
@@ -113,38 +113,38 @@ final class ConflictRetry {
   }
 
   /**
-   * Asks the part's shard for a reservation. Once that is granted, calls back with those of the
-   * part's claims that the shard knows to be false.
+   * Asks the part's shard for a turn. Once that is granted, calls back with those of the part's
+   * claims that the shard knows to be false.
    */
   void queue(Part part, Consumer<List<Claim>> granted) {
     fixAge(loop.wallMillis());
     int conflicts = Math.max(contender.getConflicts() + 1, failedChecks);
     contender = contender.toBuilder().setConflicts(conflicts).build();
     endTry();
-    // With several busy shards, the first reservation must outlast one lost try for each other one.
+    // With several busy shards, the first turn must outlast one lost try for each other one.
     long most = Math.max(loop.timings().commit().firstLongTurnMillis, MAX_TURN_GROWTH * turnMillis);
     turnMillis = Math.min(2 * triedMillis, most);
     keepQueueing(part, loop.timings().commit().firstQueuePollMillis, granted);
   }
 
   /**
-   * Gives up the reservations and the place in a queue. A workflow must not keep either while it
-   * waits for something else.
+   * Gives up the turns and the place in a queue. A workflow must not keep either while it waits for
+   * something else.
    */
   void leave() {
     stopQueueing.run();
     stopQueueing = () -> {};
     stopRenewing.run();
-    giveUpReservations();
+    giveUpTurns();
     failedChecks = 0;
     tryBegan = NO_TRY;
     triedMillis = 0;
     turnMillis = 0;
   }
 
-  private void giveUpReservations() {
-    tellShards(Reservation.newBuilder().setDone(true));
-    reservations.clear();
+  private void giveUpTurns() {
+    tellShards(Turn.newBuilder().setDone(true));
+    turns.clear();
   }
 
   /** A shard lets a turn lapse in case its worker has died, so a longer one must be renewed. */
@@ -155,20 +155,19 @@ final class ConflictRetry {
       long gapMillis = lapseMillis / RENEWALS_BEFORE_A_LAPSE;
       Runnable renew =
           () -> {
-            tellShards(Reservation.newBuilder().setRenew(true));
+            tellShards(Turn.newBuilder().setRenew(true));
             renewFor(leftMillis - gapMillis);
           };
       stopRenewing = loop.after(gapMillis, renew)::cancel;
     }
   }
 
-  private void tellShards(Reservation.Builder news) {
-    for (var part : reservations.values()) {
+  private void tellShards(Turn.Builder news) {
+    for (var part : turns.values()) {
       if (router.isLeaderless(Groups.ofShard(part.getShard()))) {
-        continue; // The next leader has no reservations, and such requests would pile up.
+        continue; // The next leader has no turns, and such requests would pile up.
       }
-      var request =
-          SpaceRequest.newBuilder().setReservation(news.setContender(contender).setPart(part));
+      var request = SpaceRequest.newBuilder().setTurn(news.setContender(contender).setPart(part));
       router.askSpace(part.getShard(), request, 0, _ -> {});
     }
   }
@@ -191,22 +190,22 @@ final class ConflictRetry {
   }
 
   private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
-    reservations.put(part.getShard(), part); // Now, so that leave() gives up a place in the queue.
-    var ask = Reservation.newBuilder().setContender(contender).setPart(part);
+    turns.put(part.getShard(), part); // Now, so that leave() gives up a place in the queue.
+    var ask = Turn.newBuilder().setContender(contender).setPart(part);
     if (isSlow()) {
       ask.setTurnMillis(turnMillis);
     }
     var request =
         router.askSpace(
             part.getShard(),
-            SpaceRequest.newBuilder().setReservation(ask.setWaitMillis(waitMillis)),
+            SpaceRequest.newBuilder().setTurn(ask.setWaitMillis(waitMillis)),
             waitMillis,
             response -> {
               stopQueueing = () -> {};
-              if (response.getReservation().getGranted()) {
+              if (response.getTurn().getGranted()) {
                 tryBegan = loop.millis();
                 renewFor(turnMillis);
-                var stale = response.getReservation().getStaleList();
+                var stale = response.getTurn().getStaleList();
                 granted.accept(
                     part.getClaimsList().stream()
                         .filter(claim -> stale.contains(claim.getPattern()))

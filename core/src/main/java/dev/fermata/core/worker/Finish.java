@@ -75,7 +75,7 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       run.permit.release();
       run.conflictRetry.queue(
-          ReservedPart.of(contested.get(), List.of()), run.then(stale -> onReserved(stale)));
+          TurnPart.of(contested.get(), List.of()), run.then(stale -> onTurn(stale)));
     } else {
       attempt(ending, parts);
     }
@@ -100,10 +100,10 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
   }
 
   /**
-   * Continues after a reservation is granted. If the shard has reported false claims, the run
-   * rewinds without a check, which would delay the shard's queue.
+   * Continues after a turn is granted. If the shard has reported false claims, the run rewinds
+   * without a check, which would delay the shard's queue.
    */
-  private void onReserved(List<Claim> stale) {
+  private void onTurn(List<Claim> stale) {
     if (stale.isEmpty()) {
       run.verify(execution, () -> {});
     } else {

@@ -156,7 +156,7 @@ final class Run {
 
   /** Whether it waits in a shard's queue of contenders, or has its turn there. */
   boolean isContending() {
-    return conflictRetry.hasReservation();
+    return conflictRetry.hasTurn();
   }
 
   /** Whether dropping it now would free little, or would waste an append. */
@@ -322,7 +322,7 @@ final class Run {
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
       boolean recheck = mustRecheck && blocked.getClaimsCount() > 0;
       checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));
-    } else if (parkNow || execution.mustAppend() || conflictRetry.hasReservation()) {
+    } else if (parkNow || execution.mustAppend() || conflictRetry.hasTurn()) {
       int flow = Flows.of(execution.claims());
       checkAndAppend(execution, false, Append.newBuilder().setParked(true).setFlow(flow));
     } else {
@@ -383,14 +383,14 @@ final class Run {
     }
   }
 
-  /** Gets a reservation on a shard where claims keep turning false, and only then reads again. */
+  /** Gets a turn on a shard where claims keep turning false, and only then reads again. */
   private void rewindInTurn(ExecutionHandle execution, List<Claim> stale) {
     int shard = worker.router.shardOf(stale.getFirst().getPattern().getChannel().getKey());
     var parts = conflictRetry.parts(execution.claims(), List.of());
     var contested = parts.stream().filter(it -> it.getShard() == shard).findFirst().orElseThrow();
     permit.release();
     conflictRetry.queue(
-        ReservedPart.of(contested, stale),
+        TurnPart.of(contested, stale),
         then(more -> rewind(execution, Stream.concat(stale.stream(), more.stream()).toList())));
   }
 

@@ -75,8 +75,8 @@ final class RunPermit {
 
   /**
    * Exchanges the permit for that of a large request, since a small input can lead to a large
-   * commit. A run does this only once, so that it never waits here while it has a reservation from
-   * an earlier large attempt.
+   * commit. A run does this only once, so that it never waits here while it has a turn from an
+   * earlier large attempt.
    */
   void acquireLarge(LaneScheduler scheduler, int commitBytes, Runnable then) {
     release();

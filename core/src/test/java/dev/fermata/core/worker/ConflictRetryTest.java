@@ -3,9 +3,9 @@ package dev.fermata.core.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Part;
-import dev.fermata.core.schema.ReservationOutcome;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceResponse;
+import dev.fermata.core.schema.TurnOutcome;
 import dev.fermata.core.space.leader.SpaceHarness;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,12 +25,10 @@ class ConflictRetryTest {
     harness.router.host(
         GROUP_OF_FIRST_SHARD,
         (request, reply) -> {
-          asked += request.getSpace().getReservation().getDone() ? 0 : 1;
-          var reservation = ReservationOutcome.newBuilder().setGranted(asked > MAX_REFUSALS);
+          asked += request.getSpace().getTurn().getDone() ? 0 : 1;
+          var turn = TurnOutcome.newBuilder().setGranted(asked > MAX_REFUSALS);
           reply.accept(
-              Response.newBuilder()
-                  .setSpace(SpaceResponse.newBuilder().setReservation(reservation))
-                  .build());
+              Response.newBuilder().setSpace(SpaceResponse.newBuilder().setTurn(turn)).build());
         });
     retry.queue(Part.getDefaultInstance(), _ -> {});
   }

@@ -36,9 +36,9 @@ final class SpaceRules {
         request.getSubscribe().getWatchesList().forEach(it -> checkClaims(it.getClaimsList()));
       }
       case AWAIT_FIRED -> checkShard(request.getAwaitFired().getHome(), shards);
-      case RESERVATION -> {
-        check(request.getReservation().getPart(), shards);
-        checkWait(request.getReservation().getWaitMillis());
+      case TURN -> {
+        check(request.getTurn().getPart(), shards);
+        checkWait(request.getTurn().getWaitMillis());
       }
       case PREPARE -> {
         check(request.getPrepare().getPart(), shards);

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The contenders for one channel: those that wait, and those that have a reservation.
+ * The contenders for one channel: those that wait, and those that have a turn.
  *
  * <p>Invariant: a contender is never delayed by a younger one. So the oldest contender proceeds on
  * every channel, and the queues cannot deadlock.
@@ -26,7 +26,7 @@ final class ChannelQueue {
   private final NavigableMap<Contender, ChannelPart> shared =
       new TreeMap<>(QueueEntry.OLDEST_FIRST);
 
-  /** The copies of each tuple that shared reservations have set aside. */
+  /** The copies of each tuple that shared turns have set aside. */
   private final Map<ByteString, Long> kept = new HashMap<>();
 
   boolean isEmpty() {
@@ -60,10 +60,10 @@ final class ChannelQueue {
   }
 
   /**
-   * Whether the part would take copies that are set aside for shared reservations, of which the
-   * oldest is older than this contender.
+   * Whether the part would take copies that are set aside for shared turns, of which the oldest is
+   * older than this contender.
    */
-  boolean takesReservedCopies(Contender contender, ChannelPart channelPart, Holds holds) {
+  boolean takesCopiesOfTurns(Contender contender, ChannelPart channelPart, Holds holds) {
     if (!isBehindShared(contender, channelPart)) {
       return false;
     }

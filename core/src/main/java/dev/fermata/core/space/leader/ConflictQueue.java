@@ -6,8 +6,8 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Prepare;
-import dev.fermata.core.schema.Reservation;
-import dev.fermata.core.schema.ReservationOutcome;
+import dev.fermata.core.schema.Turn;
+import dev.fermata.core.schema.TurnOutcome;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.Bounds;
 import dev.fermata.core.space.ChannelPart;
@@ -27,21 +27,21 @@ import java.util.function.Predicate;
  *
  * <p>Contenders wait in a {@link ChannelQueue} for each channel that they contest, and only the
  * head of a queue is examined. If its verdict is BUSY, it waits for holds to end. If it could be
- * granted, it gets a shared reservation. If it is STALE, it is told to read again: at once if
- * retrying is unlikely to conflict, as when an item is sold out, and with an exclusive reservation
- * if others would overtake it again, as on a counter.
+ * granted, it gets a shared turn. If it is STALE, it is told to read again: at once if retrying is
+ * unlikely to conflict, as when an item is sold out, and with an exclusive turn if others would
+ * overtake it again, as on a counter.
  */
 final class ConflictQueue {
 
   private static final int MAX_ENTRIES = 100_000;
   private static final int MAX_ENTRIES_IN_A_TASK = 256;
 
-  /** After this many conflicts, any contender that is overtaken gets an exclusive reservation. */
+  /** After this many conflicts, any contender that is overtaken gets an exclusive turn. */
   private static final int CONFLICTS_FOR_EXCLUSIVE = 2;
 
   /**
-   * After this many conflicts, a contender keeps its reservation here while it waits for one on the
-   * shard that refused it.
+   * After this many conflicts, a contender keeps its turn here while it waits for one on the shard
+   * that refused it.
    */
   private static final int CONFLICTS_FOR_KEEPING = 4;
 
@@ -62,25 +62,25 @@ final class ConflictQueue {
     this.isStuck = isStuck;
   }
 
-  void request(Reservation reservation, Consumer<ReservationOutcome> reply) {
-    var contender = reservation.getContender();
+  void request(Turn turn, Consumer<TurnOutcome> reply) {
+    var contender = turn.getContender();
     var earlier = queueEntries.get(contender.getWorkflow());
-    if (earlier != null && !reservation.getRenew()) {
+    if (earlier != null && !turn.getRenew()) {
       end(earlier);
     } else if (earlier != null && earlier.state == QueueEntry.State.EXCLUSIVE) {
-      reserve(earlier);
+      giveTurn(earlier);
     }
-    if (reservation.getDone() || reservation.getRenew() || queueEntries.size() >= MAX_ENTRIES) {
-      reply.accept(ReservationOutcome.getDefaultInstance());
+    if (turn.getDone() || turn.getRenew() || queueEntries.size() >= MAX_ENTRIES) {
+      reply.accept(TurnOutcome.getDefaultInstance());
     } else {
-      var channelParts = ChannelPart.of(reservation.getPart());
+      var channelParts = ChannelPart.of(turn.getPart());
       var contested =
           channelParts.stream().filter(channelPart -> isContested(contender, channelPart)).toList();
       long waitMillis =
-          Math.min(reservation.getWaitMillis(), deadlines.timings().commit().maxQueueWaitMillis);
+          Math.min(turn.getWaitMillis(), deadlines.timings().commit().maxQueueWaitMillis);
       long exclusiveMillis =
           Math.clamp(
-              reservation.getTurnMillis(),
+              turn.getTurnMillis(),
               deadlines.timings().commit().conflictTurnMillis,
               deadlines.timings().commit().maxConflictTurnMillis);
       var queueEntry =
@@ -109,9 +109,9 @@ final class ConflictQueue {
     }
     var contender = prepare.getContender();
     var own = queueEntries.get(contender.getWorkflow());
-    boolean isReserved = own != null && own.isReserved();
+    boolean hasTurn = own != null && own.hasTurn();
     for (var channelPart : ChannelPart.of(prepare.getPart())) {
-      if (isKeptBack(contender, channelPart, isReserved)) {
+      if (isKeptBack(contender, channelPart, hasTurn)) {
         return false;
       }
     }
@@ -120,7 +120,7 @@ final class ConflictQueue {
 
   void judged(Prepare prepare, Verdict verdict) {
     var queueEntry = queueEntries.get(prepare.getContender().getWorkflow());
-    if (queueEntry != null && queueEntry.isReserved()) {
+    if (queueEntry != null && queueEntry.hasTurn()) {
       if (verdict == Verdict.GRANTED) {
         move(queueEntry, QueueEntry.State.HOLDING, deadlines.timings().commit().maxQueueWaitMillis);
       } else {
@@ -143,7 +143,7 @@ final class ConflictQueue {
     if (committed || queueEntry.contender.getConflicts() < CONFLICTS_FOR_KEEPING) {
       end(queueEntry);
     } else {
-      reserve(queueEntry);
+      giveTurn(queueEntry);
     }
   }
 
@@ -194,12 +194,12 @@ final class ConflictQueue {
     } else if (queueEntry.contested.stream()
         .noneMatch(channelPart -> mustWait(queueEntry, channelPart, exclusive))) {
       queueEntry.wasExclusive = exclusive;
-      reserve(queueEntry);
+      giveTurn(queueEntry);
       queueEntry.grant(stalePatterns(queueEntry));
     }
   }
 
-  private void reserve(QueueEntry queueEntry) {
+  private void giveTurn(QueueEntry queueEntry) {
     if (queueEntry.wasExclusive) {
       move(queueEntry, QueueEntry.State.EXCLUSIVE, queueEntry.exclusiveMillis);
     } else {
@@ -239,15 +239,15 @@ final class ConflictQueue {
         || (exclusive && channelQueue.isBehindShared(queueEntry.contender, channelPart));
   }
 
-  private boolean isKeptBack(Contender contender, ChannelPart channelPart, boolean isReserved) {
+  private boolean isKeptBack(Contender contender, ChannelPart channelPart, boolean hasTurn) {
     var channelQueue = channelQueues.get(channelPart.channel());
     if (channelQueue == null) {
       return false;
     }
     return channelQueue.isBehindExclusive(contender, channelPart)
-        || (!isReserved
+        || (!hasTurn
             && (channelQueue.isBehindWaiter(contender, channelPart)
-                || channelQueue.takesReservedCopies(contender, channelPart, space.holds)));
+                || channelQueue.takesCopiesOfTurns(contender, channelPart, space.holds)));
   }
 
   private boolean isContested(Contender contender, ChannelPart channelPart) {

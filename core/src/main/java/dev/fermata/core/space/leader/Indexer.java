@@ -106,7 +106,7 @@ final class Indexer {
       boolean mayQueue =
           !request.hasPrepare()
               || request.getPrepare().getContender().getConflicts() >= CONFLICTS_FOR_QUEUEING;
-      long queuedMillis = request.getReservation().getWaitMillis();
+      long queuedMillis = request.getTurn().getWaitMillis();
       new Preparation(patterns, counts, mayQueue, queuedMillis, task, tooCostly).proceed();
     }
   }
@@ -406,10 +406,10 @@ final class Indexer {
         yield Patterns.needsScan(pattern) ? List.of(pattern) : List.of();
       }
       case CHECK -> patternsOf(request.getCheck().getClaimsList());
-      case RESERVATION ->
-          request.getReservation().getDone()
+      case TURN ->
+          request.getTurn().getDone()
               ? List.of()
-              : patternsOf(request.getReservation().getPart().getClaimsList());
+              : patternsOf(request.getTurn().getPart().getClaimsList());
       case PREPARE -> patternsOf(request.getPrepare().getPart().getClaimsList());
       case READ ->
           request.getRead().getCountOnly()

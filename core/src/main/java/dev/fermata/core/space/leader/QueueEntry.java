@@ -3,15 +3,13 @@ package dev.fermata.core.space.leader;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.ReservationOutcome;
+import dev.fermata.core.schema.TurnOutcome;
 import dev.fermata.core.space.ChannelPart;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * One contender's entry in a shard's {@link ConflictQueue}: first a waiter, and then a reservation.
- */
+/** One contender's entry in a shard's {@link ConflictQueue}: first a waiter, and then a turn. */
 final class QueueEntry {
   static final Comparator<Contender> OLDEST_FIRST =
       Comparator.comparingLong(Contender::getSince).thenComparing(Contender::getWorkflow);
@@ -21,12 +19,13 @@ final class QueueEntry {
     /** The contender is in no queue, because the hold that it waits for is stuck. */
     ASIDE,
     /**
-     * The copies that the contender takes are reserved. Others may proceed if enough copies remain.
+     * The copies that the contender takes are kept for it. Others may proceed if enough copies
+     * remain.
      */
     SHARED,
     /** The contender must read again, so no younger contender may change its channels. */
     EXCLUSIVE,
-    /** The contender's hold has been granted, so it needs no reservation. */
+    /** The contender's hold has been granted, so it needs no turn. */
     HOLDING
   }
 
@@ -38,7 +37,7 @@ final class QueueEntry {
 
   final long waitsUntilMillis;
   final long exclusiveMillis;
-  final Consumer<ReservationOutcome> reply;
+  final Consumer<TurnOutcome> reply;
   State state = State.WAITING;
   boolean wasExclusive;
   Loop.Timer timer = () -> {};
@@ -49,7 +48,7 @@ final class QueueEntry {
       List<ChannelPart> contested,
       long waitsUntilMillis,
       long exclusiveMillis,
-      Consumer<ReservationOutcome> reply) {
+      Consumer<TurnOutcome> reply) {
     this.contender = contender;
     this.channelParts = channelParts;
     this.contested = contested;
@@ -58,7 +57,7 @@ final class QueueEntry {
     this.reply = reply;
   }
 
-  boolean isReserved() {
+  boolean hasTurn() {
     return state == State.SHARED || state == State.EXCLUSIVE;
   }
 
@@ -76,10 +75,10 @@ final class QueueEntry {
   }
 
   void grant(List<Pattern> stale) {
-    reply.accept(ReservationOutcome.newBuilder().setGranted(true).addAllStale(stale).build());
+    reply.accept(TurnOutcome.newBuilder().setGranted(true).addAllStale(stale).build());
   }
 
   void refuse() {
-    reply.accept(ReservationOutcome.getDefaultInstance());
+    reply.accept(TurnOutcome.getDefaultInstance());
   }
 }

@@ -185,10 +185,10 @@ public final class SpaceLeader {
               SpaceResponse.newBuilder()
                   .setChangedChannels(space.recent.changed(request.getListChanged()))
                   .build());
-      case RESERVATION ->
+      case TURN ->
           conflictQueue.request(
-              request.getReservation(),
-              it -> reply.accept(SpaceResponse.newBuilder().setReservation(it).build()));
+              request.getTurn(),
+              it -> reply.accept(SpaceResponse.newBuilder().setTurn(it).build()));
       case PREPARE -> prepareInTurn(request, it -> reply.accept(vote(request.getPrepare(), it)));
       case SETTLE ->
           settle(request.getSettle(), () -> reply.accept(SpaceResponse.getDefaultInstance()));
@@ -227,15 +227,15 @@ public final class SpaceLeader {
   }
 
   /**
-   * Builds the answer to a request that is too costly. A prepare is told BUSY and a reservation is
+   * Builds the answer to a request that is too costly. A prepare is told BUSY and a turn is
    * granted, which leads the worker to a check. Only the check can report the real reason.
    */
   private static SpaceResponse tooCostly(SpaceRequest request) {
     var response = SpaceResponse.newBuilder();
     if (request.hasPrepare()) {
       response.setVerdict(Verdict.BUSY);
-    } else if (request.hasReservation()) {
-      response.getReservationBuilder().setGranted(true);
+    } else if (request.hasTurn()) {
+      response.getTurnBuilder().setGranted(true);
     } else {
       response.getCheckedBuilder().setTooCostly(true).setHeldUp(true);
     }

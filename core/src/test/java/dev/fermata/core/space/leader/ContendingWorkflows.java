@@ -6,9 +6,9 @@ import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.Reservation;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Turn;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -135,15 +135,15 @@ final class ContendingWorkflows {
 
     void ask(Part part, boolean done, Consumer<Boolean> granted) {
       var turn =
-          Reservation.newBuilder()
+          Turn.newBuilder()
               .setContender(contender)
               .setPart(part)
               .setDone(done)
               .setWaitMillis(10_000);
       rig.ask(
           part.getShard(),
-          SpaceRequest.newBuilder().setReservation(turn),
-          it -> granted.accept(it.getReservation().getGranted()));
+          SpaceRequest.newBuilder().setTurn(turn),
+          it -> granted.accept(it.getTurn().getGranted()));
     }
   }
 }

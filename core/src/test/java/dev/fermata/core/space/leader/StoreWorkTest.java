@@ -172,7 +172,7 @@ class StoreWorkTest {
         List.of(
             Messages.delta("stock/i", "{}", -1),
             Messages.delta("escrow/b", "{}", -5),
-            Messages.delta("reservations/i", "{'order':" + order + "}", 1),
+            Messages.delta("turns/i", "{'order':" + order + "}", 1),
             Messages.delta(
                 "orders/b", "{'order':%d,'terms':'%s'}".formatted(order, "x".repeat(500)), 1)));
   }

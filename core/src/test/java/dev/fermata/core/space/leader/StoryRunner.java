@@ -10,11 +10,11 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
-import dev.fermata.core.schema.Reservation;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.Subscribe;
+import dev.fermata.core.schema.Turn;
 import dev.fermata.core.schema.Watch;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,7 +103,7 @@ final class StoryRunner {
             .setWorkflow(workflow)
             .setSince(number(workflow))
             .setConflicts(tries(who));
-    var turn = Reservation.newBuilder().setContender(contender).setWaitMillis(10_000);
+    var turn = Turn.newBuilder().setContender(contender).setWaitMillis(10_000);
     return switch (verb) {
       case "prepare" ->
           request.setPrepare(
@@ -114,8 +114,8 @@ final class StoryRunner {
       case "commit" -> request.setSettle(Messages.settle(attempt(who), position(rest)).getSettle());
       case "abort" -> request.setSettle(Messages.settle(attempt(who), null).getSettle());
       case "is-low-water" -> request.setSettle(Messages.lowWater(attempt(who)).getSettle());
-      case "queue" -> request.setReservation(turn.setPart(part(rest)));
-      case "done" -> request.setReservation(turn.setDone(true));
+      case "queue" -> request.setTurn(turn.setPart(part(rest)));
+      case "done" -> request.setTurn(turn.setDone(true));
       case "find", "take" ->
           request.setFind(
               Find.newBuilder()
@@ -157,7 +157,7 @@ final class StoryRunner {
       case FOUND -> rows(response.getFound().getRowsList());
       case PAGE -> rows(response.getPage().getRowsList());
       case CHECKED -> response.getChecked().getStaleCount() == 0 ? "true" : "false";
-      case RESERVATION -> response.getReservation().getGranted() ? "go" : "no reservation";
+      case TURN -> response.getTurn().getGranted() ? "go" : "no turn";
       case VERDICT, SUBSCRIPTION, CHANGES, CHANGED, CHANGED_CHANNELS, KIND_NOT_SET ->
           response.getVerdict().name().toLowerCase(Locale.ROOT);
     };

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Part;
-import dev.fermata.core.schema.Reservation;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Turn;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,13 +39,12 @@ class StuckHoldTest {
   private void queue(Contender contender) {
     requests++;
     var part = Part.newBuilder().addDeltas(Messages.delta("coins/till", "{}", -1));
-    var turn =
-        Reservation.newBuilder().setContender(contender).setPart(part).setWaitMillis(WAIT_MILLIS);
+    var turn = Turn.newBuilder().setContender(contender).setPart(part).setWaitMillis(WAIT_MILLIS);
     rig.ask(
         0,
-        SpaceRequest.newBuilder().setReservation(turn),
+        SpaceRequest.newBuilder().setTurn(turn),
         response -> {
-          if (response.getReservation().getGranted()) {
+          if (response.getTurn().getGranted()) {
             granted++;
           } else {
             queue(contender);

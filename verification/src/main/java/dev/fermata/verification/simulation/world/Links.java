@@ -62,7 +62,7 @@ public final class Links implements MemoryNetwork.Conditions {
   private void notice(String from, Packet packet) {
     if (packet.getRequest().hasInquiry()) {
       world.reach(CoveragePoint.INQUIRY, from);
-    } else if (packet.getResponse().getSpace().getReservation().getGranted()) {
+    } else if (packet.getResponse().getSpace().getTurn().getGranted()) {
       world.reach(CoveragePoint.TURN, from);
     } else if (packet.hasRequest() && packet.getRelay().hasFrom()) {
       world.reach(CoveragePoint.RELAYED, from);

@@ -8,7 +8,7 @@ import dev.fermata.core.space.leader.Messages;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ReservedPartTest {
+class TurnPartTest {
   @Test
   void aLargePartKeepsEveryChannelItsCountsAndWhatIsKnownToBeFalse() {
     var whole = Part.newBuilder();
@@ -21,7 +21,7 @@ class ReservedPartTest {
     var total = Messages.delta("totals", "{}", 1);
     var stale = whole.getClaims(4_000);
 
-    var part = ReservedPart.of(whole.addClaims(all).addDeltas(total).build(), List.of(stale));
+    var part = TurnPart.of(whole.addClaims(all).addDeltas(total).build(), List.of(stale));
 
     assertThat(part.getClaimsList()).hasSizeLessThan(200).contains(all, stale);
     assertThat(part.getDeltasList())

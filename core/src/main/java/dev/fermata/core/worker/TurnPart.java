@@ -10,14 +10,14 @@ import java.util.HashSet;
 import java.util.List;
 
 /**
- * Cuts a part down to what a reservation needs. A shard judges a waiting contender anew whenever a
- * hold on its channels ends, and doing so for 50,000 tuples would stall its leader until it is
- * deposed. A reservation only orders contenders, so a sample of each channel's tuples will do.
+ * Cuts a part down to what a turn needs. A shard judges a waiting contender anew whenever a hold on
+ * its channels ends, and doing so for 50,000 tuples would stall its leader until it is deposed. A
+ * turn only orders contenders, so a sample of each channel's tuples will do.
  */
-final class ReservedPart {
+final class TurnPart {
   private static final int TUPLES_OF_A_CHANNEL = 128;
 
-  private ReservedPart() {}
+  private TurnPart() {}
 
   /**
    * @param stale claims that are known to be false, which are kept before others
