@@ -655,3 +655,9 @@ These rows have had no second reader.
 | `ArchiveTest.aGapInTheLog…` and `StalledArchiveTest.oneThatWasStoppedByForce…` forced a stop at once | They force it as soon as that is allowed | The assertions are the same. |
 | `ArchiveTest.aPromotionPausesOnlyBefore…` wanted a commit that promises a waived service's call | It wants the other service's deed made once, and a pause before that commit | The commit was the bug. |
 | `RestoredDeedsTest.aWorkflowOfTheBackupAndItsChild…` wanted the call unasked | It wants none until a resume | The keys are compared as before. |
+## A late grant is checked, and not handed back
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `SlowGrantsTest.oneThatWaitedAfterItWasDecidedIsHandedBack` | `oneThatIsAnsweredMeanwhileIsNotSent…`, `aCheckThatIsLateItselfIsMadeAgain` | The same delay, twenty times in place of once, and still nothing may be sent. Handing back was [the old mechanism](late-requests.md). |
+| `LateCallsTest` also demanded a reclaim before the send | It demands the answer, and one send | There is no reclaim now. `SlowGrantsTest` shows that a late grant is not used unchecked. |

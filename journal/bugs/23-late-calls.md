@@ -33,3 +33,5 @@ Services see a reset where they saw an orderly close.
 
 A second reviewer made once, keyed and after-commit calls over a log that took up to 12 s for a command. Each was sent once, and none starved.
 They noted that for 20 s after one slow grant, another may take twice as long and still count as fresh.
+
+`GrantTimer` has since been replaced by [one rule](../late-requests.md).

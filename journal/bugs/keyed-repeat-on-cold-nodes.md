@@ -50,3 +50,5 @@ A small request is now handed to its socket within 2 s of its home's reply, or n
 Nothing bounds the time from there until the service reads it. A stub that was starved of CPU for seconds would have produced the same record, and the history of that run is gone. A request that has begun is also finished, however slowly its service takes it.
 
 `ChaosIT` was not changed.
+
+`GrantTimer` has since been replaced by [one rule](../late-requests.md).

@@ -32,3 +32,5 @@ Doubling the limit at each try was not built: a few slow seconds on cold nodes w
 ## Cost
 
 Such a cluster still waits 20 s, and again after each grant that is in time. While the limit is lifted, a keyed repeat can be as late as before there was one.
+
+`GrantTimer` has since been replaced by [one rule](../late-requests.md).

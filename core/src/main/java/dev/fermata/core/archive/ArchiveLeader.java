@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A shard leader's part in the archive. It is made only once the cluster has one. */
+/** A shard leader's part in the archive. It is made when it is first needed. */
 public final class ArchiveLeader {
   /** The shard, as the archive uses it. Nothing calls back once its leader has ended. */
   public interface Host {

@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Tells the senders of a home's deeds when the archive has their grants. Cuts get consecutive
- * tickets as they are opened, from a random first one, so another leader's mean nothing here.
+ * Tells senders which calls of a grant are still theirs: those of deeds, once the archive has that
+ * grant. Cuts get consecutive tickets as they are opened, from a random first one, so another
+ * leader's mean nothing here.
  *
  * <p>Invariant: a grant is called archived only once a cut is written that was opened after its
  * sender first asked. Its sender asks only after the grant was applied, so that cut has it.
@@ -52,8 +53,13 @@ final class DeedGate {
 
   void await(AwaitCut request, Consumer<ArchiveResponse> reply) {
     boolean known = request.getTicket() >= firstTicket && request.getTicket() <= nextTicket;
-    waiters.add(
-        new Waiter(request, known ? request.getTicket() : nextTicket, loop.millis(), reply));
+    var waiter =
+        new Waiter(request, known ? request.getTicket() : nextTicket, loop.millis(), reply);
+    if (request.getNeedsNoCut()) {
+      release(waiter);
+    } else {
+      waiters.add(waiter);
+    }
   }
 
   /** Answers those whose grants are archived, and those who have waited long enough. */
@@ -68,11 +74,16 @@ final class DeedGate {
     waiters.removeIf(it -> (it.ticket <= written || it.cameAtMillis <= overdue) && due.add(it));
     for (var waiter : due) {
       if (waiter.ticket <= written) {
-        host.pace(callsOf(waiter), () -> answer(waiter, true));
+        release(waiter);
       } else {
         answer(waiter, false);
       }
     }
+  }
+
+  /** Calls that were held back would otherwise all leave at once. */
+  private void release(Waiter waiter) {
+    host.pace(callsOf(waiter), () -> answer(waiter, true));
   }
 
   private void answer(Waiter waiter, boolean archived) {

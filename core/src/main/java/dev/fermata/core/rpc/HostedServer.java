@@ -80,7 +80,6 @@ final class HostedServer {
 
   private final class Open implements Consumer<Response> {
     private final Asker asker;
-    private final long cameAt = loop.millis();
 
     Open(Asker asker) {
       this.asker = asker;
@@ -89,17 +88,8 @@ final class HostedServer {
     @Override
     public void accept(Response response) {
       if (open.remove(asker, this)) {
-        asker.answer(dated(response));
+        asker.answer(response);
       }
-    }
-
-    /** Says how much of a slow grant's round trip had passed before it was decided. */
-    private Response dated(Response response) {
-      var home = response.getHome();
-      long held = home.hasAppended() || home.hasSends() ? loop.millis() - cameAt : 0;
-      return held > loop.timings().workflow().freshGrantMillis / 4
-          ? response.toBuilder().setHome(home.toBuilder().setHeldMillis(held)).build()
-          : response;
     }
   }
 

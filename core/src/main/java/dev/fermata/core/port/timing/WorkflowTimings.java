@@ -106,11 +106,8 @@ public final class WorkflowTimings extends TimingGroup {
   /** When a home forgets an unused service, which bounds its table of services. */
   public final long forgetServiceMillis = vary(60_000);
 
-  /** Calls whose grant took longer than this are handed back unsent, unless grants are slow. */
+  /** A sender whose grant took longer than this asks its home again before it sends. */
   public final long freshGrantMillis = vary(1_000);
-
-  /** How long a slow grant gives the later ones more time. */
-  public final long slowGrantMemoryMillis = vary(20_000);
 
   /** When a consumer tries a tuple again. The manual states it, so it is never varied. */
   public static final Backoff CONSUMER_RETRY = new Backoff(1_000, 8);

@@ -10,6 +10,7 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
+import dev.fermata.core.schema.AwaitCut;
 import dev.fermata.core.schema.FailedAttempt;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
@@ -33,9 +34,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the calls that a home has assigned to this process, and reports their results.
  *
- * <p>Invariant: each send follows a log entry that names this process as the sender. So a once call
- * is never sent twice, and no call is sent after its answer is recorded, unless that happens within
- * the moments between the entry and the send. A call that has waited longer is handed back unsent.
+ * <p>Invariant: each send follows a log entry that names this process as the sender, so a once call
+ * is never sent twice. It also follows a recent word from the home that the call is still open and
+ * this sender's: the grant itself, or a {@link GrantCheck}. An answer can be recorded after that
+ * word, which no sender can rule out.
  */
 public final class Caller {
   private static final int OK = 200;
@@ -123,7 +125,6 @@ public final class Caller {
   private final Router router;
   private final Loop loop;
   private final CallTransport callTransport;
-  private final GrantTimer grantTimer;
   private final MemoryBudget.Account unlogged;
 
   /** The number of unanswered requests to homes and to the control group. */
@@ -144,7 +145,6 @@ public final class Caller {
     this.router = router;
     this.loop = loop;
     this.callTransport = callTransport;
-    this.grantTimer = new GrantTimer(loop);
   }
 
   /** Takes an append to its home, and sends the calls that the home gives to this process. */
@@ -208,7 +208,7 @@ public final class Caller {
    */
   private void askForCalls(
       String workflow, HomeRequest.Builder request, BiConsumer<HomeResponse, Boolean> then) {
-    var isStale = grantTimer.start(router.shardOf(workflow), request);
+    long staleAt = loop.millis() + loop.timings().workflow().freshGrantMillis;
     router.askHome(
         workflow,
         request,
@@ -217,38 +217,57 @@ public final class Caller {
               if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
                 askForCalls(workflow, request, then); // The read-only period has just ended.
               } else {
-                then.accept(response, isStale.test(response));
+                then.accept(response, loop.millis() > staleAt);
               }
             }));
   }
 
   /** Sends the calls of one response, and its deeds only once the archive has them. */
   private void send(List<Grant> grants, HomeResponse response, boolean stale) {
-    HeldDeeds held = null;
+    var deeds = new ArrayList<Grant>(0);
+    var late = new ArrayList<Grant>(0);
     for (var grant : grants) {
-      if (stale || !CutWait.isNeededFor(grant.intent, response)) {
-        send(grant, stale);
+      if (GrantCheck.needsCut(grant.intent, response)) {
+        deeds.add(grant);
+      } else if (stale) {
+        late.add(grant);
       } else {
-        held = held == null ? new HeldDeeds() : held;
-        held.grants.add(grant);
+        send(grant);
       }
     }
-    if (held != null) {
-      openRequests++;
-      var first = grants.getFirst();
-      new CutWait(router, loop, first.group.workflow, first.nonce, held).ask();
-    }
+    checkAndSend(deeds, true);
+    checkAndSend(late, false);
   }
 
-  private final class HeldDeeds implements CutWait.Sender {
-    final List<Grant> grants = new ArrayList<>();
+  private void checkAndSend(List<Grant> grants, boolean needsCut) {
+    if (grants.isEmpty()) {
+      return;
+    }
+    openRequests++;
+    var first = grants.getFirst();
+    var request = AwaitCut.newBuilder().setWorkflow(first.group.workflow).setNonce(first.nonce);
+    new GrantCheck(router, loop, request.setNeedsNoCut(!needsCut), new Held(grants)).ask();
+  }
+
+  /** The calls that wait for one {@link GrantCheck}. */
+  private final class Held implements GrantCheck.Sender {
+    private final List<Grant> grants;
+
+    Held(List<Grant> grants) {
+      this.grants = grants;
+    }
 
     @Override
-    public void release(List<ByteString> calls, boolean archived) {
+    public void release(List<ByteString> calls, boolean maySend) {
       var own = new HashSet<>(calls);
       for (var grant : grants) {
-        if (own.contains(grant.intent.getCall())) {
-          send(grant, !archived);
+        if (!own.contains(grant.intent.getCall())) {
+          continue;
+        }
+        if (maySend) {
+          send(grant);
+        } else {
+          deliver(grant.group.workflow, answerOf(grant, CallTransport.Broken.STALE));
         }
       }
       openRequests--;
@@ -264,12 +283,7 @@ public final class Caller {
    * Sends a call. If its service is unknown the view is refreshed first, since the service may just
    * have been deployed.
    */
-  private void send(Grant grant, boolean stale) {
-    grant.group.unanswered++;
-    if (stale) {
-      grant.group.report(grant.intent, answerOf(grant, CallTransport.Broken.STALE));
-      return;
-    }
+  private void send(Grant grant) {
     if (router.view().containsServices(grant.intent.getService())) {
       sendOrFail(grant);
       return;
@@ -277,13 +291,11 @@ public final class Caller {
     openRequests++;
     // Use a separate refresher, since a shared one drops its waiters when there are too many.
     var refresher = new ViewRefresher(router);
-    long staleAt = loop.millis() + loop.timings().workflow().freshGrantMillis;
     refresher.refresh(
         () -> {
           openRequests--;
-          if (loop.millis() > staleAt
-              && router.view().containsServices(grant.intent.getService())) {
-            grant.group.report(grant.intent, answerOf(grant, CallTransport.Broken.STALE));
+          if (router.view().containsServices(grant.intent.getService())) {
+            checkAndSend(List.of(grant), false);
           } else {
             sendOrFail(grant);
           }
@@ -291,6 +303,7 @@ public final class Caller {
   }
 
   private void sendOrFail(Grant grant) {
+    grant.group.unanswered++;
     var service = grant.intent.getService();
     var baseUrl = router.view().getServicesMap().get(service);
     if (baseUrl != null) {

@@ -15,16 +15,19 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** After a grant that took five seconds, another comes as late. It matters where it waited. */
+/** A grant that took five seconds is checked with its home, also after another as slow. */
 class SlowGrantsTest {
+  private static final ByteString CALL = ByteString.copyFrom(new byte[16]);
+
   private final SpaceHarness harness = new SpaceHarness(1, 1);
   private final List<String> sent = new ArrayList<>();
   private final List<Answer> reports = new ArrayList<>();
   private final Caller caller =
       new Caller(harness.router, harness.loop, (post, _) -> sent.add(post.workflow()));
-
   private long logMillis;
   private long wayBackMillis;
+  private long checkMillis;
+  private long answeredAtMillis = Long.MAX_VALUE;
 
   @BeforeEach
   void haveASlowGrant() {
@@ -32,20 +35,37 @@ class SlowGrantsTest {
     harness.router.see(view.build());
     harness.router.host(Groups.ofShard(0), this::serve);
     claim("first", 5_000, 0);
-    reports.clear();
+    sent.clear();
   }
 
   @Test
-  void oneThatWaitedForTheLogIsNew() {
+  void oneThatWaitedForTheLogIsSentWithoutAnotherCommand() {
     claim("second", 4_900, 0);
+
     assertThat(sent).containsExactly("second");
+    assertThat(reports).isEmpty();
   }
 
   @Test
-  void oneThatWaitedAfterItWasDecidedIsHandedBack() {
-    claim("second", 0, 4_900);
+  void oneThatIsAnsweredMeanwhileIsNotSentHoweverLongGrantsHaveBeenLate() {
+    for (int i = 0; i < 20; i++) {
+      answeredAtMillis = harness.loop.millis() + 100;
+      claim("late-" + i, 0, 4_900);
+    }
+
     assertThat(sent).isEmpty();
-    assertThat(reports).singleElement().matches(report -> report.getAttempt().getStale());
+  }
+
+  @Test
+  void aCheckThatIsLateItselfIsMadeAgain() {
+    answeredAtMillis = harness.loop.millis() + 5_500;
+    checkMillis = 4_900;
+
+    claim("second", 0, 4_900);
+    harness.loop.runFor(60_000);
+
+    assertThat(sent).isEmpty();
+    assertThat(caller.isDrained(0, 0)).isTrue();
   }
 
   private void claim(String workflow, long inTheLog, long onTheWayBack) {
@@ -57,13 +77,22 @@ class SlowGrantsTest {
 
   private void serve(Request request, Consumer<Response> reply) {
     var response = Response.newBuilder();
+    if (request.hasArchive()) {
+      var check = response.getArchiveBuilder().setArchived(true);
+      if (harness.loop.millis() < answeredAtMillis) {
+        check.addCalls(CALL);
+      }
+      reply.accept(response.build());
+      harness.loop.block(checkMillis);
+      return;
+    }
     if (request.getHome().hasInput()) {
       reports.addAll(request.getHome().getInput().getAnswersList());
       reply.accept(response.build());
       return;
     }
     var intent = response.getHomeBuilder().getSendsBuilder().addIntentsBuilder();
-    intent.setCall(ByteString.copyFrom(new byte[16])).setKind(Intent.Kind.KEYED).setService("desk");
+    intent.setCall(CALL).setKind(Intent.Kind.KEYED).setService("desk");
     harness.loop.after(
         logMillis,
         () -> {

@@ -13,13 +13,14 @@ import dev.fermata.core.schema.Request;
 import java.util.List;
 
 /**
- * Holds back the deeds of one grant until its home says that the archive has that grant. A cluster
- * that is promoted from the archive then knows of every deed that has left.
+ * Asks a home which calls of one grant are still to be sent, until it has a recent answer. That is
+ * needed if the grant is no longer recent. It is also how deeds wait until the archive has their
+ * grant, so that a cluster which is promoted from it knows of every deed that has left.
  */
-final class CutWait {
+final class GrantCheck {
   /** What becomes of the calls that are still this sender's. */
   interface Sender {
-    void release(List<ByteString> calls, boolean archived);
+    void release(List<ByteString> calls, boolean maySend);
 
     /** If so, calls are handed back unsent, rather than lost with the process. */
     boolean isStopping();
@@ -33,16 +34,16 @@ final class CutWait {
   /** A home that is always slow must let calls go, so this doubles with each late answer. */
   private long freshMillis;
 
-  CutWait(Router router, Loop loop, String workflow, long nonce, Sender sender) {
+  GrantCheck(Router router, Loop loop, AwaitCut.Builder request, Sender sender) {
     this.router = router;
     this.loop = loop;
-    this.request = AwaitCut.newBuilder().setWorkflow(workflow).setNonce(nonce);
+    this.request = request;
     this.sender = sender;
     this.freshMillis = loop.timings().workflow().freshGrantMillis;
   }
 
   /** A service knows a repeat by its business key, but not a call after a commit that is lost. */
-  static boolean isNeededFor(Intent intent, HomeResponse grant) {
+  static boolean needsCut(Intent intent, HomeResponse grant) {
     return grant.hasDeedRule()
         && (intent.getDetached() || !(intent.getQuestion() || intent.getBusinessKey()))
         && !grant.getDeedRule().getWaivedList().contains(intent.getService());
