@@ -159,7 +159,11 @@ public final class WorkflowText {
           need.path("deadline").asText(""));
     }
     int hidden = summary.path("forked").asInt() - summary.path("branches").size();
-    return table + (hidden > 0 ? "and " + hidden + " more\n" : "");
+    return table + notShown(hidden, "more branches");
+  }
+
+  private static String notShown(long count, String what) {
+    return count > 0 ? "(%d %s are not shown)\n".formatted(count, what) : "";
   }
 
   private static String bar(JsonNode branch, JsonNode summary) {
@@ -183,7 +187,9 @@ public final class WorkflowText {
                   effect.path("key").asText()));
     }
     summary.path("claims").forEach(claim -> table.add("claims", claim));
-    return table.toString();
+    return table
+        + notShown(summary.at("/omitted/staged").asLong(), "more staged effects")
+        + notShown(summary.at("/omitted/claims").asLong(), "more claims");
   }
 
   private static String journal(JsonNode summary, JsonNode incidents) {
@@ -206,7 +212,9 @@ public final class WorkflowText {
         table.add("", "", "", "", incident(row));
       }
     }
-    return summary.path("journal").isEmpty() && incidents.isEmpty() ? "" : table.toString();
+    return summary.path("journal").isEmpty() && incidents.isEmpty()
+        ? ""
+        : notShown(summary.at("/omitted/events").asLong(), "earlier events") + table;
   }
 
   private static String incident(JsonNode incident) {

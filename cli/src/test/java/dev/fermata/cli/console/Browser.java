@@ -3,29 +3,68 @@ package dev.fermata.cli.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.verification.driver.Await;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
+import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.firefox.FirefoxDriver;
+import org.openqa.selenium.firefox.FirefoxOptions;
+import org.openqa.selenium.firefox.GeckoDriverService;
 import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.remote.RemoteWebDriver;
 
-/** Headless Chromium, used as a person would: it reads what is shown, and clicks on words. */
+/** A headless browser, used as a person would: it reads what is shown, and clicks on words. */
 final class Browser implements AutoCloseable {
   private static final Path DRIVER = Path.of("/usr/bin/chromedriver");
+  private static final Path FIREFOX = Path.of("/usr/bin/firefox-esr");
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private final ChromeDriver driver;
+  private final RemoteWebDriver driver;
 
+  /** Starts Chromium. */
   Browser() {
+    this(chromium());
+  }
+
+  private Browser(RemoteWebDriver driver) {
+    this.driver = driver;
+    driver.manage().timeouts().implicitlyWait(TIMEOUT);
+  }
+
+  static Browser firefox() {
+    var options = new FirefoxOptions().setBinary(FIREFOX).addArguments("--headless");
+    var service =
+        new GeckoDriverService.Builder()
+            .usingDriverExecutable(geckodriver().orElseThrow().toFile())
+            .withTimeout(TIMEOUT);
+    return new Browser(new FirefoxDriver(service.build(), options)).resize(1360);
+  }
+
+  static boolean hasFirefox() {
+    return Files.isExecutable(FIREFOX) && geckodriver().isPresent();
+  }
+
+  private static Optional<Path> geckodriver() {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .map(folder -> Path.of(folder, "geckodriver"))
+        .filter(Files::isExecutable)
+        .findFirst();
+  }
+
+  private static ChromeDriver chromium() {
     var options =
         new ChromeOptions()
             .setBinary("/usr/bin/chromium")
@@ -38,11 +77,8 @@ final class Browser implements AutoCloseable {
                 "--window-size=1360,1180");
     options.setAcceptInsecureCerts(true); // A test's cluster has an authority of its own.
     options.setCapability("goog:loggingPrefs", Map.of("browser", "ALL"));
-    driver =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(DRIVER.toFile()).build(),
-            options);
-    driver.manage().timeouts().implicitlyWait(TIMEOUT);
+    return new ChromeDriver(
+        new ChromeDriverService.Builder().usingDriverExecutable(DRIVER.toFile()).build(), options);
   }
 
   static boolean isInstalled() {
@@ -82,6 +118,46 @@ final class Browser implements AutoCloseable {
 
   Browser confirm() {
     driver.switchTo().alert().accept();
+    return this;
+  }
+
+  /** Waits for a message box, closes it, and returns its text. */
+  String dismiss() {
+    Await.require("a message box", this::hasMessageBox);
+    var text = driver.switchTo().alert().getText();
+    confirm();
+    return text;
+  }
+
+  private boolean hasMessageBox() {
+    try {
+      return driver.switchTo().alert() != null;
+    } catch (NoAlertPresentException _) {
+      return false;
+    }
+  }
+
+  /** Waits until the page no longer shows this. */
+  Browser hides(String text) {
+    var _ = Await.until(TIMEOUT, () -> !text().contains(text));
+    assertThat(text()).doesNotContain(text);
+    return this;
+  }
+
+  Browser back() {
+    driver.navigate().back();
+    return this;
+  }
+
+  /** Firefox's window stops at about 500 pixels. Chromium's would too, so it plays a telephone. */
+  Browser resize(int width) {
+    if (driver instanceof ChromeDriver chromium) {
+      chromium.executeCdpCommand(
+          "Emulation.setDeviceMetricsOverride",
+          Map.of("width", width, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    } else {
+      driver.manage().window().setSize(new Dimension(width, 800));
+    }
     return this;
   }
 

@@ -22,8 +22,11 @@ class SignInIT {
           cluster.authority().orElseThrow().token(Role.READ, "test", Duration.ofMinutes(10));
 
       browser.open(cluster.urls().getFirst()).shows("needs a token");
+      browser.type("token", "“quoted”").click("Sign in").shows("That is not a token");
       browser.type("token", token).click("Sign in").shows("serving", "Commits a second");
       browser.click("Tuples").type("channel", "stock").click("Read").shows("No tuple matches.");
+      browser.click("Metrics").shows("# TYPE");
+      browser.click("Sign out").shows("needs a token");
     }
   }
 }

@@ -21,13 +21,17 @@ public record WorkflowSummary(
     List<BranchSummary> branches,
     List<Entry> journal,
     List<Effect> staged,
-    List<String> claims) {
+    List<String> claims,
+    Omitted omitted) {
 
   /** The most branches that are shown. Those that wait go before those that have ended. */
   public static final int MAX_BRANCHES = 300;
 
   /** How many characters of its key identify a call. */
   public static final int CALL_NAME_CHARS = 10;
+
+  /** How many earlier events, and how many further effects and claims, the lists leave out. */
+  public record Omitted(long events, int staged, int claims) {}
 
   /**
    * The life of a branch, measured in events.

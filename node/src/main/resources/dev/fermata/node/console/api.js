@@ -3,35 +3,54 @@
 export class Refusal extends Error {
   constructor(status, detail) {
     super(detail);
+    this.status = status;
     this.isFinal = status < 500 && status !== 429;
   }
 }
 
 export class Unauthorized extends Refusal {}
 
+export class Silence extends Error {
+  message = 'This node does not answer. Every other node has this console too.';
+}
+
 // One proxy may serve several clusters, each under a path of its own.
 const TOKEN = `token ${location.pathname}`;
 
-/** Keeps a token for as long as this tab is open. */
+/** Longer than a node works on any request, so that none waits for ever on a dead connection. */
+const TIMEOUT_MILLIS = 75_000;
+
+/** Keeps a token for as long as this tab is open. An empty one signs out. */
 export function useToken(token) {
   sessionStorage.setItem(TOKEN, token.trim());
 }
 
-export async function ask(method, path, body) {
-  const token = sessionStorage.getItem(TOKEN);
-  const headers = { 'content-type': 'application/json' };
-  if (token) headers.authorization = `Bearer ${token}`;
-  const response = await fetch(`.${path}`, { method, headers, body: JSON.stringify(body) }).catch(() => {
-    throw new Error('This node does not answer. Every other node has this console too.');
-  });
-  const text = await response.text();
+export const hasToken = () => Boolean(sessionStorage.getItem(TOKEN));
+
+/** Sends a text, and returns the text of the answer. */
+export async function send(method, path, body, timeoutMillis = TIMEOUT_MILLIS) {
+  const request = { method, headers: headers(), body, cache: 'no-store', signal: AbortSignal.timeout(timeoutMillis) };
+  const silent = () => Promise.reject(new Silence());
+  const response = await fetch(`.${path}`, request).catch(silent);
+  const text = await response.text().catch(silent);
   if (!response.ok) {
     const isOfNode = response.headers.get('content-type')?.includes('json');
     const detail = isOfNode ? parse(text).detail : `A proxy answered with status ${response.status}.`;
     throw new (response.status === 401 ? Unauthorized : Refusal)(response.status, detail);
   }
-  return parse(text);
+  return text;
 }
+
+function headers() {
+  const token = sessionStorage.getItem(TOKEN);
+  try {
+    return new Headers({ 'content-type': 'application/json', ...(token && { authorization: `Bearer ${token}` }) });
+  } catch {
+    throw new Unauthorized(401, 'That is not a token: it has a character that no token has.');
+  }
+}
+
+export const ask = async (method, path, body) => parse(await send(method, path, JSON.stringify(body)));
 
 /** An operator's change. Its stamp lets the cluster refuse it if it arrives after a later one. */
 export async function change(method, path, body) {
@@ -41,18 +60,8 @@ export async function change(method, path, body) {
 
 export const get = (path) => ask('GET', path);
 
-/** Like JSON.parse, but a number that is too large or too precise for a double is written again as it came. */
+/** Like JSON.parse, but a number that a double would spell differently, such as 10.50, is written again as it came. */
 export function parse(text) {
   return JSON.parse(text, (_, value, context) =>
-    typeof value === 'number' && context && !isExact(value, context.source)
-      ? JSON.rawJSON(context.source)
-      : value);
-}
-
-function isExact(value, source) {
-  return Math.abs(value) <= Number.MAX_SAFE_INTEGER && significantDigits(String(value)) === significantDigits(source);
-}
-
-function significantDigits(number) {
-  return number.replace(/e.*|\D/gi, '').match(/[1-9](\d*[1-9])?/)?.[0];
+    typeof value === 'number' && context && String(value) !== context.source ? JSON.rawJSON(context.source) : value);
 }

@@ -1,7 +1,7 @@
 // Outside calls with their attempts: those of one workflow, and all that are not delivered.
 
 import { change, get } from './api.js';
-import { address, badge, card, code, div, field, form, h, link, note, silence, span, table, time, view } from './dom.js';
+import { badge, card, code, div, field, filterForm, h, link, note, silence, span, table, time, view } from './dom.js';
 
 const REFRESH_MILLIS = 2000;
 const STATES = ['pending', 'failed'];
@@ -9,7 +9,7 @@ const STATES = ['pending', 'failed'];
 export function callsPage(filter) {
   const results = view((page) => [
     silence(page.silent),
-    page.calls.length > 0 ? callTable(page.calls, refresh, true) : note('There are none.'),
+    page.calls.length > 0 ? callTable(page.calls, refresh, true) : page.silent.length === 0 && note('There are none.'),
     page.next && link('calls', { ...filter, after: page.next }, 'Next page'),
   ]);
 
@@ -21,7 +21,7 @@ export function callsPage(filter) {
   const states = ['', ...STATES].map((value) => h('option', { value, selected: value === filter.state }, value || 'any'));
   return {
     element: card('After-commit calls and cancellation notices that are not delivered',
-      form((given) => (location.hash = address('calls', given)),
+      filterForm('calls',
         field('State', h('select', { name: 'state' }, states)),
         field('Service', h('input', { name: 'service', value: filter.service ?? '' })),
         h('button', {}, 'Show')),

@@ -1,8 +1,9 @@
 // Nodes, shards, and what they are busy with.
 
-import { get } from './api.js';
+import { get, send } from './api.js';
 import { Series } from './chart.js';
-import { badge, card, count, div, fill, link, note, silence, span, table, view } from './dom.js';
+import { outage } from './condition.js';
+import { badge, card, count, div, link, note, silence, span, table, view } from './dom.js';
 
 const REFRESH_MILLIS = 1000;
 
@@ -10,7 +11,7 @@ const REFRESH_MILLIS = 1000;
 const series = { commits: new Series(), latency: new Series(), running: new Series(), conflicts: new Series() };
 
 export function clusterPage() {
-  const figures = div('view');
+  const figures = view((activity, { shards }) => [tiles(activity, shards), silence(activity.silent)]);
   const obstacles = view(obstaclesCard);
   const shards = view(shardsCard);
   const nodes = view(nodesCard);
@@ -22,21 +23,26 @@ export function clusterPage() {
       obstacles.show(cluster);
       shards.show(cluster);
       nodes.show(cluster);
-      const activity = await get('/v1/activity');
-      fill(figures, silence(activity.silent), activity.silent.length < cluster.shards.length && tiles(activity));
+      const activity = JSON.parse(await send('GET', '/v1/activity'));
+      figures.show(activity, cluster, Date.now()); // The charts move on even if nothing else does.
       hottest.show(activity.hottest);
       return REFRESH_MILLIS;
     },
   };
 }
 
-function tiles({ commitsPerSecond, abortsPerSecond, conflictsPerSecond, running, answerToAckMillis: latency }) {
-  const tile = (title, figure, remark, line) => card(title, div('figure', figure, span('note', remark)), line.draw());
+function tiles({ commitsPerSecond, abortsPerSecond, conflictsPerSecond, running, answerToAckMillis: latency, silent }, shards) {
+  const paused = shards.reduce((sum, shard) => sum + shard.paused, 0);
+  const unpaused = Math.max(0, running - paused);
+  const tile = (title, figure, remark, line) =>
+    card(title, div('figure', silent.length < shards.length ? figure : '?', span('note', remark)), line.draw());
   return div('tiles',
     tile('Commits a second', count(commitsPerSecond), `${count(abortsPerSecond)} aborts`, series.commits.add(commitsPerSecond)),
     tile('Answer to ack, p99', latency ? `${count(latency.p99)} ms` : '–', latency && `p50 ${count(latency.p50)} ms`,
       series.latency.add(latency?.p99 ?? 0)),
-    tile('Running workflows', count(running), link('workflows', { state: 'running' }, 'list'), series.running.add(running)),
+    tile('Running workflows', count(unpaused),
+      [link('workflows', { state: 'running' }, 'list'), paused > 0 && [' and ', link('workflows', { state: 'paused' }, `${count(paused)} paused`)]],
+      series.running.add(unpaused)),
     tile('Conflicts a second', count(conflictsPerSecond), '', series.conflicts.add(conflictsPerSecond)));
 }
 
@@ -45,12 +51,13 @@ function shardsCard({ shards, sequencer }) {
     name,
     group.replicas.map((node) => replica(node, group)),
     count(Math.max(0, ...Object.values(group.lag))),
-    group.leader && group.running,
+    group.leader && group.running && Math.max(0, group.running - group.paused),
+    group.leader && group.paused,
     group.leader && group.committing,
-    health(group),
+    outage(group) ? badge('down', outage(group)) : badge('up', 'serving'),
   ];
   return card('Shards',
-    table(['Shard', 'Replicas', 'Lag#', 'Running#', 'Committing#', 'State'],
+    table(['Shard', 'Replicas', 'Lag#', 'Running#', 'Paused#', 'Committing#', 'State'],
       [...shards.map((shard) => row(shard.id, shard)), row('sequencer', sequencer)]),
     note('The leader is filled in. Lag is in log entries, for the replica that is furthest behind.'));
 }
@@ -60,11 +67,6 @@ function replica(node, { leader, waiting, lag }) {
   if (node === leader) return badge('leader', node);
   if (!Object.hasOwn(waiting, node)) return badge('follower', node);
   return badge(Object.hasOwn(lag, node) ? 'waiting' : 'down', node);
-}
-
-function health({ leader, replicas, waiting }) {
-  if (!leader) return badge('down', 'no leader');
-  return 2 * Object.keys(waiting).length < replicas.length ? badge('up', 'serving') : badge('down', 'no majority');
 }
 
 /** A node's replicas mostly wait for the same thing, so each reason is told once. */

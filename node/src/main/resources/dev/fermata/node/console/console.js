@@ -3,10 +3,12 @@
 // A page is a function of its address's parameters. It returns its element, and a `refresh` that
 // fills the element in and says after how many milliseconds it would like to be called again.
 
-import { Unauthorized, useToken } from './api.js';
+import { Silence, Unauthorized, hasToken, useToken } from './api.js';
 import { callsPage } from './calls.js';
 import { clusterPage } from './cluster.js';
+import { watchCondition } from './condition.js';
 import { card, field, form, h } from './dom.js';
+import { metricsPage } from './metrics.js';
 import { triggersPage } from './triggers.js';
 import { tuplesPage } from './tuples.js';
 import { workflowPage } from './workflow.js';
@@ -19,58 +21,89 @@ const PAGES = new Map([
   ['calls', callsPage],
   ['triggers', triggersPage],
   ['tuples', tuplesPage],
+  ['metrics', metricsPage],
 ]);
 const RETRY_MILLIS = 2000;
+const PATIENCE_MILLIS = 1000;
+const MOST_VISITS = 20;
 
 const main = document.querySelector('main');
 const trouble = document.querySelector('#trouble');
+const waiting = document.querySelector('#waiting');
+const signOut = document.querySelector('#sign-out');
+
+/** The pages of the latest entries of the browser's history, so that Back finds a list as it was left. */
+const visits = new Map();
+
+/** A new object for each showing of a page, so that the refreshes of an earlier one stop. */
 let current;
 
 function show() {
+  if (current) current.page.scrolled = scrollY;
   const address = location.hash.slice(2);
-  const name = address.split('?')[0] || 'cluster';
-  const parameters = Object.fromEntries(new URLSearchParams(address.slice(name.length)));
+  const asked = address.split('?')[0];
+  const name = PAGES.has(asked) ? asked : 'cluster';
+  const parameters = Object.fromEntries(new URLSearchParams(address.slice(asked.length)));
   for (const link of document.querySelectorAll('nav a')) {
     link.ariaCurrent = link.hash.startsWith(`#/${name}`) ? 'page' : null;
   }
-  current = (PAGES.get(name) ?? clusterPage)(parameters);
-  trouble.hidden = true;
-  main.replaceChildren(current.element);
+  const page = visits.get(history.state) ?? remember(PAGES.get(name)(parameters));
+  current = { page };
+  document.title = `${parameters.id ?? parameters.channel ?? name[0].toUpperCase() + name.slice(1)} – Fermata`;
+  trouble.hidden = waiting.hidden = true;
+  signOut.hidden = !hasToken();
+  main.replaceChildren(page.element);
+  scrollTo(0, page.scrolled ?? 0);
   keepFresh(current);
 }
 
-async function keepFresh(page) {
-  while (page === current) {
-    const millis = document.hidden ? RETRY_MILLIS : await refresh(page);
+function remember(page) {
+  history.replaceState(Math.random(), '');
+  visits.set(history.state, page);
+  if (visits.size > MOST_VISITS) visits.delete(visits.keys().next().value);
+  return page;
+}
+
+async function keepFresh(showing) {
+  while (showing === current) {
+    const millis = document.hidden ? RETRY_MILLIS : await refresh(showing);
     if (!millis) return;
     await new Promise((resume) => setTimeout(resume, millis));
   }
 }
 
-async function refresh(page) {
-  try {
-    const millis = await page.refresh();
-    if (page === current) trouble.hidden = true;
-    return millis;
-  } catch (failure) {
-    if (page !== current) return 0;
-    trouble.textContent = failure.message;
-    trouble.hidden = false;
-    if (failure instanceof Unauthorized) askForToken();
-    return failure.isFinal ? 0 : RETRY_MILLIS;
-  }
+async function refresh(showing) {
+  const patience = setTimeout(() => showing === current && (waiting.hidden = false), PATIENCE_MILLIS);
+  const { millis, failure } = await showing.page.refresh().then((millis) => ({ millis }), (failure) => ({ failure }));
+  clearTimeout(patience);
+  if (showing !== current) return 0;
+  waiting.hidden = true;
+  trouble.hidden = !failure || failure instanceof Silence; // The condition tells of a silence.
+  if (!failure) return millis;
+  trouble.textContent = failure.message;
+  if (failure instanceof Unauthorized) askForToken();
+  return failure.isFinal ? 0 : RETRY_MILLIS;
+}
+
+function signIn(token) {
+  useToken(token);
+  visits.clear();
+  show();
 }
 
 function askForToken() {
-  const signIn = ({ token }) => {
-    useToken(token);
-    show();
-  };
   main.replaceChildren(
     card('This cluster needs a token',
-      form(signIn, field('Token', h('input', { name: 'token', type: 'password', required: true })),
+      form(({ token }) => signIn(token), field('Token', h('input', { name: 'token', type: 'password', required: true })),
         h('button', {}, 'Sign in'))));
 }
 
+history.scrollRestoration = 'manual';
+signOut.onclick = () => signIn('');
 addEventListener('hashchange', show);
+addEventListener('reopen', () => {
+  visits.delete(history.state);
+  show();
+});
 show();
+watchCondition(document.querySelector('#condition'));

@@ -16,6 +16,8 @@ export const div = (className, ...children) => h('div', { className }, ...childr
 export const span = (className, ...children) => h('span', { className }, ...children);
 export const card = (title, ...children) => h('section', {}, h('h2', {}, title), ...children);
 export const note = (text) => h('p', { className: 'note' }, text);
+export const warning = (...children) => h('p', { className: 'warning' }, ...children);
+export const button = (className, text, onclick) => h('button', { type: 'button', className, onclick }, text);
 export const code = (text) => h('code', {}, text);
 export const field = (label, input) => h('label', {}, label, input);
 
@@ -34,7 +36,11 @@ export const link = (page, parameters, ...children) => h('a', { href: address(pa
 /** A heading that ends in # is over numbers. A row is a list of cells, or an element. */
 export function table(headings, rows) {
   const className = (column) => (headings[column].endsWith('#') ? 'number' : '');
-  const cells = (row) => row.map((cell, column) => h('td', { className: className(column) }, cell));
+  const cells = (row) => row.map((cell, column) => {
+    const element = h('td', { className: className(column) }, cell);
+    element.dataset.heading = headings[column].replace('#', ''); // A narrow window shows it in the cell.
+    return element;
+  });
   const head = headings.map((text, column) => h('th', { className: className(column) }, text.replace('#', '')));
   return div('scroll', h('table', {},
     h('thead', {}, h('tr', {}, head)),
@@ -49,26 +55,55 @@ export function form(submitted, ...children) {
   return h('form', { onsubmit }, ...children);
 }
 
+/** A form whose fields are the parameters of a page. The same ones again give a fresh page. */
+export function filterForm(page, ...children) {
+  return form((given) => {
+    if (location.hash === address(page, given)) dispatchEvent(new Event('reopen'));
+    else location.hash = address(page, given);
+  }, ...children);
+}
+
 /** Draws again only what has changed, so that a refresh does not undo a selection or a click. */
 export function view(draw) {
   const element = div('view');
   let drawn;
   element.show = (...values) => {
     const text = JSON.stringify(values);
-    if (text !== drawn) fill(element, draw(...values));
+    if (text !== drawn) patch(element, div('view', draw(...values)));
     drawn = text;
   };
   return element;
 }
 
-export function silence(shards) {
-  return shards.length > 0 && h('p', { className: 'warning' }, `Left out, since they do not answer: shards ${shards.join(', ')}.`);
+/** Makes a node like a fresh one, and keeps those of its descendants that are of the right kind. */
+function patch(node, fresh) {
+  if (node.nodeName !== fresh.nodeName) {
+    node.replaceWith(fresh);
+  } else if (node instanceof Text) {
+    if (node.data !== fresh.data) node.data = fresh.data;
+  } else {
+    for (const name of new Set([...node.getAttributeNames(), ...fresh.getAttributeNames()])) {
+      const value = fresh.getAttribute(name);
+      if (value === null) node.removeAttribute(name);
+      else if (name === 'style') node.style.cssText = value; // The page's policy forbids setting the attribute.
+      else if (value !== node.getAttribute(name)) node.setAttribute(name, value);
+    }
+    node.onclick = fresh.onclick;
+    const [before, after] = [[...node.childNodes], [...fresh.childNodes]];
+    after.forEach((child, index) => (before[index] ? patch(before[index], child) : node.append(child)));
+    before.slice(after.length).forEach((child) => child.remove());
+  }
 }
 
-/** In the reader's own zone, and without the date if that is today. */
+export function silence(shards) {
+  return shards.length > 0 && warning(`Left out, since they do not answer: shards ${shards.join(', ')}.`);
+}
+
+/** In the reader's own zone, without the date if that is today, and without the year if that is this one. */
 export function time(iso, withMillis) {
   const date = new Date(iso);
-  const day = date.toDateString() === new Date().toDateString() ? {} : { month: 'short', day: 'numeric' };
+  const year = date.getFullYear() === new Date().getFullYear() ? undefined : 'numeric';
+  const day = date.toDateString() === new Date().toDateString() ? {} : { year, month: 'short', day: 'numeric' };
   const clock = { hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' };
   const text = date.toLocaleString([], { ...day, ...clock, fractionalSecondDigits: withMillis ? 3 : undefined });
   return h('time', { className: 'note', dateTime: iso, title: iso }, text);

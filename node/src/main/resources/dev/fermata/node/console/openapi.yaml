@@ -1170,8 +1170,16 @@ components:
     Portrait:
       description: Null once the journal is purged. Long lists and texts are cut short.
       type: [object, 'null']
-      required: [from, until, forked, branches, journal, staged, claims]
+      required: [from, until, forked, branches, journal, staged, claims, omitted]
       properties:
+        omitted:
+          type: object
+          description: How many earlier events, and how many further effects and claims, the lists leave out.
+          required: [events, staged, claims]
+          properties:
+            events: { type: integer }
+            staged: { type: integer }
+            claims: { type: integer }
         from: { type: integer, description: The first event that was run again. }
         until: { type: integer }
         forked: { type: integer, description: How many branches there have been. }

@@ -1,44 +1,54 @@
 // Committed tuples, page after page from one snapshot.
 
 import { Refusal, ask, parse } from './api.js';
-import { address, card, code, div, field, fill, form, h, link, note, table } from './dom.js';
+import { button, card, code, div, field, fill, filterForm, h, link, note, table } from './dom.js';
 
 const ROWS = 100;
+const MOST_ROWS_A_PAGE = 10_000;
 
 export function tuplesPage({ channel = '', key = '', match = '' }) {
   const results = div('view', channel ? null : note('Name a channel, or follow a link from the hottest channels or from a workflow.'));
-  const rows = [];
+  let rows = [];
 
-  async function read(after) {
+  /** Reads on until there are so many rows. Without a cursor it begins a new snapshot. */
+  async function read(after, goal, remark = '') {
     const query = { channel, key: key || null, match: fieldsOf(match) };
-    const page = await ask('POST', '/v1/reads', { queries: [query], limit: ROWS, after });
-    rows.push(...page.results[0].map((row) =>
-      [link('tuples', { channel, key: row.key }, row.key), JSON.stringify(row.count), code(JSON.stringify(row.tuple))]));
-    const more = ({ target }) => {
-      target.disabled = true;
-      read(page.next).catch((failure) => (target.textContent = failure.message));
-    };
+    const found = after ? [...rows] : [];
+    let page = { next: after };
+    do {
+      const limit = Math.min(goal - found.length, MOST_ROWS_A_PAGE);
+      page = await ask('POST', '/v1/reads', { queries: [query], limit, after: page.next });
+      found.push(...page.results[0]);
+    } while (page.next && found.length < goal);
+    rows = found;
     fill(results,
-      rows.length > 0 ? table(['Key', 'Count#', 'Tuple'], rows) : note('No tuple matches.'),
-      page.next && h('button', { className: 'plain', onclick: more }, 'More'),
-      note(`As of position ${page.position}.`));
+      rows.length > 0 ? table(['Key', 'Count#', 'Tuple'], rows.flatMap(cells)) : note('No tuple matches.'),
+      page.next && button('plain', 'More', ({ target }) => more(target, page.next)),
+      note(`${remark}As of position ${page.position}.`));
   }
 
-  const submit = (given) => {
-    const wanted = address('tuples', given);
-    if (location.hash === wanted) dispatchEvent(new HashChangeEvent('hashchange'));
-    location.hash = wanted;
-  };
+  function more(target, after) {
+    const goal = rows.length + ROWS;
+    target.disabled = true;
+    read(after, goal)
+      .catch((failure) => (failure.status === 410
+        ? read(null, goal, 'The snapshot had expired, so all rows were read again. ')
+        : Promise.reject(failure)))
+      .catch((failure) => Object.assign(target, { disabled: false, textContent: `${failure.message} Try again` }));
+  }
+
+  const cells = (row) => (row.spellings ?? [{ stored: row.tuple, copies: row.count }]).map(({ stored, copies }) =>
+    [link('tuples', { channel, key: row.key }, row.key), JSON.stringify(copies), code(JSON.stringify(stored))]);
 
   return {
     element: card('Tuples',
-      form(submit,
+      filterForm('tuples',
         field('Channel', h('input', { name: 'channel', value: channel, required: true, placeholder: 'stock' })),
         field('Key', h('input', { name: 'key', value: key, placeholder: 'every key' })),
         field('Fields that must be equal', h('input', { name: 'match', value: match, size: 36, placeholder: '{"order": "po-17"}' })),
         h('button', {}, 'Read')),
       results),
-    refresh: async () => channel && read(null),
+    refresh: async () => channel && rows.length === 0 && read(null, ROWS),
   };
 }
 

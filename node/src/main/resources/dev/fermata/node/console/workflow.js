@@ -2,7 +2,7 @@
 
 import { ask, change, get } from './api.js';
 import { callTable } from './calls.js';
-import { badge, card, code, count, div, h, link, note, span, table, time, view } from './dom.js';
+import { badge, card, code, count, div, h, link, note, span, table, time, view, warning } from './dom.js';
 
 const REFRESH_MILLIS = 2000;
 const MOST_INDENTS = 6;
@@ -18,7 +18,12 @@ export function workflowPage({ id = '' }) {
 
   function cancel() {
     if (confirm(`Cancel ${id}? Nothing that it has staged will take effect.`)) {
-      ask('DELETE', `/v1/workflows/${encodeURIComponent(id)}`).then(refresh).catch((failure) => alert(failure.message));
+      ask('DELETE', `/v1/workflows/${encodeURIComponent(id)}`)
+        .then(({ state, reason }) => {
+          if (reason !== 'cancelled') alert(`Too late: ${id} had ${state} already.`);
+          return refresh();
+        })
+        .catch((failure) => alert(failure.message));
     }
   }
 
@@ -85,7 +90,7 @@ function calls(workflow, refresh) {
 function details({ portrait, replayStopped, state, events, incidents, log, input, result }) {
   const json = (title, value) => value !== null && card(title, h('pre', {}, JSON.stringify(value, null, 2)));
   const lines = log.length > 0
-    && card('Log', h('pre', {}, log.map(({ time, level, text }) => `${time} ${level} ${text}`).join('\n')));
+    && card('The last lines of its log', h('pre', {}, log.map(({ time, level, text }) => `${time} ${level} ${text}`).join('\n')));
   if (replayStopped) return [note(`It is too heavy to replay here. ${replayStopped}`), lines, json('Input', input)];
   if (!portrait) return [note('Its journal has been purged.'), json('Result', result)];
   const isPart = portrait.from > 0 || portrait.until < events;
@@ -94,7 +99,7 @@ function details({ portrait, replayStopped, state, events, incidents, log, input
       `This is events ${portrait.from} to ${portrait.until}, of ${events}. "fermata replay" runs them all.`),
     timeline(portrait, state === 'running'),
     div('columns',
-      journal(portrait.journal, incidents),
+      journal(portrait, incidents),
       div('view', effects(portrait, state), lines, json('Result', result), json('Input', input))),
   ];
 }
@@ -121,11 +126,12 @@ function timeline({ branches, forked, from, until, journal: entries }, isRunning
       need && span(waits ? 'line' : 'note', code(need.at)),
     ];
   });
-  const hidden = forked - branches.length;
   return card('Branches',
     table(['Branch', `Events ${from} to ${until}`, 'State', isRunning ? 'Waits for' : 'Last wait', isRunning ? 'Until' : '', 'At'], rows),
-    hidden > 0 && note(`${count(hidden)} more are not shown.`));
+    notShown(forked - branches.length));
 }
+
+const notShown = (number) => number > 0 && warning(`${count(number)} more are not shown.`);
 
 /** Each branch with its depth, straight after its parent. */
 function inTreeOrder(branches) {
@@ -140,11 +146,13 @@ function describe({ verb, subject, request }) {
   return h('span', { title: request ?? '' }, verb === 'match' ? subject : `${verb} ${subject}`);
 }
 
-function journal(entries, incidents) {
+function journal({ journal: entries, omitted }, incidents) {
   const rows = [...incidents, ...entries].sort((a, b) => a.event - b.event).map((row) => (row.need
     ? [row.event, row.time && time(row.time, true), row.branch || 'main', [describe(row.need), row.outcome && div('note', code(row.outcome))], span('note', code(row.need.at))]
     : h('tr', { className: 'incident' }, h('td', { colSpan: 5 }, incident(row)))));
-  return card('Journal', rows.length > 0 ? table(['Event#', 'Time', 'Branch', 'What', 'At'], rows) : note('No wait has ended yet.'));
+  return card('Journal',
+    omitted.events > 0 && warning(`${count(omitted.events)} earlier events are not shown.`),
+    rows.length > 0 ? table(['Event#', 'Time', 'Branch', 'What', 'At'], rows) : note('No wait has ended yet.'));
 }
 
 function incident({ resumes, rewinds, undone, worker, migratedTo }) {
@@ -155,7 +163,7 @@ function incident({ resumes, rewinds, undone, worker, migratedTo }) {
   ];
 }
 
-function effects({ staged, claims }, state) {
+function effects({ staged, claims, omitted }, state) {
   const title = { running: 'Staged effects', committed: 'Committed effects', aborted: 'Discarded effects' }[state];
   const rows = staged.map(({ change, channel, key, tuple }) => [
     span(change < 0 ? 'taken' : 'put', change < 0 ? '−' : '+', JSON.stringify(change).replace('-', '')),
@@ -163,8 +171,10 @@ function effects({ staged, claims }, state) {
   ]);
   return card(title,
     rows.length > 0 ? table(['Copies#', 'Channel and tuple'], rows) : note('None.'),
+    notShown(omitted.staged),
     state === 'running' && claims.length > 0 && [
       h('h2', {}, 'It can commit only if there still are'),
       h('ul', {}, claims.map((claim) => h('li', {}, code(claim)))),
+      notShown(omitted.claims),
     ]);
 }

@@ -1,11 +1,12 @@
 // Workflows, newest first, by state, type, reason, age and the beginning of their ids.
 
 import { get } from './api.js';
-import { address, badge, card, code, div, field, fill, form, h, link, note, silence, span, table } from './dom.js';
+import { badge, button, card, code, div, field, fill, filterForm, h, link, note, silence, span, table } from './dom.js';
 
 const STATES = ['running', 'paused', 'committed', 'aborted'];
 const AGE_MINUTES = { '5 minutes': 5, '1 hour': 60, '1 day': 24 * 60, '1 week': 7 * 24 * 60 };
 const ROWS = 50;
+const RETRY_MILLIS = 2000;
 
 /** A page may be empty and still have a next one. After so many, the reader decides. */
 const MOST_PAGES_A_CLICK = 20;
@@ -15,32 +16,34 @@ export function workflowsPage(filter) {
   const results = div('view');
   const rows = [];
   const query = toQuery(filter);
+  const silent = new Set();
   let after = '';
 
   async function more() {
     const goal = rows.length + ROWS;
-    let page;
     for (let pages = 0; pages < MOST_PAGES_A_CLICK && after !== null && rows.length < goal; pages++) {
-      page = await get(`/v1/workflows?${new URLSearchParams({ ...query, after, limit: goal - rows.length })}`);
+      const page = await get(`/v1/workflows?${new URLSearchParams({ ...query, after, limit: goal - rows.length })}`);
       rows.push(...page.workflows.map(row));
+      page.silent.forEach((shard) => silent.add(shard));
       after = page.next;
+      if (page.silent.length > 0) break; // Each further page would wait for them again.
     }
     fill(results,
-      page && silence(page.silent),
+      silence([...silent]),
       rows.length > 0
         ? table(['Id', 'Type', 'State', 'Started', 'Program', 'Worker', 'Events#', 'Resumes#', 'Rewinds#'], rows)
-        : note(after === null ? 'There are none.' : 'None so far.'),
-      after !== null && h('button', { className: 'plain', onclick: onMore }, 'Look further'));
+        : note(after === null && silent.size === 0 ? 'There are none.' : 'None so far.'),
+      after !== null && button('plain', 'Look further', onMore));
   }
 
   function onMore({ target }) {
     target.disabled = true;
-    more().catch((failure) => Object.assign(target, { disabled: false, textContent: failure.message }));
+    more().catch((failure) => Object.assign(target, { disabled: false, textContent: `${failure.message} Try again` }));
   }
 
   return {
     element: card('Workflows',
-      form((given) => (location.hash = address('workflows', given)),
+      filterForm('workflows',
         field('State', h('select', { name: 'state' }, options(STATES, filter.state))),
         field('Type', types),
         field('Reason', h('input', { name: 'reason', value: filter.reason ?? '' })),
@@ -49,16 +52,21 @@ export function workflowsPage(filter) {
         h('button', {}, 'Show')),
       results),
     async refresh() {
+      if (rows.length > 0 && results.hasChildNodes()) return 0; // The reader has come back to it.
+      [rows.length, after] = [0, ''];
+      silent.clear();
       fill(types, options([...(await get('/v1/cluster')).types, 'transaction'], filter.type));
       await more();
+      return silent.size > 0 ? RETRY_MILLIS : 0;
     },
   };
 }
 
-function toQuery({ state, within, ...rest }) {
+function toQuery({ state, within, prefix = '', ...rest }) {
   const minutes = AGE_MINUTES[within];
   return {
     ...rest,
+    prefix: prefix.trim(),
     ...(state === 'paused' ? { paused: true } : state && { state }),
     ...(minutes && { since: new Date(Date.now() - minutes * 60_000).toISOString() }),
   };
