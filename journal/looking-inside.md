@@ -65,3 +65,17 @@ node none of whose replicas answers is now shown as silent.
 
 **"A resume belongs at the event where it happened."** Not once a rewind has cut that event away: it was
 shown after the rewind that followed it.
+
+## The console in trouble
+
+A trial as a new user found the console all green for a minute while its node was frozen, silent about a read-only cluster, and unreadable in a narrow window.
+
+| Fault | What lost | What was done |
+| --- | --- | --- |
+| A frozen node | A short timeout on every request. A read without a majority rightly takes 10 s, and an inspection 20 s, so it would blame a healthy node. | Every page asks `/v1/cluster` each 2 s. That answers within a second whatever is down, so 4 s of silence is this node's fault. The same answer says read-only, restoring and no majority. |
+| A link that loses clicks | Drawing less often, which only makes it rarer | `patch` keeps the nodes that are there |
+| `10.50` shown as `10.5` | Comparing significant digits, as before | A number keeps its text whenever a double would spell it otherwise. The one answer with measured fractions is parsed plainly. |
+| A narrow window | Scrolling sideways, which hides "Waits for" | A row becomes a paragraph whose cells name their headings |
+| More, after the snapshot has expired | Going on from the same key in a new snapshot, which would mix two | All rows are read again, and the page says so |
+
+`ConsoleInTroubleIT` runs in Chromium and, as `FirefoxIT`, in Firefox. Firefox needed no change to the console.

@@ -37,10 +37,9 @@ final class LogTail {
 
   void note(Command command, Object result) {
     var home = command.getHome();
-    // Drop a cancel that came too late. It would take effect if it were replayed without the
-    // decision before it.
-    boolean lostCancel =
-        home.hasCancel() && ((HomeResponse) result).getStatus().getEnding().hasPosition();
+    // Drop a cancel that came too late, or whose condition was false. It would take effect if it
+    // were replayed without the commands before it.
+    boolean lostCancel = home.hasCancel() && isUncancelled((HomeResponse) result);
     // A child's shard may have been sealed before the child arrived, so "children started" counts
     // only if its position is below the backup's. A restored starter may thus list a workflow that
     // was unpinned after the image, and so the pin must stay.
@@ -53,6 +52,11 @@ final class LogTail {
       commands.add(command);
       bytes += command.getSerializedSize();
     }
+  }
+
+  private static boolean isUncancelled(HomeResponse response) {
+    var status = response.getStatus();
+    return response.hasStatus() && (!status.hasEnding() || status.getEnding().hasPosition());
   }
 
   long bytes() {

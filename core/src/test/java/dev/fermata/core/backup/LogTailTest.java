@@ -59,6 +59,16 @@ class LogTailTest {
   }
 
   @Test
+  void aCancelThatItsConditionStoppedIsNotReplayedWithoutWhatStoppedIt() throws Exception {
+    apply(COMMIT_AT_6, "home { resume: 'a' }");
+    var stillRunning = TextFormat.parse("status { workflow: 'a' }", HomeResponse.class);
+    var cancel = TextFormat.parse("home { cancel: 'a' if_paused_as: 'failed' }", Command.class);
+    tail.note(cancel, stillRunning);
+
+    assertKept();
+  }
+
+  @Test
   void anEndingBelowThePositionKeepsTheAppendsThatLedToIt() throws Exception {
     var piece = "home { append { workflow: 'a' } }";
     var ending = "home { append { workflow: 'a' ending { position { counter: 4 } } } }";
