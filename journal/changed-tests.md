@@ -661,3 +661,10 @@ These rows have had no second reader.
 | --- | --- | --- |
 | `SlowGrantsTest.oneThatWaitedAfterItWasDecidedIsHandedBack` | `oneThatIsAnsweredMeanwhileIsNotSent…`, `aCheckThatIsLateItselfIsMadeAgain` | The same delay, twenty times in place of once, and still nothing may be sent. Handing back was [the old mechanism](late-requests.md). |
 | `LateCallsTest` also demanded a reclaim before the send | It demands the answer, and one send | There is no reclaim now. `SlowGrantsTest` shows that a late grant is not used unchecked. |
+## Replies to questions
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `ReplyDuringARewindTest.soDoesTheReplyToAQuestion`, marked as known issue 422 | The same without the mark, also with checkpoints and a failover, and twelve more cases | It demands the same answer. |
+| `TimedOutWaitsTest.anEarlierWaitThatHasLostItsTimeoutWaitsForAReplyOfItsOwn`, `aTupleStaysLateThoughTheRunThatTookItLastHadNoTimeout` | The same results, after a conflict and a waiver | Their "no" could as well have been the reply to a later call, so the old results were guesses. They are weaker on progress only. |
+| `ImprovisationModel.judgeSignals` counted a later take only in a run in which the earlier wait had timed out | It counts any later take that came first. A wait may also not have a signal from after its timeout before some run has got past the last wait, which the listener now reports | Seed 67's wait had been the first to take its signal, and that alone is excused. The second rule is new, and is the one that sees 422. |

@@ -84,5 +84,5 @@ On the way, a test found an older fault. A checkpoint that was taken after the r
 - A take that has not reached the home is forgotten if its worker dies. Nothing outside has learned of such a take, and if a deed came between the waits, the rule for owed deeds covers it.
 - [From 30,000 memos on](bugs/421-late-tuples-are-forgotten.md), any undone timeout pauses the workflow.
 - [A wait may pass over its own tuple](bugs/420-deed-after-a-false-timeout.md), and the workflow is then paused before its next deed.
-- [An untaken reply to a question](bugs/422-reply-to-a-question-during-a-rewind.md) goes to whichever wait has restarted.
+- [An untaken reply to any call that is cut off](bugs/422-reply-to-a-question-during-a-rewind.md) needs proof too. That has replaced the rule for owed deeds.
 - A wait that timed out before a checkpoint of format 8 keeps its strict claim.

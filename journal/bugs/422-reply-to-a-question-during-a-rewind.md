@@ -7,53 +7,37 @@ The yes to the second question comes then, and is committed as the reply to the 
 
 ## Cause
 
-No wait has taken the reply, so it is not late. Only an owed deed keeps an untaken tuple from a wait, and only from one with a timeout.
+No wait has taken the reply, so it is not late. Only an owed deed kept an untaken tuple from a wait, and only from one with a timeout.
 
-## Why it is open
+## Fix
 
-The same rule for questions would hit every loop that asks for a status between its polls. After a rewind it would ignore its tuple for as long as it had polled before.
-A question is by declaration a call without effect, and one that makes somebody reply has an effect.
+One rule for deeds and questions replaced that for owed deeds. When a call leaves after timeouts, from any branch, `FollowUps` notes that in a memo. In another run an untaken tuple that would have
+ended those waits needs proof. The run has it if it has had those very timeouts, or has made the waiting branch's next call again, or has made all calls of the earlier runs.
 
-## Test
+Without proof, a timed wait passes over the tuple while timeouts are missing, as it does for one that was taken. Any other match pauses the workflow. So does a wait that follows a newer call.
 
-`ReplyDuringARewindTest.soDoesTheReplyToAQuestion`, as a known bug.
+If a run returns without having read the channel after the call, that call asked for no reply there, and its memo is dropped. Otherwise a workflow that collects a batch until a timeout,
+and then asks a question about it, would pause whenever a rival took one of its tuples.
 
-## An attempt that was left out
-
-[The patch](../experiments/replies-to-questions.patch) narrows this bug and does not close it. It adds a memo and a new pause, and nobody has attacked it. Its author's account follows.
-
-### Fix
-
-An untaken tuple may be the reply to the latest call. So the first question that leaves after a timeout is noted in a memo, `FollowUp`, with the timeouts before it.
-If a rewind undoes those, a timed wait passes over untaken tuples until the run has asked that question again. It does so for at most as many timeouts, and is paused after that.
-A wait that follows a call which ended after the question had left is not held, since the reply may be to that call.
-
-A question counts if it comes from the wait's branch, from one below it, or after its join. It does not if a tuple was taken since the timeout: that one is late, and needs proof anyway.
-
-### The options
-
-Only the last two were run. The others were rejected by argument.
+## The options
 
 | A restarted wait passes over an untaken tuple | Verdict |
 | --- | --- |
 | Until the run has had as many timeouts | It delays loops that ask nothing, and an added wait brings the bug back. |
-| Until the question is asked again, with no exception | If the first question names the price, a timely yes to the *new* first question goes to the second wait. So passing over is not merely late: it can be wrong. |
+| Until the question is asked again, with no exception | If the first question names the price, a timely yes to the *new* first question goes to the second wait. So passing over can be wrong too. |
 | Never: the workflow is paused | Never wrong, but it pauses every loop that asks between its polls. |
-| As in the fix, with one memo for a rewind in vain | `aChoiceGetsItsSpareAlternativeAndNotTheOneThatCameLate` paused. Keeping the spare tuple used up the choice's one chance to pass over the late one. |
-| The same, with a memo of its own | Chosen. A spare copy costs one more rewind, which sends nothing. |
+| Until the question is asked again, but a wait after a newer call gets it | Built first, as a second mechanism beside that for deeds. It still gave the yes to the first wait if that followed a look-up of the new price, or had lost its timeout, or if another branch asked the second question. Deeds had the first two holes as well. |
+| As in the fix | Chosen. Where the tuple may be for either wait, only a pause is right. |
 
-### Cost
+With one memo for a rewind in vain, `aChoiceGetsItsSpareAlternativeAndNotTheOneThatCameLate` paused: keeping the spare tuple used up the choice's one chance to pass over the late one.
+So keeping has a memo of its own, and a spare copy costs one more rewind, which sends nothing.
 
-- A loop that asks between its polls gets its tuple late after a rewind, by at most as many polls as it had made.
-- If such a loop reaches a deadline first, it gets the tuple at its commit, as a spare copy. But if it would send a new deed before that, it is [paused](420-deed-after-a-false-timeout.md), where it used to go on rightly.
-  Up to that deed it does just what a survey does that sends a deed before its second question.
+## Cost
 
-### What is left
+- A loop that asks between its polls gets its tuple late after a rewind, by at most as many polls as it had made. If its question has changed, it is paused.
+- If such a loop reaches a deadline first, it gets the tuple at its commit, as a spare copy. If it would send a new deed before that, it is [paused](420-deed-after-a-false-timeout.md).
+- A wait that has lost its timeout needs a waiver even for a reply of its own.
 
-- The reply goes to the earlier wait if the new run makes a new call right before it. A changed first question and an unrelated call look the same, and only a pause would be right for both.
-- So it does if that wait has lost its timeout, as with deeds.
-- The memo is evicted like the cut-off question itself, once the call table has too many unused entries.
+## Test
 
-### Test
-
-`ReplyDuringARewindTest`.
+`ReplyDuringARewindTest`, and `ImprovisationModel.judgeSignals` in the simulation, with the planted `reply-goes-to-restarted-wait`.

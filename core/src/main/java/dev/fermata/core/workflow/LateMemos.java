@@ -128,6 +128,15 @@ final class LateMemos {
     calls.replaceMemo(keyOfRewind(timer), ByteString.EMPTY);
   }
 
+  /** The same, if the wait has passed over a copy that might have been the reply to a call. */
+  boolean wasKeptInVain(ByteString timer) {
+    return calls.answerTo(keyOfKeeping(timer)) != null;
+  }
+
+  void keptInVain(ByteString timer) {
+    calls.replaceMemo(keyOfKeeping(timer), ByteString.EMPTY);
+  }
+
   private static boolean continues(Take earlier, Take later) {
     var next = earlier.toBuilder().setBefore(earlier.getBefore() + earlier.getCopies());
     return next.setCopies(later.getCopies()).build().equals(later);
@@ -163,6 +172,10 @@ final class LateMemos {
 
   private ByteString keyOfTimeout(long timer) {
     return Keys.derive(secret, timer, "passed over", ByteString.EMPTY);
+  }
+
+  private ByteString keyOfKeeping(ByteString timer) {
+    return Keys.derive(secret, 0, "kept in vain", timer);
   }
 
   private ByteString keyOfRewind(ByteString timer) {

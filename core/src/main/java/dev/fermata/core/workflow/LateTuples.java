@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A copy that is taken after timeouts which it could have ended is <em>late</em>. In another run
  * a match gets it only with proof that it is none of the waits that timed out: this run has had
- * those very timeouts, or the match follows the same call as the take did, and none of them did.
- * While a deed is owed, a copy that no run has taken may be the reply to it, and needs proof too.
+ * those very timeouts, or the match follows the same call as the take did, and none of them did. A
+ * copy that no run has taken needs proof too, while one of the {@link FollowUps} is open.
  *
  * <p>Without proof, a wait passes over the copy as long as its turn is plainly still to come. After
  * that the workflow is paused, and a waiver stands in for the proof. So it is if such a timeout
@@ -54,6 +54,7 @@ final class LateTuples {
   private final OwnChannels channels;
   private final LateMemos memos;
   private final TimeoutLog timeouts = new TimeoutLog();
+  private final FollowUps followUps;
 
   /** The patterns that have timed out since the last drain. Nothing outside knows of that yet. */
   private final Set<Pattern> undrained = new LinkedHashSet<>(0);
@@ -75,6 +76,7 @@ final class LateTuples {
     this.journal = journal;
     this.channels = channels;
     memos = new LateMemos(calls, secret);
+    followUps = new FollowUps(calls, timeouts, memos, secret);
   }
 
   /**
@@ -102,6 +104,7 @@ final class LateTuples {
   /** Returns the timeouts whose tuple is still to find its wait, and that nobody has waived. */
   List<Oversight> openOversights() {
     oversights.removeIf(it -> taken(it.tuple()) > it.taken() || memos.isTimeoutWaived(it.timer()));
+    oversights.removeIf(it -> isFree(it.tuple().getChannel(), it.tuple().getExact()));
     return oversights;
   }
 
@@ -124,7 +127,7 @@ final class LateTuples {
       }
     }
     for (var pattern : patterns) {
-      timeouts.add(new Timeout(pattern, timer, branch.past.latestDeed(), branch.lastCall));
+      add(new Timeout(pattern, timer, branch.past.latestDeed(), branch.lastCall, branch.number()));
     }
     undrained.addAll(patterns);
     if (finding.hasPassedOver()) {
@@ -166,12 +169,17 @@ final class LateTuples {
   }
 
   /** The workflow goes on past its timeouts, which a check has confirmed. */
-  void drained() {
+  void drained(Tree tree) {
     mustDrain = mustAppend = false;
     if (!undrained.isEmpty() && journal.expected() == null) {
       undrained.forEach(this::noteSilence);
       undrained.clear();
     }
+    followUps.draining(tree, ledger);
+  }
+
+  void returned() {
+    followUps.returned();
   }
 
   Saved save() {
@@ -179,8 +187,28 @@ final class LateTuples {
   }
 
   void restore(Saved saved) {
-    saved.timeouts().forEach(timeouts::add);
+    saved.timeouts().forEach(this::add);
     oversights.addAll(saved.oversights());
+  }
+
+  private void add(Timeout timeout) {
+    timeouts.add(timeout);
+    followUps.timedOut(timeout);
+  }
+
+  private List<FollowUps.Open> openFollowUps(ChannelId channel, ByteString tuple) {
+    return memos.silencesBrokenBy(channel, tuple).stream()
+        .flatMap(it -> followUps.open(it.getPattern()).stream())
+        .toList();
+  }
+
+  /** Whether neither another run's take nor a call that is cut off has a claim on the tuple. */
+  private boolean isFree(ChannelId channel, ByteString tuple) {
+    var missed = timeouts.by(channel, tuple);
+    long taken = channels.taken(channel, tuple);
+    return openFollowUps(channel, tuple).isEmpty()
+        && memos.takesOf(channel, tuple).stream()
+            .allMatch(it -> ownCopies(it, missed, taken) == it.getCopies());
   }
 
   private long taken(Pattern tuple) {
@@ -211,18 +239,11 @@ final class LateTuples {
     var earlier = memos.silenceOf(pattern);
     if (earlier == null) {
       channels.forEachTaken(pattern, (tuple, copies) -> noteTimely(pattern, tuple, copies));
-    } else if (ledger.isInDebt() && !missed.include(earlier.getLateness())) {
-      return; // The run that sent what is owed had got further.
     } else if (memos.isFull() && isUndone(earlier)) {
       return; // It stands in for the memos that there was no room for.
     }
-    var deed = ByteString.EMPTY;
-    for (var timeout : missed.all()) {
-      deed = calls.later(deed, timeout.deed());
-    }
     var lateness = missed.named().setWaivers(memos.waivers());
-    memos.write(
-        Silence.newBuilder().setPattern(pattern).setLateness(lateness).setDeed(deed).build());
+    memos.write(Silence.newBuilder().setPattern(pattern).setLateness(lateness).build());
   }
 
   /** Whether a rewind has undone those timeouts, and no waiver has come since. */
@@ -266,6 +287,7 @@ final class LateTuples {
     private final boolean isLastChance;
 
     private boolean lacksProof;
+    private boolean keepsAReply;
 
     /** The first tuple that it passes over only since an earlier run had more timeouts. */
     private @Nullable Pattern passedOver;
@@ -279,6 +301,9 @@ final class LateTuples {
     }
 
     @Nullable Finding decide(Fit fit) throws PageWanted {
+      for (var want : matching.wants()) {
+        memos.silencesOn(want.channel()).forEach(it -> followUps.listening(it.getPattern()));
+      }
       var withheld = new Withheld(this::withheld);
       var finding = channels.match(matching.wants(), fit, withheld);
       if (finding.getOverlooks() && lacksProof) {
@@ -294,7 +319,9 @@ final class LateTuples {
         return null;
       }
       mustDrain |= finding.getOverlooks();
-      if (finding.getOverlooks() && rewoundTo != null) {
+      if (finding.getOverlooks() && rewoundTo != null && keepsAReply) {
+        memos.keptInVain(rewoundTo);
+      } else if (finding.getOverlooks() && rewoundTo != null) {
         memos.rewoundInVain(rewoundTo);
       }
       noteTakes(finding);
@@ -313,7 +340,7 @@ final class LateTuples {
           allowed += take.getCopies();
         } else {
           late += take.getCopies();
-          boolean deedIsToCome = canWait() && ledger.owes(take.getDeed());
+          boolean deedIsToCome = deedIsToCome(take);
           lacksProof |= !deedIsToCome && !timeoutsAreToCome(take.getLateness(), missed);
           if (!deedIsToCome && passedOver == null) {
             passedOver = Patterns.exactly(channel, tuple);
@@ -321,7 +348,7 @@ final class LateTuples {
         }
       }
       long untaken = left - late - Math.max(0, allowed);
-      return untaken > 0 && (mayLackItsMemo(channel, tuple) || mayAnswerAnOwedDeed(channel, tuple))
+      return untaken > 0 && (mayLackItsMemo(channel, tuple) || mayBeAReply(channel, tuple, missed))
           ? late + untaken
           : late;
     }
@@ -341,29 +368,40 @@ final class LateTuples {
       return (missed.include(lateness) && !take.getNeedsCall())
           || (!take.getDeed().isEmpty() && take.getDeed().equals(branch.past.latestDeed()))
           || (take.hasCall() && take.getCall() == branch.lastCall && !missed.areFewerThan(lateness))
-          || isWaived(lateness, missed);
+          || isWaived(take, missed);
     }
 
-    private boolean mayAnswerAnOwedDeed(ChannelId channel, ByteString tuple) {
-      if (!ledger.isInDebt() || matching.timer() == null || isLastChance) {
-        return false;
+    private boolean mayBeAReply(ChannelId channel, ByteString tuple, Missed missed) {
+      if (rewoundTo != null && memos.wasKeptInVain(rewoundTo)) {
+        return false; // No later wait has taken it.
       }
       boolean may = false;
-      for (var silence : memos.silencesBrokenBy(channel, tuple)) {
-        var missed = timeouts.of(silence.getPattern());
-        var lateness = silence.getLateness();
-        if (!missed.include(lateness)
-            && calls.placeOf(branch.past.latestDeed()) <= calls.placeOf(silence.getDeed())
-            && !isWaived(lateness, timeouts.by(channel, tuple))) {
+      for (var followUp : openFollowUps(channel, tuple)) {
+        // After a newer call it may as well be the reply to that, so passing over is a guess too.
+        boolean canPassOver =
+            timeoutsAreToCome(followUp.lateness(), missed)
+                && !calls.endsAfter(branch.lastCall, followUp.place());
+        if (canPassOver || followUp.lateness().getWaivers() == waivers) {
           may = true;
-          lacksProof |= !timeoutsAreToCome(lateness, timeouts.by(channel, tuple));
+          lacksProof |= !canPassOver;
         }
+      }
+      keepsAReply |= may;
+      if (may && passedOver == null) {
+        passedOver = Patterns.exactly(channel, tuple);
       }
       return may;
     }
 
-    private boolean isWaived(Lateness lateness, Missed missed) {
-      return lateness.getWaivers() < waivers && !timeoutsAreToCome(lateness, missed);
+    /** A waiver frees no copy whose turn is plainly still to come. */
+    private boolean isWaived(Take take, Missed missed) {
+      return take.getLateness().getWaivers() < waivers
+          && !deedIsToCome(take)
+          && !timeoutsAreToCome(take.getLateness(), missed);
+    }
+
+    private boolean deedIsToCome(Take take) {
+      return canWait() && ledger.owes(take.getDeed());
     }
 
     private boolean timeoutsAreToCome(Lateness lateness, Missed missed) {

@@ -19,7 +19,7 @@ final class TimeoutLog {
    * @param deed the key of the latest deed that the wait followed
    * @param call {@link Branch#lastCall} at the wait
    */
-  record Timeout(Pattern pattern, long timer, ByteString deed, long call) {}
+  record Timeout(Pattern pattern, long timer, ByteString deed, long call, int branch) {}
 
   /** Some of the timeouts on one channel. */
   static final class Missed {
@@ -74,6 +74,12 @@ final class TimeoutLog {
 
   Missed of(Pattern pattern) {
     return select(pattern.getChannel(), pattern::equals);
+  }
+
+  List<Pattern> patterns() {
+    return byChannel.isEmpty()
+        ? List.of()
+        : save().stream().map(Timeout::pattern).distinct().toList();
   }
 
   List<Timeout> save() {

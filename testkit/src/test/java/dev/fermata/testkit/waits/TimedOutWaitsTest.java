@@ -301,6 +301,7 @@ class TimedOutWaitsTest {
     var run = rewoundAfterAYes(new Variation(Change.NO_TIMEOUT, Asking.DEED));
     reply("no");
 
+    waiveALateTuple(run);
     assertThat(run.result(String.class)).isEqualTo("no yes");
   }
 
@@ -311,6 +312,8 @@ class TimedOutWaitsTest {
     changeThePrice();
     gate.next().answer(new Text(""));
     reply("no");
+    waiveALateTuple(run);
+    cluster.skip(ofMinutes(1));
     cluster.put(PRICES, new Text("newer"));
     cluster.take(PRICES, new Text("new"), 1);
     gate.next().answer(new Text(""));

@@ -118,27 +118,39 @@ final class ImprovisationModel implements Model {
   }
 
   /**
-   * No wait ends up with a signal that was made after it had timed out, and that a later wait took.
-   * Only a waiver after the signal excuses it.
+   * A wait ends up with a signal that was made after it had told of its timeout only as a spare
+   * copy: a run had got past the last wait, and no later wait had taken it first. Only a waiver
+   * excuses that, and for a signal that a later wait took, only one after the signal.
    */
   private static void judgeSignals(WorkflowEvidence ended, List<Long> signals) {
+    long waivers = ended.waiversBy(Long.MAX_VALUE);
     for (int wait = 0; wait < signals.size(); wait++) {
       long signal = signals.get(wait);
-      var timeout = Improvisations.HEARD + wait + "=0";
-      var after = Improvisations.AFTER + wait;
-      boolean cameLate =
-          ended.calls().stream()
-              .anyMatch(it -> it.subject().equals(timeout) && it.arrivedAt() < signal);
-      var takes =
-          ended.calls().stream()
-              .filter(it -> slotOf(it).contains(after) && numberIn(it) == signal)
-              .toList();
-      if (cameLate
-          && !takes.isEmpty()
-          && ended.waiversBy(Long.MAX_VALUE) == ended.waiversBy(signal)) {
-        ended.violates(Rule.TRUE_RESULT, "wait %d has the signal of %s", wait, takes);
+      if (firstHeard(ended, wait, 0) >= signal) {
+        continue;
+      }
+      long takenAt = firstHeard(ended, wait, signal);
+      if (waivers == 0 && takenAt < firstArrival(ended, Improvisations.DONE)) {
+        ended.violates(Rule.TRUE_RESULT, "wait %d has the reply %d to a later call", wait, signal);
+      }
+      for (int later = wait + 1; later < signals.size(); later++) {
+        if (firstHeard(ended, later, signal) < takenAt && waivers == ended.waiversBy(signal)) {
+          ended.violates(Rule.TRUE_RESULT, "wait %d has signal %d of wait %d", wait, signal, later);
+        }
       }
     }
+  }
+
+  private static long firstHeard(WorkflowEvidence ended, int wait, long signal) {
+    return firstArrival(ended, Improvisations.HEARD + wait + "=" + signal);
+  }
+
+  private static long firstArrival(WorkflowEvidence ended, String subject) {
+    return ended.calls().stream()
+        .filter(it -> it.subject().equals(subject))
+        .mapToLong(Call::arrivedAt)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /**

@@ -125,8 +125,8 @@ public final class Improvisations {
 
   public static final String HEARD = "heard";
 
-  /** Follows that for a signal, with each wait that has timed out in the same run. */
-  public static final String AFTER = "-after-";
+  /** What the listener says after its last wait. No copy can be spare before that. */
+  public static final String DONE = "done=0";
 
   private static final Channels<Cue> CUES = Channels.named("cues", Cue.class);
   private static final Channels<Signal> SIGNALS = Channels.named("signals", Signal.class);
@@ -176,14 +176,15 @@ public final class Improvisations {
     var signals =
         new ArrayList<Long>(skipsFirst && score.waits() > 0 ? List.of(LEFT_OUT) : List.of());
     var line = new Line(new Knowledge(new Cue("", 0, 0), 0, 0));
-    var timeouts = "";
     for (int wait = signals.size(); wait < score.waits(); wait++) {
       var patience = Duration.ofMillis((long) score.patienceMillis() << (3 * wait));
       var matched = flow.await(score.chooses() ? first.or(second) : first, patience);
       long signal = matched.map(it -> it.get(it.has(first) ? first : second).madeAt()).orElse(0L);
       signals.add(signal);
-      line.call(flow, ASK_ONCE, HEARD + wait + (signal > 0 ? timeouts : "") + "=" + signal);
-      timeouts += signal == 0 ? AFTER + wait : "";
+      line.call(flow, ASK_ONCE, HEARD + wait + "=" + signal);
+    }
+    if (signals.contains(0L)) {
+      line.call(flow, ASK, DONE);
     }
     return signals;
   }
