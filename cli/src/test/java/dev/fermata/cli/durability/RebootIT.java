@@ -61,4 +61,31 @@ class RebootIT {
       assertThat(shop.rig.check(shop.end(), 100).violations()).isEmpty();
     }
   }
+
+  /** The last node has answers that no home can record, so its stop takes as long as it may. */
+  @Test
+  void downLetsTheLastNodeLeaveItsTokens(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path scratch, @TempDir Path tokens)
+      throws IOException {
+    try (var shop = new Shop(scratch, TRAFFIC, "--token-store=" + tokens.toUri())) {
+      var cluster = shop.rig.processes().cluster();
+      shop.tradeSome();
+      long began = shop.rig.now();
+      cluster.stop("n1");
+      shop.tradeSome();
+      cluster.kill("n2");
+      cluster.down();
+      for (var member : cluster.members()) {
+        DataFolder.of(member).forgetMarks();
+      }
+      cluster.restart("n1");
+      cluster.restart("n3");
+      shop.tradeSome();
+      cluster.restart("n2");
+      cluster.awaitLeaders();
+      shop.rig.driver().record(new Fault(Fault.Kind.CRASH, "all stop", began, shop.rig.now()));
+
+      assertThat(shop.rig.check(shop.end(), 100).violations()).isEmpty();
+    }
+  }
 }

@@ -26,8 +26,10 @@ import java.util.stream.Stream;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A node ends within 30 s of SIGTERM. One that is killed sooner leaves no stop token. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(40);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final int LOG_LINES_SHOWN = 5;
 
@@ -246,7 +248,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGTERM, on which the node transfers leadership. Returns once the process has ended. */
   public void stop(String id) {
-    terminate(untrack(Stream.of(member(id))), GRACEFUL_STOP_TIMEOUT);
+    terminate(untrack(Stream.of(member(id))));
   }
 
   /** Sends SIGSTOP. */
@@ -262,7 +264,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops every node, keeps their data, and says how many were running. */
   public int down() {
     var processes = untrack(members().stream());
-    terminate(processes, STOP_TIMEOUT);
+    terminate(processes);
     return processes.size();
   }
 
@@ -289,11 +291,11 @@ public final class LocalCluster implements AutoCloseable {
         .toList();
   }
 
-  private static void terminate(List<ProcessHandle> processes, Duration timeout) {
+  private static void terminate(List<ProcessHandle> processes) {
     processes.forEach(ProcessHandle::destroy);
     // A paused process would not act on SIGTERM.
     processes.forEach(process -> Processes.signal(process, "CONT"));
-    if (awaitEnd(processes, timeout).isPresent()) {
+    if (awaitEnd(processes, STOP_TIMEOUT).isPresent()) {
       destroy(processes);
     }
   }
