@@ -149,6 +149,15 @@ public interface Flow {
   <Q extends Record> void callAfterCommit(Operation<Q, ?> operation, Q request);
 
   /**
+   * Stages a call that {@linkplain Operation#prepares(String, String) prepares}. It is made after
+   * the workflow has returned, so its service locks nothing while the workflow waits. A 4xx aborts
+   * the workflow as {@code vetoed}. With no answer in the operation's timeout, or else in 30 s, it
+   * is paused as {@code no-vote}. A workflow may stage one for each service, and the answer is
+   * dropped.
+   */
+  <Q extends Record> void atCommit(Operation<Q, ?> operation, Q request);
+
+  /**
    * Stages the start of another workflow of this program. It runs the latest deploy of its type,
    * unless that refuses the input.
    *

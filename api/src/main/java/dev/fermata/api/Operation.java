@@ -28,6 +28,7 @@ public record Operation<Q extends Record, A extends Record>(
    * What most operations leave as it is.
    *
    * @param onCancel empty for none
+   * @param endings present if the operation prepares
    */
   public record Options(
       String method,
@@ -35,12 +36,20 @@ public record Operation<Q extends Record, A extends Record>(
       String onCancel,
       boolean acceptedIsAnswer,
       Effect effect,
-      Keys keys) {
+      Keys keys,
+      Optional<Endings> endings) {
     private static final Options STANDARD = new Options("POST", Retry.standard(), "", false);
 
     /** Leaves the effect to the method. Stored checkpoints are read with this constructor too. */
     public Options(String method, Retry retry, String onCancel, boolean acceptedIsAnswer) {
-      this(method, retry, onCancel, acceptedIsAnswer, Effect.BY_METHOD, Keys.STANDARD);
+      this(
+          method,
+          retry,
+          onCancel,
+          acceptedIsAnswer,
+          Effect.BY_METHOD,
+          Keys.STANDARD,
+          Optional.empty());
     }
 
     /** Leaves out the effect and the keys, whose hash codes differ between JVMs. */
@@ -50,11 +59,16 @@ public record Operation<Q extends Record, A extends Record>(
     }
 
     private Options with(Effect changed) {
-      return new Options(method, retry, onCancel, acceptedIsAnswer, changed, keys);
+      return new Options(method, retry, onCancel, acceptedIsAnswer, changed, keys, endings);
+    }
+
+    private Options with(Endings changed) {
+      return new Options(
+          method, retry, onCancel, acceptedIsAnswer, effect, keys, Optional.of(changed));
     }
 
     private Options with(Keys changed) {
-      return new Options(method, retry, onCancel, acceptedIsAnswer, effect, changed);
+      return new Options(method, retry, onCancel, acceptedIsAnswer, effect, changed, endings);
     }
   }
 
@@ -67,6 +81,9 @@ public record Operation<Q extends Record, A extends Record>(
     /** A key for each call, which its service remembers for a day. */
     public static final Keys STANDARD = new Keys(Optional.empty(), Duration.ofDays(1));
   }
+
+  /** The operations of which exactly one follows a call that {@linkplain #prepares prepares}. */
+  public record Endings(String confirm, String release) {}
 
   /** Whether an operation's calls are questions or deeds. */
   public enum Effect {
@@ -111,6 +128,9 @@ public record Operation<Q extends Record, A extends Record>(
    * Whether its calls are {@linkplain #question questions}, rather than {@linkplain #deed deeds}.
    */
   public boolean isQuestion() {
+    if (options.endings.isPresent()) {
+      return true; // A prepare that is left unused is released.
+    }
     return options.effect == Effect.BY_METHOD
         ? options.method.equals("GET") || options.method.equals("HEAD")
         : options.effect == Effect.QUESTION;
@@ -150,6 +170,31 @@ public record Operation<Q extends Record, A extends Record>(
     return with(options.with(new Keys(options.keys.business, lifetime)));
   }
 
+  /**
+   * Makes a call the first phase of a two-phase commit, like a card's authorization. A success
+   * binds the service, which then gets exactly one of these two operations, sent until it accepts
+   * that: {@code confirm} if the workflow commits with this call, and {@code release} in every
+   * other case. The call is {@link #keyed}, and no rewind owes it.
+   *
+   * <p>Both are a POST of {@code {"request": …, "answer": …}} with the call's {@code Fermata-Call}.
+   * A release can overtake the call, and the service must then refuse that.
+   */
+  public <R extends Q> Operation<R, A> prepares(String confirm, String release) {
+    if (confirm.equals(release) || confirm.equals(name) || release.equals(name)) {
+      throw new IllegalArgumentException(
+          "A prepare, its confirm and its release need three names.");
+    }
+    var endings = new Endings(confirm, release);
+    return new Operation<>(service, name, answer, true, timeout, options.with(endings));
+  }
+
+  /**
+   * The same with {@code NAME/confirm} and {@code NAME/release}, as the Spring starter serves them.
+   */
+  public <R extends Q> Operation<R, A> prepares() {
+    return prepares(name + "/confirm", name + "/release");
+  }
+
   /** Fails as {@link CallFailed.Kind#TIMED_OUT} unless some attempt is answered in this time. */
   public <R extends Q> Operation<R, A> within(Duration timeout) {
     if (timeout.isNegative() || timeout.isZero()) {
@@ -172,7 +217,8 @@ public record Operation<Q extends Record, A extends Record>(
             options.onCancel,
             options.acceptedIsAnswer,
             options.effect,
-            options.keys));
+            options.keys,
+            options.endings));
   }
 
   /**
@@ -192,7 +238,8 @@ public record Operation<Q extends Record, A extends Record>(
             operation,
             options.acceptedIsAnswer,
             options.effect,
-            options.keys));
+            options.keys,
+            options.endings));
   }
 
   /**
@@ -210,7 +257,8 @@ public record Operation<Q extends Record, A extends Record>(
             options.onCancel,
             options.acceptedIsAnswer,
             options.effect,
-            options.keys));
+            options.keys,
+            options.endings));
   }
 
   /**
@@ -220,7 +268,13 @@ public record Operation<Q extends Record, A extends Record>(
   public <R extends Q> Operation<R, A> acceptedIsAnswer() {
     return with(
         new Options(
-            options.method, options.retry, options.onCancel, true, options.effect, options.keys));
+            options.method,
+            options.retry,
+            options.onCancel,
+            true,
+            options.effect,
+            options.keys,
+            options.endings));
   }
 
   /** Leaves out the class, whose hash code differs between JVMs. */

@@ -56,7 +56,7 @@ final class Rehearsal {
       switch (execution.run(history.getStart().getWallMillis())) {
         case Pause.Reading(var find) -> execution.found(space.find(find));
         case Pause.Yielded _, Pause.Preempted _ -> {}
-        case Pause.Waiting _, Pause.Returned _, Pause.Aborted _ -> {
+        case Pause.Waiting _, Pause.Rewinding _, Pause.Returned _, Pause.Aborted _ -> {
           return execution;
         }
       }
@@ -85,6 +85,9 @@ final class Rehearsal {
       switch (execution.run(wallMillis)) {
         case Pause.Reading(var find) -> execution.found(space.find(find));
         case Pause.Preempted _ -> {}
+        case Pause.Rewinding(long event) -> {
+          return Optional.ofNullable(execution.rewind(event)).flatMap(this::run);
+        }
         case Pause.Returned _ -> {
           return Optional.empty();
         }

@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -75,6 +77,12 @@ public final class Stub<Q extends Record, A extends Record> {
     }
   }
 
+  enum Fate {
+    PREPARED,
+    CONFIRMED,
+    RELEASED
+  }
+
   private final String name;
   private final Class<Q> requestType;
   private final SoloCluster cluster;
@@ -85,6 +93,11 @@ public final class Stub<Q extends Record, A extends Record> {
   private final List<String> keys = new ArrayList<>();
   private final Set<String> accepted = new HashSet<>();
   private final Set<String> cancelled = new HashSet<>();
+
+  /** The prepares that have arrived, and how each has ended, by {@code Fermata-Call}. */
+  private final Map<String, Q> prepares = new LinkedHashMap<>();
+
+  private final Map<String, Fate> fates = new HashMap<>();
 
   /** What the next requests get in place of an answer. */
   private final Queue<CallTransport.Result> faults = new ArrayDeque<>();
@@ -149,6 +162,47 @@ public final class Stub<Q extends Record, A extends Record> {
     return List.copyOf(keys);
   }
 
+  /** If its operation prepares: the requests that have had neither a confirm nor a release. */
+  public List<Q> prepared() {
+    return thoseThatAre(Fate.PREPARED);
+  }
+
+  /** The requests that have been confirmed. */
+  public List<Q> confirmed() {
+    return thoseThatAre(Fate.CONFIRMED);
+  }
+
+  /** The requests that have been released, refused ones included. */
+  public List<Q> released() {
+    return thoseThatAre(Fate.RELEASED);
+  }
+
+  /** Lets a second pass first, in which any ending that is due arrives. */
+  private List<Q> thoseThatAre(Fate fate) {
+    time.passUntil(() -> false, Duration.ofSeconds(1));
+    return prepares.entrySet().stream()
+        .filter(it -> fates.getOrDefault(it.getKey(), Fate.PREPARED) == fate)
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  boolean hasReceived(String call) {
+    return prepares.containsKey(call);
+  }
+
+  void receiveEnding(Fate fate, CallTransport.Post post, Consumer<CallTransport.Result> then) {
+    if (fates.computeIfAbsent(post.call(), _ -> fate) != fate) {
+      throw new AssertionError("A call of " + name + " is both confirmed and released.");
+    }
+    acknowledge(then);
+  }
+
+  private void acknowledge(Consumer<CallTransport.Result> then) {
+    cluster
+        .scheduler()
+        .after(1, () -> then.accept(new CallTransport.Responded(NO_CONTENT, ByteString.EMPTY)));
+  }
+
   void receive(CallTransport.Post post, Consumer<CallTransport.Result> then) {
     var fault = faults.poll();
     boolean arrives = !(fault instanceof CallTransport.Broken broken && broken.unsent());
@@ -157,6 +211,7 @@ public final class Stub<Q extends Record, A extends Record> {
     if (arrives) {
       requests.add(request);
       keys.add(post.idempotencyKey());
+      prepares.put(post.call(), request);
     }
     var result = fault != null ? fault : respond(request, post);
     cluster.scheduler().after(1, () -> then.accept(result));
@@ -168,9 +223,7 @@ public final class Stub<Q extends Record, A extends Record> {
       return false;
     }
     cancelled.add(post.replyToken());
-    cluster
-        .scheduler()
-        .after(1, () -> then.accept(new CallTransport.Responded(NO_CONTENT, ByteString.EMPTY)));
+    acknowledge(then);
     return true;
   }
 

@@ -23,7 +23,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "calls",
-    description = "Lists the after-commit calls and cancellation notices that are not delivered.",
+    description =
+        "Lists the after-commit calls, confirms, releases and notices that are not delivered.",
     footer = {"%nExample:", "  fermata calls --state failed --service shipper"})
 public final class CallsCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;

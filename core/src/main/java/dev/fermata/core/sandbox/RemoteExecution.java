@@ -98,6 +98,7 @@ final class RemoteExecution implements ExecutionHandle {
       case READING -> new Pause.Reading(response.getReading());
       case YIELDED -> new Pause.Yielded();
       case PREEMPTED -> new Pause.Preempted();
+      case REWINDING -> new Pause.Rewinding(response.getRewinding());
       case WAITING -> new Pause.Waiting(response.getWaiting().getBlockedOnList());
       case RETURNED ->
           new Pause.Returned(

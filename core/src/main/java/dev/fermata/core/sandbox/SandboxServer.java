@@ -173,6 +173,7 @@ public final class SandboxServer {
       case Pause.Returned(var ending, var deltas) ->
           response.getReturnedBuilder().setEnding(ending).addAllDeltas(deltas);
       case Pause.Aborted(var ending) -> response.setAborted(ending);
+      case Pause.Rewinding(long event) -> response.setRewinding(event);
       case Pause.Preempted _ -> {
         return response.setPreempted(true);
       }

@@ -46,7 +46,9 @@ public final class Retries {
 
   /** Whether this is how a service says that an earlier attempt at the call is still under way. */
   public static boolean mayMeanInProgress(Intent intent, int status) {
-    return status == CONFLICT && intent.getKind() == Intent.Kind.KEYED;
+    return status == CONFLICT
+        && intent.getKind() == Intent.Kind.KEYED
+        && intent.getEnds() == Intent.Ends.NOTHING;
   }
 
   /** Whether this is how a service says that another workflow has sent the call's key. */

@@ -59,6 +59,13 @@ final class Retrial {
     atOnePosition &= begun;
   }
 
+  void rewound(long event) {
+    leavePosition();
+    if (cut.orElse(event) > event) {
+      cut = OptionalLong.of(event);
+    }
+  }
+
   /** The run needs the present: it is rewound, or the position is gone. */
   void leavePosition() {
     readsAtPosition = false;

@@ -260,6 +260,7 @@ final class Run {
         checkAndAppend(execution, false, Append.newBuilder());
       }
       case Pause.Waiting(var blockedOn) -> await(execution, blockedOn);
+      case Pause.Rewinding(long event) -> rewindTo(execution, event);
       case Pause.Returned returned -> new Finish(this, worker, execution).returned(returned);
       case Pause.Aborted(var ending) -> new Finish(this, worker, execution).aborted(ending);
     }
@@ -399,14 +400,17 @@ final class Run {
    * since the workflow never really observed that state.
    */
   void rewind(ExecutionHandle from, List<Claim> stale) {
-    checker.forgetView();
-    retrial.leavePosition();
-
     long event = from.firstEventBehind(stale);
     if (!spaceReads.refuted(stale)) {
       home.pending.rewound(event, stale);
       checker.rewound();
     }
+    rewindTo(from, event);
+  }
+
+  private void rewindTo(ExecutionHandle from, long event) {
+    checker.forgetView();
+    retrial.rewound(event);
     conflictRetry.takeConflict();
     execution = from.rewind(event);
     if (execution == null) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Retry;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Participation;
 import dev.fermata.core.schema.RetryPolicy;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.tuple.Json;
@@ -61,11 +62,35 @@ final class CallBuilder {
     if (sharedKey != null) {
       intent.setSharedKey(true).setBusinessKey(true).setIdempotencyKey(sharedKey);
     }
+    if (options.endings().isPresent()) {
+      if (sharedKey != null || !options.onCancel().isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s/%s prepares, so it can have neither keyedBy nor onCancel."
+                .formatted(operation.service(), operation.name()));
+      }
+      var endings = options.endings().get();
+      intent.setPrepares(
+          Participation.newBuilder()
+              .setConfirm(name(endings.confirm()))
+              .setRelease(name(endings.release())));
+    }
     if (!options.retry().equals(retry)) {
       policy = options.retry().equals(Retry.standard()) ? null : policy(options.retry()).build();
       retry = options.retry();
     }
     return policy == null ? intent : intent.setRetry(policy);
+  }
+
+  /** The same for a prepare that is made once the workflow has returned. */
+  Intent.Builder beginVote(Operation<?, ?> operation, Record request) {
+    if (operation.options().endings().isEmpty()) {
+      throw new IllegalArgumentException(
+          "atCommit needs an operation that prepares. Add prepares() to %s/%s."
+              .formatted(operation.service(), operation.name()));
+    }
+    var vote =
+        begin(operation.timeout().isZero() ? operation.within(Vote.TIMEOUT) : operation, request);
+    return vote.setPrepares(vote.getPrepares().toBuilder().setAtCommit(true));
   }
 
   Intent finish(ByteString key) {

@@ -71,6 +71,13 @@ final class Keys {
       text.add(purpose).addAscii(' ');
     }
     text.add(call.getService()).addAscii(' ').add(call.getOperation());
+    if (call.hasPrepares()) {
+      var prepares = call.getPrepares();
+      text.add(prepares.getAtCommit() ? " votes " : " prepares ")
+          .add(prepares.getConfirm())
+          .addAscii(' ')
+          .add(prepares.getRelease());
+    }
     var http = call.getHttp();
     if (!http.getTarget().isEmpty()) {
       text.addAscii('\n').add(http.getMethod()).addAscii(' ').add(http.getTarget());

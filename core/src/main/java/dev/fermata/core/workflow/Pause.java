@@ -25,6 +25,9 @@ public sealed interface Pause {
    */
   record Waiting(List<Claim> blockedOn) implements Pause {}
 
+  /** The run holds a yes that has been released, and must be rewound to before this event. */
+  record Rewinding(long event) implements Pause {}
+
   /** The program returned: these deltas are to be committed, if its claims hold. */
   record Returned(Ending ending, List<Delta> deltas) implements Pause {}
 

@@ -13,6 +13,7 @@ import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.DeliveryState;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Stamp;
@@ -57,7 +58,10 @@ final class CallRoutes {
       json.writeStringField("service", call.getService());
       json.writeStringField("operation", call.getOperation());
       json.writeStringField("kind", word(call.getKind()));
-      json.writeStringField("state", word(call.getStage()));
+      boolean prepared =
+          call.getKind() == CallReport.Kind.PREPARE
+              && call.getStage() == DeliveryState.Stage.CLOSED;
+      json.writeStringField("state", prepared ? "prepared" : word(call.getStage()));
       json.writeNumberField("failedAttempts", call.getFailedAttempts());
       json.writeStringField(
           "lastError", call.getLastError().isEmpty() ? null : call.getLastError());

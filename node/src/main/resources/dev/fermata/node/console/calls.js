@@ -20,7 +20,7 @@ export function callsPage(filter) {
 
   const states = ['', ...STATES].map((value) => h('option', { value, selected: value === filter.state }, value || 'any'));
   return {
-    element: card('After-commit calls and cancellation notices that are not delivered',
+    element: card('After-commit calls, confirms, releases and notices that are not delivered',
       filterForm('calls',
         field('State', h('select', { name: 'state' }, states)),
         field('Service', h('input', { name: 'service', value: filter.service ?? '' })),
@@ -49,7 +49,7 @@ function actions({ workflow, key, kind, state, service }, refresh) {
   const send = (method) => change(method, `/v1/admin/calls/${encodeURIComponent(workflow)}?${new URLSearchParams({ key })}`)
     .then(refresh).catch((failure) => alert(failure.message));
   const discard = () => confirm(`Discard this call? ${service} will never get it.`) && send('DELETE');
-  const isOwed = ['after-commit', 'cancellation'].includes(kind) && ['waiting', 'sending', 'failed'].includes(state);
+  const isOwed = ['after-commit', 'cancellation', 'confirm', 'release'].includes(kind) && ['waiting', 'sending', 'failed'].includes(state);
   return isOwed && div('actions',
     state === 'failed' && h('button', { className: 'plain', onclick: () => send('POST') }, 'Resend'),
     h('button', { className: 'danger', onclick: discard }, 'Discard'));

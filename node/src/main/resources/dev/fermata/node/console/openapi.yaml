@@ -327,7 +327,7 @@ paths:
   /v1/calls:
     get:
       operationId: listCalls
-      summary: List the after-commit calls and cancellation notices that are not delivered
+      summary: List the after-commit calls, confirms, releases and notices that are not delivered
       description: Failed ones come first. It is no snapshot.
       parameters:
         - { name: state, in: query, schema: { type: string, enum: [pending, failed] } }
@@ -1119,8 +1119,8 @@ components:
           key: { type: string, description: Its `Idempotency-Key`. }
           service: { type: string }
           operation: { type: string }
-          kind: { type: string, enum: [once, keyed, after-commit, cancellation] }
-          state: { type: string, enum: [waiting, sending, accepted, failed, closed] }
+          kind: { type: string, enum: [once, keyed, after-commit, cancellation, prepare, confirm, release] }
+          state: { type: string, enum: [waiting, sending, accepted, prepared, failed, closed] }
           failedAttempts: { type: integer }
           lastError: { type: [string, 'null'] }
           nextTry:

@@ -367,7 +367,9 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     boolean wasDown = service.health.isDown();
     if (unavailable) {
       boolean awaited =
-          call.getKind() == CallReport.Kind.ONCE || call.getKind() == CallReport.Kind.KEYED;
+          call.getKind() == CallReport.Kind.ONCE
+              || call.getKind() == CallReport.Kind.KEYED
+              || call.getKind() == CallReport.Kind.PREPARE;
       service.health.failed(
           loop.millis(), awaited && call.getStage() == Stage.WAITING, call.getFailedAttempts());
     } else {

@@ -314,6 +314,7 @@ public final class Home {
     workflow.pauseIfWithheld();
     noteWait(workflow, waitedFor, revision);
     if (!wasPaused && workflow.isPaused()) {
+      workflow.calls().releaseVotes(time);
       listener.paused(workflow);
     } else if (wasPaused && !workflow.isPaused() && !workflow.hasEnded()) {
       listener.resumed(workflow);

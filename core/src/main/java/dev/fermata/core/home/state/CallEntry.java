@@ -5,6 +5,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Call;
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.PrepareFacts;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.workflow.Descriptions;
 import java.util.Objects;
@@ -45,6 +46,9 @@ final class CallEntry {
 
   /** Whether the workflow is paused in a conflict, and owes this deed. */
   boolean owed;
+
+  /** Null unless it is a prepare. */
+  @Nullable PrepareFacts prepare;
 
   /** When its latest {@code Retry-After} ends, in shard time, or 0. */
   long notBefore;
@@ -134,6 +138,9 @@ final class CallEntry {
 
   CallFacts allFacts() {
     var all = facts.toBuilder().setCall(call).setKind(kind).setLabel(label());
+    if (prepare != null) {
+      all.setPrepare(prepare);
+    }
     return all.setQuestion(question).setWaived(waived).build();
   }
 
@@ -160,6 +167,7 @@ final class CallEntry {
     facts.setPreceding(call.getPreceding()).setCutOff(call.getCutOff());
     entry.facts = (call.hasAfter() ? facts.setAfter(call.getAfter()) : facts).build();
     entry.question = call.getQuestion();
+    entry.prepare = call.hasPrepare() ? call.getPrepare() : null;
     if (call.hasAnswer()) {
       entry.answer =
           key.isEmpty()
@@ -181,6 +189,9 @@ final class CallEntry {
         .setIdentity(facts.getIdentity())
         .setPreceding(facts.getPreceding())
         .setCutOff(facts.getCutOff());
+    if (prepare != null) {
+      stored.setPrepare(prepare);
+    }
     if (facts.hasAfter()) {
       stored.setAfter(facts.getAfter());
     }

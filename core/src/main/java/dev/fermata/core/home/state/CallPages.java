@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Call;
 import dev.fermata.core.schema.CallPage;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.service.Prepares;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -80,6 +81,7 @@ final class CallPages {
     var entry =
         new CallEntry(number, intent.getCall(), intent.getKind(), CallEntry.deadline(intent, time));
     entry.question = intent.getQuestion();
+    entry.prepare = intent.hasPrepares() ? Prepares.factsOf(intent) : null;
     if (number == numbered.size()) {
       numbered.add(entry);
     } else {

@@ -14,14 +14,19 @@ public final class CallReports {
   private CallReports() {}
 
   /**
-   * Reports the detached and open calls, and then the answered calls that had failed attempts,
-   * latest first.
+   * Reports the detached and open calls, and then the answered calls that are prepared or had
+   * failed attempts, latest first.
    */
   public static List<CallReport> of(CallTable table, int most) {
     return Stream.of(table.detached, table.open, table.answers.all().reversed())
         .flatMap(List::stream)
         .flatMap(entry -> Stream.ofNullable(entry.delivery))
-        .filter(it -> it.stage() != Stage.CLOSED || it.hasFailedAttempts())
+        .filter(
+            it ->
+                it.stage() != Stage.CLOSED
+                    || it.hasFailedAttempts()
+                    || it.isPrepare()
+                    || it.isEnding())
         .filter(Delivery::hasIntent)
         .limit(most)
         .map(Delivery::report)
@@ -46,11 +51,14 @@ public final class CallReports {
     return entry == null || entry.delivery == null ? null : entry.delivery.report();
   }
 
-  /** Counts the after-commit calls that are neither delivered nor discarded. */
+  /**
+   * Counts the after-commit calls, confirms and releases that are neither delivered nor discarded.
+   */
   static void countAfterCommit(CallTable table, Status.Builder status) {
     for (var entry : table.detached) {
       var delivery = entry.delivery();
-      if (delivery.isUndelivered() && delivery.kind() == CallReport.Kind.AFTER_COMMIT) {
+      if (delivery.isUndelivered()
+          && (delivery.isEnding() || delivery.kind() == CallReport.Kind.AFTER_COMMIT)) {
         var counts = status.getAfterCommitBuilder();
         if (delivery.stage() == Stage.FAILED) {
           counts.setFailed(counts.getFailed() + 1);

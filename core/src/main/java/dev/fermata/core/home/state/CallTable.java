@@ -48,10 +48,11 @@ public final class CallTable {
   /** Those that a branch may be waiting for, by number. */
   final List<CallEntry> open = new ArrayList<>();
 
-  /** After-commit calls and cancellation notices. No program sees them, so they get no answer. */
+  /** After-commit calls and {@link Notices}. No program sees them, so they get no answer. */
   final List<CallEntry> detached = new ArrayList<>();
 
   final AnswerLog answers;
+  final Participants participants;
 
   /** Null unless the workflow is a consumer's. */
   final @Nullable KeyAges keyAges;
@@ -71,8 +72,10 @@ public final class CallTable {
             ? new KeyAges(
                 record.getStatus().getSentKeys(), record.getStart().getRun().getSentKeys())
             : null;
+    participants = new Participants(this, pages);
     var stored = pages.read(record, queue);
     for (var entry : stored) {
+      participants.add(entry);
       entries.put(entry.call, entry);
       if (entry.answer == null) {
         (entry.isDetached() ? detached : open).add(entry);
@@ -217,7 +220,7 @@ public final class CallTable {
       }
     }
     if (progress.getEvictionsCount() > 0) {
-      evict(progress.getEvictionsList());
+      evict(progress.getEvictionsList(), time);
     }
     answers.noteRewinds(append);
     progress.getCancelsList().forEach(call -> cancel(call, time));
@@ -284,13 +287,14 @@ public final class CallTable {
       }
     }
     addInOrder(entry.isDetached() ? detached : open, entry);
+    participants.add(entry);
     return entry.delivery;
   }
 
   /**
    * Keeps the order that a load gives, since calls that end together are answered in this order.
    */
-  private static void addInOrder(List<CallEntry> list, CallEntry entry) {
+  static void addInOrder(List<CallEntry> list, CallEntry entry) {
     int at = list.size();
     while (at > 0 && list.get(at - 1).number > entry.number) {
       at--;
@@ -406,6 +410,7 @@ public final class CallTable {
       }
       var delivery = entry.delivery;
       detach(delivery.close(answer, time), time);
+      participants.answered(entry, time);
       entry.delivery = delivery.isSpent() ? null : delivery;
     }
   }
@@ -415,6 +420,17 @@ public final class CallTable {
     if (entry != null && entry.isOpen()) {
       close(entry, Answers.of(call, Answer.Kind.CANCELLED), time);
     }
+    if (entry != null) {
+      participants.giveUp(entry, time);
+    }
+  }
+
+  /** Releases what was prepared for a commit, so that nothing stays locked during a pause. */
+  public void releaseVotes(long time) {
+    Stream.concat(open.stream(), answers.all().stream())
+        .filter(entry -> entry.prepare != null && entry.prepare.getAtCommit())
+        .toList()
+        .forEach(entry -> cancel(entry.call, time));
   }
 
   void cancelAll(long time) {
@@ -506,11 +522,12 @@ public final class CallTable {
     }
   }
 
-  private void evict(List<ByteString> calls) {
+  private void evict(List<ByteString> calls, long time) {
     var evicted = new HashSet<CallEntry>();
     for (var call : calls) {
       var entry = find(call);
       if (entry != null && entry.seen && !entry.isDeed()) {
+        participants.giveUp(entry, time);
         entries.remove(call);
         pages.evict(entry);
         evicted.add(entry);

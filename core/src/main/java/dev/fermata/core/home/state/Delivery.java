@@ -408,7 +408,7 @@ final class Delivery {
     }
     leaveQueue();
     enter(Stage.ACCEPTED, 0);
-    if (!detached) {
+    if (!detached && !isPrepare()) {
       storedRequest = null;
       intent = intent.toBuilder().clearRequest().clearHttp().build();
     }
@@ -465,6 +465,24 @@ final class Delivery {
     return notice;
   }
 
+  /** Whether it is a prepare that has no ending yet, and so keeps its intent. */
+  boolean isPrepare() {
+    return intent.hasPrepares();
+  }
+
+  /** Whether it is a confirm or a release for an outside service. */
+  boolean isEnding() {
+    return intent.getEnds() != Intent.Ends.NOTHING && !intent.getEndsInternal();
+  }
+
+  /** Returns the intent of a closed prepare, once. */
+  Intent takePrepare() {
+    var prepare = intent();
+    storedRequest = null;
+    intent = Intent.getDefaultInstance();
+    return prepare;
+  }
+
   String idempotencyKey() {
     return hasIntent() ? IdempotencyKeys.of(intent) : IdempotencyKeys.of(call);
   }
@@ -484,7 +502,13 @@ final class Delivery {
   }
 
   CallReport.Kind kind() {
-    if (detached) {
+    if (intent.getEnds() != Intent.Ends.NOTHING) {
+      return intent.getEnds() == Intent.Ends.CONFIRM
+          ? CallReport.Kind.CONFIRM
+          : CallReport.Kind.RELEASE;
+    } else if (isPrepare()) {
+      return CallReport.Kind.PREPARE;
+    } else if (detached) {
       return intent.getCancelledCall().isEmpty()
           ? CallReport.Kind.AFTER_COMMIT
           : CallReport.Kind.CANCELLATION;
@@ -497,10 +521,13 @@ final class Delivery {
    * attempts to report, or if a late 202 may still need a cancellation notice.
    */
   private void forgetIntent(boolean mayYetBeAccepted) {
+    if (isPrepare()) {
+      return;
+    }
     storedRequest = null;
     if (mayYetBeAccepted && !intent.getOnCancel().isEmpty()) {
       intent = intent.toBuilder().clearRequest().clearHttp().build();
-    } else if (past.failures() > 0) {
+    } else if (past.failures() > 0 || isEnding()) {
       intent = intent.toBuilder().clearRequest().clearHttp().clearOnCancel().build();
     } else {
       intent = Intent.getDefaultInstance();

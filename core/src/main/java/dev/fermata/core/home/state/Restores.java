@@ -7,10 +7,12 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Promotions;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.service.Prepares;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,13 +86,18 @@ public final class Restores {
   public @Nullable Paused pauseInsteadOf(Append append, WorkflowState workflow) {
     if (marks(workflow)) {
       var intents = new ArrayList<>(append.getProgress().getIntentsList());
-      intents.addAll(append.getEnding().getCommitActions().getCallsList());
+      var promised = append.getEnding().getCommitActions();
+      intents.addAll(promised.getCallsList());
+      for (var confirm : promised.getConfirmsList()) {
+        intents.add(
+            Objects.requireNonNull(workflow.calls().find(confirm.getCall())).delivery().intent());
+      }
       for (var intent : intents) {
         boolean call =
             intent.getKind() == Intent.Kind.ONCE || intent.getKind() == Intent.Kind.KEYED;
         if (call
             && stops(workflow, intent.getService())
-            && !intent.getQuestion()
+            && Prepares.leavesATrace(intent)
             && !workflow.calls().isOpen(intent.getCall())) {
           return pauseBefore(intent);
         }

@@ -346,7 +346,7 @@ public final class WorkflowState {
         return false;
       }
     }
-    return true;
+    return calls.participants.canConfirm(append.getEnding().getCommitActions());
   }
 
   /**
@@ -448,6 +448,7 @@ public final class WorkflowState {
 
   public void end(Ending ending, long time) {
     calls.cancelAll(time);
+    calls.participants.endAll(ending, time);
     enter(
         new Phase.Ended(
             ending.hasCommitActions() ? ending.toBuilder().clearCommitActions().build() : ending));

@@ -10,6 +10,7 @@ import dev.fermata.core.schema.AwaitCut;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Request;
+import dev.fermata.core.service.Prepares;
 import java.util.List;
 
 /**
@@ -45,7 +46,8 @@ final class GrantCheck {
   /** A service knows a repeat by its business key, but not a call after a commit that is lost. */
   static boolean needsCut(Intent intent, HomeResponse grant) {
     return grant.hasDeedRule()
-        && (intent.getDetached() || !(intent.getQuestion() || intent.getBusinessKey()))
+        && !intent.getEndsInternal()
+        && (intent.getDetached() || (Prepares.leavesATrace(intent) && !intent.getBusinessKey()))
         && !grant.getDeedRule().getWaivedList().contains(intent.getService());
   }
 

@@ -1,0 +1,94 @@
+package dev.fermata.core.home.state;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.CommitActions;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Intent;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * Ends the prepares of one {@link CallTable}, as the coordinator of a two-phase commit. The command
+ * that ends the workflow also records each confirm and release, so they share its decision.
+ *
+ * <p>Invariant: each prepare gets exactly one ending. A confirm and a release have one key in the
+ * table, so it cannot hold both.
+ */
+final class Participants {
+  private final CallTable table;
+  private final CallPages pages;
+
+  /** The prepares that have no ending yet, by number. */
+  private final List<CallEntry> unended = new ArrayList<>();
+
+  Participants(CallTable table, CallPages pages) {
+    this.table = table;
+    this.pages = pages;
+  }
+
+  /** Notes an entry that is new, or was loaded. */
+  void add(CallEntry entry) {
+    if (isUnended(entry)) {
+      CallTable.addInOrder(unended, entry);
+    }
+  }
+
+  /** Anything but a yes is released at once, since the service may have acted all the same. */
+  void answered(CallEntry entry, long time) {
+    if (!isYes(entry)) {
+      end(entry, Intent.Ends.RELEASE, time);
+    }
+  }
+
+  /** Releases a prepare, and tells later runs that its answer no longer holds. */
+  void giveUp(CallEntry entry, long time) {
+    if (entry.prepare != null && !entry.prepare.getReleased()) {
+      entry.prepare = entry.prepare.toBuilder().setReleased(true).build();
+      table.changed(entry);
+      end(entry, Intent.Ends.RELEASE, time);
+    }
+  }
+
+  /** Whether every prepare that a commit rests on still binds its service. */
+  boolean canConfirm(CommitActions actions) {
+    for (int i = 0; i < actions.getConfirmsCount(); i++) {
+      var entry = table.find(actions.getConfirms(i).getCall());
+      if (entry == null || !isUnended(entry) || !isYes(entry)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Confirms those that the commit has used, and releases all others. */
+  void endAll(Ending ending, long time) {
+    if (unended.isEmpty()) {
+      return;
+    }
+    var used = new HashSet<ByteString>();
+    ending.getCommitActions().getConfirmsList().forEach(confirm -> used.add(confirm.getCall()));
+    for (var entry : List.copyOf(unended)) {
+      boolean confirms = ending.getCommitted() && used.contains(entry.call);
+      end(entry, confirms ? Intent.Ends.CONFIRM : Intent.Ends.RELEASE, time);
+    }
+  }
+
+  private void end(CallEntry entry, Intent.Ends how, long time) {
+    if (isUnended(entry)) {
+      unended.remove(entry);
+      var yes = isYes(entry) ? pages.answerOf(entry) : null;
+      table.detach(Notices.ending(entry.delivery().takePrepare(), how, yes), time);
+      table.changed(entry);
+    }
+  }
+
+  private static boolean isUnended(CallEntry entry) {
+    return entry.delivery != null && entry.delivery.isPrepare();
+  }
+
+  private static boolean isYes(CallEntry entry) {
+    return entry.answer != null && entry.answer.getKind() == Answer.Kind.VALUE;
+  }
+}
