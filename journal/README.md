@@ -121,6 +121,8 @@ that was busy with other work; the pages say which.
 | Running it | |
 | --- | --- |
 | [Looking inside](looking-inside.md) | The console, and replay |
+| [Progress and labels](progress-and-labels.md) | A report that is no event; an index that is joined by seeking; `onEnd`; a child whose id is taken |
+| [A retry by hand](retry-by-hand.md) | A used-up call becomes a given-up one, and the rest is a rewind |
 | [Pausing and migrating](migration.md) | Giving a fix to a workflow that waits, without repeating a call; malformed tuples; lists |
 | [Conflicts before production](conflicts-before-production.md) | The test kit changes each match; a consumer sets paused runs aside; a failed branch is shown |
 | [Values and JSON](values-and-json.md) | Decimals, sets, encodings with versions, and fields that an old program does not know |

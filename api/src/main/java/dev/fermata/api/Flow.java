@@ -143,6 +143,28 @@ public interface Flow {
    */
   long random(long bound);
 
+  // Reports. They are what the workflow says about itself, and promise no commit. No workflow can
+  // read them, and new code may report otherwise.
+
+  /**
+   * Shows this as {@code progress} in the workflow's status, from its next wait until it publishes
+   * something else or ends.
+   */
+  void publish(Record progress);
+
+  /**
+   * Lets clients find the workflow by this name and value, in place of any value that this branch
+   * has given the name before. A label goes when its branch ends or is cancelled. Those of the
+   * workflow's first branch stay with its outcome.
+   */
+  void label(String name, String value);
+
+  /** Like {@link #label}, with any number of values. */
+  void labels(String name, Iterable<String> values);
+
+  /** Removes this branch's labels of this name. */
+  void unlabel(String name);
+
   // The end.
 
   /** Stages a keyed call, which is made if and when the workflow commits. Its answer is dropped. */

@@ -17,6 +17,7 @@ import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.space.channel.Counters;
 import dev.fermata.core.space.channel.ExtraIndex;
+import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.worker.ComparisonCost;
 import dev.fermata.core.workflow.Budget;
@@ -74,6 +75,10 @@ final class LimitsPage {
                       "Tuples matched in the space, over its whole life",
                       Budget.OBSERVED_BYTES.most(),
                       HALTED),
+                  count("Labels, of all its branches together", Budget.LABELS.most(), HALTED),
+                  bytes("A label's name", Labels.MAX_NAME_BYTES, "`label` throws"),
+                  bytes("A label's value", Labels.MAX_VALUE_BYTES, "`label` throws"),
+                  bytes("Progress", Budget.PROGRESS_BYTES.most(), HALTED),
                   count("Calls and starts after its commit", Budget.COMMIT_ACTIONS.most(), HALTED),
                   bytes("The size of those", Budget.COMMIT_ACTION_BYTES.most(), HALTED),
                   bytes("What it holds at a wait", Codec.MAX_COMPRESSIBLE_BYTES, "It is unsavable"),
@@ -149,6 +154,7 @@ final class LimitsPage {
               List.of(
                   bytes("A request's JSON body", Limits.MAX_BODY_BYTES, REFUSED),
                   bytes("A workflow's id", ClientService.MAX_ID_BYTES, REFUSED),
+                  count("Labels in a filter or a condition", Labels.MAX_WANTED, REFUSED),
                   count("Fields in a match", Limits.MAX_MATCH_FIELDS, REFUSED),
                   count("The `limit` of a page of a read", Snapshots.MAX_ROWS, REFUSED),
                   count(

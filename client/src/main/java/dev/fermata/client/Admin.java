@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -106,20 +107,36 @@ public final class Admin {
    *     keys
    */
   public List<Migration> migrate(List<String> ids, boolean dryRun, boolean allowRepeats) {
+    return migrate(ids, dryRun, allowRepeats, List.of());
+  }
+
+  /** The same, but a workflow that lacks one of these labels is {@code skipped}. */
+  public List<Migration> migrate(
+      List<String> ids, boolean dryRun, boolean allowRepeats, List<Label> labels) {
     record Results(List<Migration> results) {}
+    var path = "/v1/admin/migrations" + new Condition(null, labels).query();
     var order = Map.of("ids", ids, "dryRun", dryRun, "allowRepeats", allowRepeats);
-    return requests.change("POST", "/v1/admin/migrations", order, TO_WORK, Results.class).results();
+    return requests.change("POST", path, order, TO_WORK, Results.class).results();
   }
 
   /** Keeps a workflow from running, unless it has ended or is committing. Its status says. */
   public Status pause(String id) {
-    return requests.change("PUT", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
+    return pause(id, List.of());
+  }
+
+  /** The same, but it leaves the workflow alone unless that has all these labels. */
+  public Status pause(String id, List<Label> labels) {
+    return changePause("PUT", id, new Condition(null, labels).query());
   }
 
   /** Lets a paused workflow run again. */
   public Status resume(String id) {
-    return requests.change(
-        "DELETE", "/v1/admin/pauses/" + encode(id), null, TO_ANSWER, Status.class);
+    return resume(id, Condition.NONE);
+  }
+
+  /** The same, but it leaves the workflow alone unless the condition is true. */
+  public Status resume(String id, Condition condition) {
+    return changePause("DELETE", id, condition.query());
   }
 
   /**
@@ -127,16 +144,24 @@ public final class Admin {
    * its status names. It leaves any other workflow alone.
    */
   public Status waive(String id) {
-    var path = "/v1/admin/pauses/%s?reason=conflict&waive=true".formatted(encode(id));
-    return requests.change("DELETE", path, null, TO_ANSWER, Status.class);
+    return waive(id, List.of());
+  }
+
+  /** The same, but only if the workflow has all these labels. */
+  public Status waive(String id, List<Label> labels) {
+    return changePause("DELETE", id, new Condition("conflict", labels).query("waive=true"));
   }
 
   /**
    * Like {@link #resume}, but it leaves the workflow alone unless that is paused for this reason.
    */
   public Status resumeIfPausedAs(String id, String reason) {
-    var path = "/v1/admin/pauses/%s?reason=%s".formatted(encode(id), encode(reason));
-    return requests.change("DELETE", path, null, TO_ANSWER, Status.class);
+    return resume(id, new Condition(Objects.requireNonNull(reason), List.of()));
+  }
+
+  private Status changePause(String method, String id, String query) {
+    return requests.change(
+        method, "/v1/admin/pauses/" + encode(id) + query, null, TO_ANSWER, Status.class);
   }
 
   /** Answers a workflow's open call in place of its service. False if it has another answer. */

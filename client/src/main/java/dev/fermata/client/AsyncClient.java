@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -105,10 +106,15 @@ public final class AsyncClient {
     return requests.askAsync(id, "DELETE", workflow(id), null, TO_ANSWER, Status.class);
   }
 
+  /** The same, but it leaves the workflow alone unless the condition is true. */
+  public CompletableFuture<Status> cancel(String id, Condition condition) {
+    return requests.askAsync(
+        id, "DELETE", workflow(id) + condition.query(), null, TO_ANSWER, Status.class);
+  }
+
   /** The same, but it leaves the workflow alone unless that is paused for this reason. */
   public CompletableFuture<Status> cancelIfPausedAs(String id, String reason) {
-    var path = workflow(id) + "?reason=" + encode(reason);
-    return requests.askAsync(id, "DELETE", path, null, TO_ANSWER, Status.class);
+    return cancel(id, new Condition(Objects.requireNonNull(reason), List.of()));
   }
 
   /** Makes one atomic change, and completes with its final status. See {@link Client#transact}. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +133,11 @@ public final class Client implements AutoCloseable {
     return block(async.cancel(id));
   }
 
+  /** The same, but it leaves the workflow alone unless the condition is true. */
+  public Status cancel(String id, Condition condition) {
+    return block(async.cancel(id, condition));
+  }
+
   /** The same, but it leaves the workflow alone unless that is paused for this reason. */
   public Status cancelIfPausedAs(String id, String reason) {
     return block(async.cancelIfPausedAs(id, reason));
@@ -218,9 +224,21 @@ public final class Client implements AutoCloseable {
 
   /** One page of {@code GET /v1/workflows}. Its {@code next} is where the page after it begins. */
   public JsonNode list(Filter filter, @Nullable String after) {
+    return list(filter, PAGE_WORKFLOWS, after, JsonNode.class);
+  }
+
+  /** The same as statuses, and at most so many: from 1 to 250. */
+  public WorkflowPage workflows(Filter filter, int limit, @Nullable String after) {
+    return list(filter, limit, after, WorkflowPage.class);
+  }
+
+  private <T> T list(Filter filter, int limit, @Nullable String after, Class<T> page) {
     var path =
         "/v1/workflows?limit="
-            + PAGE_WORKFLOWS
+            + limit
+            + filter.labels().stream()
+                .map(label -> "&" + label.asParameter())
+                .collect(Collectors.joining())
             + parameter("state", filter.state())
             + parameter("type", filter.type())
             + parameter("prefix", filter.prefix())
@@ -230,7 +248,7 @@ public final class Client implements AutoCloseable {
             + parameter("since", Objects.toString(filter.since(), null))
             + parameter("until", Objects.toString(filter.until(), null))
             + parameter("after", after);
-    return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class);
+    return requests.ask("GET", path, null, TO_ANSWER, page);
   }
 
   /**

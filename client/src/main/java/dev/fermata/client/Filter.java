@@ -1,6 +1,8 @@
 package dev.fermata.client;
 
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param program how the hash of a running workflow's program begins
  * @param since they were started at this time or later
  * @param until they were started before this time
+ * @param labels they have all of these
  */
 public record Filter(
     @Nullable String state,
@@ -22,30 +25,47 @@ public record Filter(
     @Nullable String reason,
     @Nullable String program,
     @Nullable Instant since,
-    @Nullable Instant until) {
+    @Nullable Instant until,
+    List<Label> labels) {
+
+  /** Copies the labels. */
+  public Filter {
+    labels = List.copyOf(labels);
+  }
 
   /** Selects by state, type and prefix alone. */
   public Filter(@Nullable String state, @Nullable String type, @Nullable String prefix) {
-    this(state, type, prefix, false, null, null, null, null);
+    this(state, type, prefix, false, null, null, null, null, List.of());
+  }
+
+  /** Selects the workflows that have not ended. */
+  public static Filter running() {
+    return new Filter("running", null, null);
+  }
+
+  /** Keeps those that also have this label. They are then listed newest first. */
+  public Filter withLabel(String name, String value) {
+    var more = Stream.concat(labels.stream(), Stream.of(new Label(name, value))).toList();
+    return new Filter(state, type, prefix, paused, reason, program, since, until, more);
   }
 
   /** Leaves out the workflows that are not paused. */
   public Filter onlyPaused() {
-    return new Filter(state, type, prefix, true, reason, program, since, until);
+    return new Filter(state, type, prefix, true, reason, program, since, until, labels);
   }
 
   /** Keeps those that were aborted or are paused for this reason. */
   public Filter withReason(@Nullable String reason) {
-    return new Filter(state, type, prefix, paused, reason, program, since, until);
+    return new Filter(state, type, prefix, paused, reason, program, since, until, labels);
   }
 
   /** Keeps the running workflows whose program has a hash that begins so. */
   public Filter withProgram(@Nullable String program) {
-    return new Filter(state, type, prefix, paused, reason, program, since, until);
+    return new Filter(state, type, prefix, paused, reason, program, since, until, labels);
   }
 
   /** Keeps those that were started at {@code since} or later, and before {@code until}. */
   public Filter startedBetween(@Nullable Instant since, @Nullable Instant until) {
-    return new Filter(state, type, prefix, paused, reason, program, since, until);
+    return new Filter(state, type, prefix, paused, reason, program, since, until, labels);
   }
 }

@@ -5,6 +5,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Omittable;
 import dev.fermata.client.json.JsonValues;
 import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param mostReplayed the most journal events that one of those loads ran again
  * @param paused null unless it is paused
  * @param starving null unless it keeps being rewound
+ * @param progress what it has published last, while it runs. {@link #progress(Class)} gives it a
+ *     type
+ * @param labels the values of each of its labels' names
  */
 public record Status(
     String id,
@@ -37,7 +44,14 @@ public record Status(
     @Omittable int resumes,
     @Omittable int mostReplayed,
     @Nullable Paused paused,
-    @Nullable Starving starving) {
+    @Nullable Starving starving,
+    @Nullable JsonNode progress,
+    @Omittable Map<String, List<String>> labels) {
+
+  /** A status without labels has an empty map. */
+  public Status {
+    labels = Objects.requireNonNullElse(labels, Map.of());
+  }
 
   /**
    * Why a running workflow is set aside until a person acts.
@@ -52,6 +66,16 @@ public record Status(
    * changing.
    */
   public record Starving(int rewinds, String channel, String key) {}
+
+  /**
+   * What it has published last, as that type or one with some of the same fields. Empty if it has
+   * published nothing, or has ended.
+   */
+  public <T> Optional<T> progress(Class<T> type) {
+    return Optional.ofNullable(progress)
+        .filter(JsonNode::isObject)
+        .map(json -> JsonValues.fromJson(json, type));
+  }
 
   /** Whether it has not ended yet. A paused workflow is running. */
   public boolean running() {

@@ -2,7 +2,8 @@ package dev.fermata.testkit;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.fermata.core.control.Stamps;
+import com.google.protobuf.ByteString;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
@@ -10,12 +11,15 @@ import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.SelfReport;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.TypeMismatch;
 import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -51,6 +55,25 @@ public final class Run {
     return status;
   }
 
+  /** What it has published last, once it waits. Fails if it has published nothing, or has ended. */
+  public <P extends Record> P progress(Class<P> type) {
+    var progress = report().getProgress();
+    if (progress.isEmpty()) {
+      throw new AssertionError(id + (isRunning() ? " has published nothing." : " has ended."));
+    }
+    return decode("published", progress, type);
+  }
+
+  /** Its labels' values by their names, once it waits or has ended. */
+  public Map<String, List<String>> labels() {
+    return Labels.byName(report().getLabelsList());
+  }
+
+  private SelfReport report() {
+    time.settle();
+    return status().getReport();
+  }
+
   /** Whether it has not ended yet. */
   public boolean isRunning() {
     return !status().hasEnding();
@@ -67,12 +90,17 @@ public final class Run {
 
   /** What it returned: a record, a string, a boxed number or the like. Fails unless it commits. */
   public <R> R result(Class<R> type) {
+    return decode("returned", committed().ending().getResult(), type);
+  }
+
+  private <R> R decode(String verb, ByteString json, Class<R> type) {
     try {
-      return Decoder.TUPLE.decode(committed().ending().getResult(), type);
+      return Decoder.TUPLE.decode(json, type);
     } catch (TypeMismatch mismatch) {
       throw new AssertionError(
-          "%s returned %s, which is no %s: %s."
-              .formatted(id, resultJson(), type.getSimpleName(), mismatch.describe("it")),
+          "%s %s %s, which is no %s: %s."
+              .formatted(
+                  id, verb, json.toStringUtf8(), type.getSimpleName(), mismatch.describe("it")),
           mismatch);
     }
   }
@@ -136,7 +164,8 @@ public final class Run {
 
   /** Lets it go on without the deeds that it owes, as {@code fermata resume --waive} would. */
   public void waive() {
-    cluster.<Status>done(then -> cluster.lane().clientService().waive(id, "", Stamps.NONE, then));
+    cluster.<Status>done(
+        then -> cluster.lane().clientService().intervene(Intervention.waive(id), then));
   }
 
   void pause() {

@@ -40,6 +40,11 @@ final class SkippedTime {
     }
   }
 
+  /** Lets the workflows act on what they have been told, until they wait again. */
+  void settle() {
+    scheduler.runFor(CATCH_UP_MILLIS);
+  }
+
   /** Says whether the condition came true in time. */
   boolean passUntil(BooleanSupplier condition, Duration limit) {
     long began = scheduler.millis();

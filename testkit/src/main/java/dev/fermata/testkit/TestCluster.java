@@ -10,13 +10,16 @@ import dev.fermata.api.Operation;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.inspect.Page;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
@@ -51,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TestCluster {
   private static final int SHARDS = 4;
+  private static final int PAGE_WORKFLOWS = 50;
   private static final long SEED = 1;
 
   private final Function<Program, Program> mode;
@@ -150,6 +154,22 @@ public final class TestCluster {
   /** A workflow by its id, such as one that another has started. */
   public Run find(String id) {
     return new Run(id, cluster, time, () -> checkConflicts(id));
+  }
+
+  /** The ids of the running workflows that have this label once they wait, newest first. */
+  public List<String> labelled(String name, String value) {
+    time.settle();
+    var browse = Browse.newBuilder().setState(Browse.State.RUNNING).setNewestFirst(true);
+    browse.addLabels(Labels.of(name, value)).setLimit(PAGE_WORKFLOWS);
+    var found = new ArrayList<String>();
+    while (true) {
+      Page page = cluster.done(then -> cluster.lane().inspector().list(browse.build(), then));
+      page.workflows().forEach(status -> found.add(status.getWorkflow()));
+      if (page.next() == null) {
+        return found;
+      }
+      browse.setAfter(page.next());
+    }
   }
 
   /** Commits one tuple, as another client might. */

@@ -26,7 +26,17 @@ public final class WorkflowText {
   }
 
   public static String list(List<JsonNode> statuses) {
-    var table = new Table("ID", "TYPE", "STATE", "STARTED", "PROGRAM", "WORKER", "EVENTS");
+    boolean labelled = statuses.stream().anyMatch(status -> status.has("labels"));
+    var table =
+        new Table(
+            "ID",
+            "TYPE",
+            "STATE",
+            "STARTED",
+            "PROGRAM",
+            "WORKER",
+            "EVENTS",
+            labelled ? "LABELS" : "");
     for (var status : statuses) {
       table.add(
           status.path("id"),
@@ -35,7 +45,8 @@ public final class WorkflowText {
           status.path("started"),
           shortHash(status.path("program")),
           status.path("worker"),
-          status.path("events"));
+          status.path("events"),
+          labels(status));
     }
     return table.toString();
   }
@@ -53,6 +64,7 @@ public final class WorkflowText {
             "program",
             "trace",
             "input",
+            "progress",
             "result")) {
       if (workflow.hasNonNull(name)) {
         var text = Table.text(workflow.path(name));
@@ -60,6 +72,9 @@ public final class WorkflowText {
             name,
             text.length() > MAX_JSON_CHARS ? text.substring(0, MAX_JSON_CHARS) + "..." : text);
       }
+    }
+    if (workflow.has("labels")) {
+      facts.add("labels", labels(workflow));
     }
     for (var line : workflow.path("log")) {
       facts.add("log", line.path("level").asText() + " " + line.path("text").asText());
@@ -125,6 +140,14 @@ public final class WorkflowText {
     return Stream.of(branches(summary, running), effects(summary), journal(summary, incidents))
         .filter(section -> !section.isEmpty())
         .collect(joining("\n"));
+  }
+
+  private static String labels(JsonNode status) {
+    return status
+        .path("labels")
+        .propertyStream()
+        .flatMap(it -> it.getValue().valueStream().map(value -> it.getKey() + "=" + value.asText()))
+        .collect(joining(", "));
   }
 
   private static String state(JsonNode status) {

@@ -2,7 +2,6 @@ package dev.fermata.cli.workflows;
 
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
-import dev.fermata.client.Client;
 import dev.fermata.client.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +20,7 @@ import picocli.CommandLine.Mixin;
     footer = {
       "%nExamples:",
       "  fermata cancel po-17 po-18",
+      "  fermata cancel --label supplier=s9",
       "  fermata cancel --all --type purchase --prefix po-",
       "  fermata cancel --all --reason conflict"
     })
@@ -28,7 +28,10 @@ public final class CancelCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;
   private static final int BETWEEN_REPORTS = 1_000;
 
-  /** A workflow may end, or leave the pause for which it was chosen, before its cancel arrives. */
+  /**
+   * A workflow may end, or lose the pause or label for which it was chosen, before its cancel
+   * arrives.
+   */
   record Result(
       long cancelled, List<String> committed, List<String> aborted, List<String> movedOn) {}
 
@@ -52,19 +55,12 @@ public final class CancelCommand implements Callable<Integer> {
       }
       selection
           .chosen(client, false)
-          .gather(Gatherers.mapConcurrent(AT_ONCE, chosen -> cancel(client, chosen)))
+          .gather(Gatherers.mapConcurrent(AT_ONCE, it -> client.cancel(it.id(), it.condition())))
           .forEachOrdered(this::count);
       report();
       selection.requireComplete();
       return committed.isEmpty() || selection.isBulk() ? 0 : 1;
     }
-  }
-
-  private static Status cancel(Client client, Selection.Chosen chosen) {
-    var reason = chosen.pausedAs();
-    return reason == null
-        ? client.cancel(chosen.id())
-        : client.cancelIfPausedAs(chosen.id(), reason);
   }
 
   private void count(Status status) {
@@ -81,7 +77,9 @@ public final class CancelCommand implements Callable<Integer> {
     var text = new StringBuilder("Cancelled %,d.%n".formatted(cancelled));
     committed.forEach(id -> text.append(id).append(" had committed.\n"));
     aborted.forEach(id -> text.append(id).append(" had aborted.\n"));
-    movedOn.forEach(id -> text.append(id).append(" had left that pause, and is not cancelled.\n"));
+    var left = selection.labels().isEmpty() ? "pause" : "list";
+    movedOn.forEach(
+        id -> text.append("%s had left that %s, and is not cancelled.\n".formatted(id, left)));
     output.print(new Result(cancelled, committed, aborted, movedOn), _ -> text.toString());
   }
 }

@@ -5,13 +5,16 @@ import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.WorkflowText;
 import dev.fermata.client.Filter;
+import dev.fermata.client.Label;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +25,7 @@ import picocli.CommandLine.TypeConversionException;
     description = "Lists workflows, newest first. With --prefix, in the order of their ids.",
     footer = {
       "%nExamples:",
+      "  fermata list --state running --label approver=dana",
       "  fermata list --paused --type purchase",
       "  fermata list --reason sold-out --since 2h"
     })
@@ -43,6 +47,14 @@ public final class ListCommand implements Callable<Integer> {
 
   @Option(names = "--state", description = "running, committed or aborted.")
   private @Nullable String state;
+
+  @Option(
+      names = "--label",
+      paramLabel = "NAME=VALUE",
+      converter = LabelConverter.class,
+      showDefaultValue = Visibility.NEVER,
+      description = "Only those that have this label. It may be repeated.")
+  private List<Label> labels = new ArrayList<>();
 
   @Option(names = "--type", description = "Only those of this type.")
   private @Nullable String type;
@@ -89,7 +101,8 @@ public final class ListCommand implements Callable<Integer> {
     try (var client = cluster.connect()) {
       var workflows =
           new Listing(
-              client, new Filter(state, type, prefix, paused, reason, program, since, until));
+              client,
+              new Filter(state, type, prefix, paused, reason, program, since, until, labels));
       var found = new ArrayList<JsonNode>();
       while (workflows.hasMore() && found.size() <= limit) {
         found.addAll(workflows.nextPage());

@@ -89,7 +89,7 @@ public final class MigrateCommand implements Callable<Integer> {
     var ids = batch;
     for (int tries = 1; !ids.isEmpty(); tries++) {
       var unknown = new ArrayList<String>();
-      for (var result : client.admin().migrate(ids, dryRun, allowRepeats)) {
+      for (var result : client.admin().migrate(ids, dryRun, allowRepeats, selection.labels())) {
         if (result.outcome().equals("unknown") && tries < MAX_TRIES) {
           unknown.add(result.id());
         } else {
@@ -104,12 +104,12 @@ public final class MigrateCommand implements Callable<Integer> {
   private void count(List<Migration> results) {
     for (var result : results) {
       outcomes.merge(result.outcome(), 1L, Long::sum);
-      // In a bulk migration, a listed workflow may end before it is migrated.
+      // In a bulk migration, a listed workflow may end or lose a label before it is migrated.
       boolean fine =
           switch (result.outcome()) {
             case "migrated" -> true;
             case "current" -> result.detail() == null;
-            case "ended", "not-found" -> selection.isBulk();
+            case "ended", "skipped", "not-found" -> selection.isBulk();
             default -> false;
           };
       if (!fine && ++problemCount <= MAX_LISTED) {

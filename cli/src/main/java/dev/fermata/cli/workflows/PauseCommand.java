@@ -3,6 +3,7 @@ package dev.fermata.cli.workflows;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.Table;
+import dev.fermata.client.Condition;
 import dev.fermata.client.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Mixin;
 public final class PauseCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;
 
-  record Report(long paused, List<String> tooLate) {}
+  record Report(long paused, List<String> tooLate, List<String> movedOn) {}
 
   @ArgGroup(multiplicity = "1")
   private Selection selection = new Selection();
@@ -33,24 +34,29 @@ public final class PauseCommand implements Callable<Integer> {
 
   private long paused;
   private final List<String> tooLate = new ArrayList<>();
+  private final List<String> movedOn = new ArrayList<>();
 
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
       selection
           .ids(client, false)
-          .gather(Gatherers.mapConcurrent(AT_ONCE, client.admin()::pause))
+          .gather(
+              Gatherers.mapConcurrent(AT_ONCE, id -> client.admin().pause(id, selection.labels())))
           .forEachOrdered(this::count);
       var text = new StringBuilder("Paused %,d.%n".formatted(paused));
       tooLate.forEach(id -> text.append(Table.text(id)).append(" has ended or is committing.\n"));
-      output.print(new Report(paused, tooLate), _ -> text.toString());
+      movedOn.forEach(id -> text.append(Table.text(id)).append(" had left that list.\n"));
+      output.print(new Report(paused, tooLate, movedOn), _ -> text.toString());
       selection.requireComplete();
       return tooLate.isEmpty() || selection.isBulk() ? 0 : 1;
     }
   }
 
   private void count(Status status) {
-    if (status.paused() == null) {
+    if (status.running() && !new Condition(null, selection.labels()).isTrueOf(status)) {
+      movedOn.add(status.id());
+    } else if (status.paused() == null) {
       tooLate.add(status.id());
     } else {
       paused++;

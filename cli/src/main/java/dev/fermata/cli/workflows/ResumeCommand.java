@@ -85,12 +85,9 @@ public final class ResumeCommand implements Callable<Integer> {
 
   private Status resume(Client client, Selection.Chosen chosen) {
     if (waive) {
-      return client.admin().waive(chosen.id());
+      return client.admin().waive(chosen.id(), chosen.labels());
     }
-    var reason = chosen.pausedAs();
-    return reason == null
-        ? client.admin().resume(chosen.id())
-        : client.admin().resumeIfPausedAs(chosen.id(), reason);
+    return client.admin().resume(chosen.id(), chosen.condition());
   }
 
   private void count(Status status) {

@@ -1,7 +1,9 @@
 package dev.fermata.cli.workflows;
 
 import dev.fermata.client.Client;
+import dev.fermata.client.Condition;
 import dev.fermata.client.Filter;
+import dev.fermata.client.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,14 +19,23 @@ final class Selection {
    * @param pausedAs the reason of the pause for which it was chosen, if it was. The workflow may
    *     have moved on since the list was read, so a command passes this on as its condition
    */
-  record Chosen(String id, @Nullable String pausedAs) {}
+  record Chosen(String id, @Nullable String pausedAs, List<Label> labels) {
+    Condition condition() {
+      return new Condition(pausedAs, labels);
+    }
+  }
 
   static final class Bulk {
-    @Option(
-        names = "--all",
-        required = true,
-        description = "All that are running, or as many as match.")
+    @Option(names = "--all", description = "All that are running, or as many as match.")
     boolean all;
+
+    @Option(
+        names = "--label",
+        paramLabel = "NAME=VALUE",
+        converter = LabelConverter.class,
+        showDefaultValue = Visibility.NEVER,
+        description = "Only those that have this label. It may be repeated, and needs no --all.")
+    List<Label> labels = new ArrayList<>();
 
     @Option(names = "--type", description = "Only those of this type.")
     @Nullable String type;
@@ -67,6 +78,11 @@ final class Selection {
     return chosen(client, onlyPaused).map(Chosen::id);
   }
 
+  /** A workflow may lose one of these after the list was read, so each step asks for them again. */
+  List<Label> labels() {
+    return bulk == null ? List.of() : bulk.labels;
+  }
+
   boolean namesReason() {
     return bulk != null && bulk.reason != null;
   }
@@ -74,7 +90,10 @@ final class Selection {
   /** Like {@link #ids}, with the pause for which each was chosen. */
   Stream<Chosen> chosen(Client client, boolean onlyPaused) {
     if (bulk == null) {
-      return ids.stream().distinct().map(id -> new Chosen(id, null));
+      return ids.stream().distinct().map(id -> new Chosen(id, null, labels()));
+    }
+    if (!bulk.all && bulk.labels.isEmpty()) {
+      throw new IllegalArgumentException("Add --all, to say that all which match are meant.");
     }
     if (Stream.of(bulk.type, bulk.prefix, bulk.program, bulk.reason).anyMatch(""::equals)) {
       throw new IllegalArgumentException(
@@ -84,6 +103,9 @@ final class Selection {
         new Filter("running", bulk.type, bulk.prefix)
             .withProgram(bulk.program)
             .withReason(bulk.reason);
+    for (var label : bulk.labels) {
+      filter = filter.withLabel(label.name(), label.value());
+    }
     var pages =
         new Listing(client, onlyPaused || bulk.paused ? filter.onlyPaused() : filter).withRetries();
     listing = pages;
@@ -95,7 +117,8 @@ final class Selection {
             status ->
                 new Chosen(
                     status.path("id").asText(),
-                    byPause ? status.at("/paused/reason").asText() : null));
+                    byPause ? status.at("/paused/reason").asText() : null,
+                    labels()));
   }
 
   /** Throws if a shard did not answer, so that its workflows were left out. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.fermata.client.Status;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +30,21 @@ class WorkflowTextTest {
   private static JsonNode status(String state, Status.@Nullable Paused paused) {
     var status =
         new Status(
-            "w", state, null, NullNode.getInstance(), null, null, null, 0, 0, 0, 0, paused, null);
+            "w",
+            state,
+            null,
+            NullNode.getInstance(),
+            null,
+            null,
+            null,
+            0,
+            0,
+            0,
+            0,
+            paused,
+            null,
+            null,
+            Map.of());
     return new ObjectMapper().valueToTree(status);
   }
 }

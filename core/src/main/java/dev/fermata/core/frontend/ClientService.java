@@ -24,12 +24,9 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.PauseWorkflow;
-import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.ResolveCalls;
-import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TakeOutline;
@@ -325,65 +322,29 @@ public final class ClientService {
   }
 
   public void cancel(String id, Consumer<Outcome<Status>> then) {
-    cancel(id, "", then);
+    intervene(Intervention.cancel(id), then);
   }
 
-  /** With a reason, it leaves the workflow alone unless that is paused for this reason. */
-  public void cancel(String id, String ifPausedAs, Consumer<Outcome<Status>> then) {
-    change(id, HomeRequest.newBuilder().setCancel(id).setIfPausedAs(ifPausedAs), then);
-  }
-
-  /**
-   * Pauses a workflow at an operator's request. A workflow that is committing is not paused, which
-   * the returned status shows.
-   */
   public void pause(String id, Consumer<Outcome<Status>> then) {
-    pause(id, Stamps.NONE, then);
+    intervene(Intervention.pause(id), then);
   }
 
-  public void pause(String id, Stamp stamp, Consumer<Outcome<Status>> then) {
-    var paused = Paused.newBuilder().setReason("operator").setDetail("It was paused by hand.");
-    var pause = PauseWorkflow.newBuilder().setWorkflow(id).setPaused(paused);
-    change(id, stamped(stamp).setPause(pause), then);
-  }
-
-  /** Lets a paused workflow run again, from its journal. */
   public void resume(String id, Consumer<Outcome<Status>> then) {
-    resume(id, "", Stamps.NONE, then);
+    intervene(Intervention.resume(id), then);
   }
 
-  /** With a reason, it leaves the workflow alone unless that is paused for this reason. */
-  public void resume(String id, String ifPausedAs, Stamp stamp, Consumer<Outcome<Status>> then) {
-    change(id, stamped(stamp).setResume(id).setIfPausedAs(ifPausedAs), then);
+  public void resolveCalls(ResolveCalls calls, Consumer<Outcome<Status>> then) {
+    intervene(Intervention.resolve(calls), then);
   }
 
-  /** Like {@link #resume}, but a workflow in a conflict goes on without the deeds that it owes. */
-  public void waive(String id, String ifPausedAs, Stamp stamp, Consumer<Outcome<Status>> then) {
-    change(id, stamped(stamp).setResume(id).setIfPausedAs(ifPausedAs).setWaive(true), then);
-  }
-
-  private static HomeRequest.Builder stamped(Stamp stamp) {
-    var request = HomeRequest.newBuilder();
-    return stamp.equals(Stamps.NONE) ? request : request.setStamp(stamp);
-  }
-
-  private void change(String id, HomeRequest.Builder request, Consumer<Outcome<Status>> then) {
+  /** Answers with the status that the workflow has afterwards. */
+  public void intervene(Intervention asked, Consumer<Outcome<Status>> then) {
     begin(
-        id,
+        asked.id,
         timings.timeoutMillis,
         then,
-        clientRequest ->
-            clientRequest.ask(
-                request, response -> onStatus(clientRequest, id, response, clientRequest::done)));
-  }
-
-  /** Resends or discards undelivered calls, and answers with their workflow's status. */
-  public void resolveCalls(ResolveCalls resolve, Consumer<Outcome<Status>> then) {
-    resolveCalls(resolve, Stamps.NONE, then);
-  }
-
-  public void resolveCalls(ResolveCalls resolve, Stamp stamp, Consumer<Outcome<Status>> then) {
-    change(resolve.getWorkflow(), stamped(stamp).setResolveCalls(resolve), then);
+        request ->
+            request.ask(asked.request, it -> onStatus(request, asked.id, it, request::done)));
   }
 
   /** Records a service's answer to a call. A status of 2xx makes it a value. */

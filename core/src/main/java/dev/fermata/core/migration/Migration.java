@@ -15,6 +15,7 @@ import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.PauseWorkflow;
+import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
@@ -118,6 +119,8 @@ final class Migration {
       boolean byHand = status.getPaused().getReason().equals("operator");
       var detail = byHand ? "It needs no migration, and is still paused. Resume it." : "";
       release(found, () -> end(Kind.CURRENT, detail));
+    } else if (!Labels.haveAll(status.getReport().getLabelsList(), options.ifLabelled())) {
+      release(found, () -> end(Kind.SKIPPED, ""));
     } else if (Stamps.isDeployedAfter(migrator.router.view(), status.getType(), options.stamp())) {
       release(found, () -> end(Kind.UNKNOWN, "Its type was deployed after this request began."));
     } else if (found.getCommitting() && !options.dryRun()) {

@@ -16,6 +16,8 @@ public record MigrationResult(String id, Kind kind, String detail) {
     REFUSED,
     /** It ended before this request could move it. */
     ENDED,
+    /** It lacks a label that the request asks for, and is left alone. */
+    SKIPPED,
     NOT_FOUND,
     /** It may or may not have been migrated. Ask again. */
     UNKNOWN

@@ -10,6 +10,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
+import dev.fermata.core.schema.Label;
 import dev.fermata.core.schema.Stamp;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -35,10 +36,11 @@ public final class Migrator {
    * @param dryRun only says what would happen
    * @param allowRepeats also moves a workflow whose calls the new code would make under other keys
    * @param stamp see {@link Stamps}
+   * @param ifLabelled a workflow that lacks one of these is skipped
    */
-  public record Options(boolean dryRun, boolean allowRepeats, Stamp stamp) {
+  public record Options(boolean dryRun, boolean allowRepeats, Stamp stamp, List<Label> ifLabelled) {
     public Options(boolean dryRun, boolean allowRepeats) {
-      this(dryRun, allowRepeats, Stamps.NONE);
+      this(dryRun, allowRepeats, Stamps.NONE, List.of());
     }
   }
 

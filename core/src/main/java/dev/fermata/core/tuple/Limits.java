@@ -140,7 +140,7 @@ public final class Limits {
     return true;
   }
 
-  private static void checkLength(String what, int bytes, int most) {
+  static void checkLength(String what, int bytes, int most) {
     if (bytes > most) {
       throw new IllegalArgumentException(
           "A %s may have %d bytes at most, but this has %d.".formatted(what, most, bytes));

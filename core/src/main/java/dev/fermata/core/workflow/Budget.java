@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Limits;
 
 /** The limits on one workflow, so that a runaway harms no other. They are counts, never times. */
@@ -21,6 +22,8 @@ public enum Budget {
       "Have services answer with a reference."),
   OBSERVED_BYTES(128 << 20, "bytes of matched tuples in its journal", "Read less, or less often."),
   TUPLE_BYTES(8 << 20, "bytes of tuples and claims", "Split the work among several workflows."),
+  LABELS(Labels.MAX_COUNT, "labels", "Label only what clients search by."),
+  PROGRESS_BYTES(4 << 10, "bytes of progress", "Publish a summary."),
   MESSAGE_BYTES(1 << 20, "bytes in one request, input or result", "Send a reference instead.");
 
   /** The steps, of about one bytecode instruction each, in a unit of {@link #COMPUTATION}. */

@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.schema.CallReport;
@@ -93,9 +94,8 @@ final class CallRoutes {
             .setWorkflow(exchange.subject())
             .setIdempotencyKey(requireNonNullElse(exchange.parameter("key"), ""))
             .setDiscard(discard);
-    clientService.resolveCalls(
-        resolve.build(),
-        stamp,
+    clientService.intervene(
+        Intervention.resolve(resolve.build()).stamped(stamp),
         exchange.whenDone(status -> exchange.answer(200, Documents.status(status))));
   }
 

@@ -12,6 +12,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
@@ -100,7 +101,9 @@ final class ClientRoutes {
 
   private void cancel(Exchange exchange) {
     var reason = Parameters.pauseReason(exchange.parameter("reason"));
-    clientService.cancel(exchange.subject(), reason, withStatus(exchange, 200));
+    var cancel = Intervention.cancel(exchange.subject()).ifPausedAs(reason);
+    clientService.intervene(
+        cancel.ifLabelled(exchange.labelsBeside("reason")), withStatus(exchange, 200));
   }
 
   private void transact(Exchange exchange) {

@@ -12,9 +12,11 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.SelfReport;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots.Reading;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.SerialOrder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -100,6 +102,9 @@ final class Documents {
     writeIfAny(json, "type", status.getType());
     writeIfAny(json, "detail", ending.getDetail());
     writeIfAny(json, "warning", status.getWarning());
+    if (status.hasReport()) {
+      writeReport(json, status.getReport());
+    }
     if (status.hasMalformed()) {
       var malformed = status.getMalformed();
       json.writeObjectFieldStart("malformed");
@@ -128,6 +133,19 @@ final class Documents {
       json.writeObjectFieldStart("paused");
       json.writeStringField("reason", status.getPaused().getReason());
       json.writeStringField("detail", status.getPaused().getDetail());
+      json.writeEndObject();
+    }
+  }
+
+  private static void writeReport(JsonGenerator json, SelfReport report) throws IOException {
+    if (!report.getProgress().isEmpty()) {
+      writeRaw(json, "progress", report.getProgress());
+    }
+    if (report.getLabelsCount() > 0) {
+      json.writeObjectFieldStart("labels");
+      for (var label : Labels.byName(report.getLabelsList()).entrySet()) {
+        writeTexts(json, label.getKey(), label.getValue());
+      }
       json.writeEndObject();
     }
   }

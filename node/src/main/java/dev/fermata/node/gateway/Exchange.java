@@ -2,6 +2,7 @@ package dev.fermata.node.gateway;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Label;
 import dev.fermata.http.Request;
 import dev.fermata.http.Response;
 import io.netty.util.AsciiString;
@@ -73,6 +74,11 @@ final class Exchange {
   @Nullable String parameter(String name) {
     var values = parameters(name);
     return values.isEmpty() ? null : values.getFirst();
+  }
+
+  /** See {@link Parameters#labels}. */
+  List<Label> labelsBeside(String... others) {
+    return Parameters.labels(Parameters.query(request.target()), others);
   }
 
   List<String> parameters(String name) {

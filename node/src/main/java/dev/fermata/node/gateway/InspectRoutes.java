@@ -44,8 +44,13 @@ final class InspectRoutes {
   }
 
   private void list(Exchange exchange) {
+    var labels =
+        exchange.labelsBeside(
+            "state", "type", "prefix", "paused", "reason", "program", "since", "until", "order",
+            "after", "limit");
     var browse =
         Browse.newBuilder()
+            .addAllLabels(labels)
             .setState(state(exchange.parameter("state")))
             .setType(requireNonNullElse(exchange.parameter("type"), ""))
             .setPrefix(requireNonNullElse(exchange.parameter("prefix"), ""))
@@ -54,7 +59,8 @@ final class InspectRoutes {
             .setProgram(requireNonNullElse(exchange.parameter("program"), ""))
             .setPaused(isOneOf(exchange, "paused", "true", "false", false))
             .setLimit(limit(exchange.parameter("limit")));
-    browse.setNewestFirst(isOneOf(exchange, "order", "newest", "id", browse.getPrefix().isEmpty()));
+    boolean byIndex = browse.getPrefix().isEmpty() || !labels.isEmpty();
+    browse.setNewestFirst(isOneOf(exchange, "order", "newest", "id", byIndex));
     wallMillis(exchange, "since").ifPresent(browse::setSinceWallMillis);
     wallMillis(exchange, "until").ifPresent(browse::setUntilWallMillis);
     if (!browse.getProgram().matches("[0-9a-f]{0,64}")) {

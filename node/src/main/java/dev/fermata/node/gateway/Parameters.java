@@ -2,13 +2,17 @@ package dev.fermata.node.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fermata.core.schema.Label;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.SerialOrder;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Parses a request's path, query and headers. Bad input throws {@link IllegalArgumentException}.
  */
 final class Parameters {
+  private static final String LABEL = "label.";
   private static final long MAX_WAIT_MILLIS = 60_000;
   private static final Pattern WAIT = Pattern.compile("([0-9]{1,12}(?:\\.[0-9]{1,9})?)(ms|s|m|h|)");
   private static final Pattern ORIGIN = Pattern.compile("^[A-Za-z]+://[^/]*/?");
@@ -32,11 +37,38 @@ final class Parameters {
   }
 
   static List<String> inQuery(String target, String name) {
-    if (target.indexOf('?') < 0) {
-      return List.of();
+    return query(target).getOrDefault(name, List.of());
+  }
+
+  static Map<String, List<String>> query(String target) {
+    return target.indexOf('?') < 0
+        ? Map.of()
+        : QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target).parameters();
+  }
+
+  /**
+   * Parses each {@code label.NAME=VALUE}, and each {@code label=NAME=VALUE}, which OpenAPI can
+   * describe. Any parameter but those and the others is refused, since a misspelt filter would
+   * match everything.
+   */
+  static List<Label> labels(Map<String, List<String>> query, String... others) {
+    var labels = new ArrayList<Label>();
+    query.forEach(
+        (name, values) -> {
+          if (name.startsWith(LABEL)) {
+            values.forEach(value -> labels.add(Labels.of(name.substring(LABEL.length()), value)));
+          } else if (name.equals("label")) {
+            values.forEach(both -> labels.add(Labels.parse(both)));
+          } else if (!List.of(others).contains(name)) {
+            throw new IllegalArgumentException(
+                "'%s' is unknown. This request takes %s and label.NAME."
+                    .formatted(name, String.join(", ", others)));
+          }
+        });
+    if (labels.size() > Labels.MAX_WANTED) {
+      throw new IllegalArgumentException("Ask for %d labels at most.".formatted(Labels.MAX_WANTED));
     }
-    var query = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target);
-    return query.parameters().getOrDefault(name, List.of());
+    return labels;
   }
 
   /** Decodes a segment of a path strictly, so that two different ids never become one. */

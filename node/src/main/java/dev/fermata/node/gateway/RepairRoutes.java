@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
@@ -39,24 +40,27 @@ record RepairRoutes(
   }
 
   private void pause(Exchange exchange, Stamp stamp) {
-    clientService.pause(exchange.subject(), stamp, ClientRoutes.withStatus(exchange, 200));
+    var pause = Intervention.pause(exchange.subject()).ifLabelled(exchange.labelsBeside("stamp"));
+    clientService.intervene(pause.stamped(stamp), ClientRoutes.withStatus(exchange, 200));
   }
 
   private void resume(Exchange exchange, Stamp stamp) {
     var reason = Parameters.pauseReason(exchange.parameter("reason"));
-    var then = ClientRoutes.withStatus(exchange, 200);
-    if (Parameters.flag("waive", exchange.parameter("waive"))) {
-      clientService.waive(exchange.subject(), reason, stamp, then);
-    } else {
-      clientService.resume(exchange.subject(), reason, stamp, then);
-    }
+    var labels = exchange.labelsBeside("stamp", "reason", "waive");
+    var id = exchange.subject();
+    boolean waive = Parameters.flag("waive", exchange.parameter("waive"));
+    var resume = waive ? Intervention.waive(id) : Intervention.resume(id);
+    clientService.intervene(
+        resume.ifPausedAs(reason).ifLabelled(labels).stamped(stamp),
+        ClientRoutes.withStatus(exchange, 200));
   }
 
   private void migrate(Exchange exchange, Stamp stamp) {
     var form = JsonBody.ofBody(exchange.body(), List.of("ids", "dryRun", "allowRepeats"));
     migrator.migrate(
         form.items("ids").stream().map(id -> JsonBody.text("ids", id)).toList(),
-        new Migrator.Options(form.flag("dryRun"), form.flag("allowRepeats"), stamp),
+        new Migrator.Options(
+            form.flag("dryRun"), form.flag("allowRepeats"), stamp, exchange.labelsBeside("stamp")),
         exchange.whenDone(results -> exchange.answer(200, document(results))));
   }
 

@@ -55,9 +55,9 @@ paths:
     delete:
       operationId: cancelWorkflow
       summary: Abort a workflow, unless it has ended
-      parameters: [{ $ref: '#/components/parameters/PauseReason' }]
+      parameters: [{ $ref: '#/components/parameters/PauseReason' }, { $ref: '#/components/parameters/Labels' }]
       responses:
-        '200': { $ref: '#/components/responses/Status', description: 'The final status, unless `reason` has left the workflow alone.' }
+        '200': { $ref: '#/components/responses/Status', description: 'The final status, unless `reason` or a label has left the workflow alone.' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/transactions/{id}:
@@ -274,8 +274,9 @@ paths:
     get:
       operationId: listWorkflows
       summary: List workflows
-      description: A page may be short or even empty and still have a `next`. It is no snapshot.
+      description: A page may be short or even empty and still have a `next`. It is no snapshot. An unknown parameter is 400.
       parameters:
+        - $ref: '#/components/parameters/Labels'
         - { name: state, in: query, schema: { $ref: '#/components/schemas/State' } }
         - { name: type, in: query, schema: { type: string } }
         - { name: prefix, in: query, description: How the ids begin., schema: { type: string } }
@@ -289,7 +290,7 @@ paths:
         - { name: until, in: query, description: Started before then., schema: { type: string, format: date-time } }
         - name: order
           in: query
-          description: By default `newest`, or `id` if there is a prefix.
+          description: By default `newest`, or `id` if there is a prefix and no label.
           schema: { type: string, enum: [newest, id] }
         - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 250, default: 50 } }
@@ -572,7 +573,7 @@ paths:
     put:
       operationId: pauseWorkflow
       summary: Pause a workflow
-      parameters: [{ $ref: '#/components/parameters/Stamp' }]
+      parameters: [{ $ref: '#/components/parameters/Stamp' }, { $ref: '#/components/parameters/Labels' }]
       description: One that has ended or is committing is not paused, as its status shows.
       responses:
         '200': { $ref: '#/components/responses/Status' }
@@ -595,7 +596,7 @@ paths:
     post:
       operationId: migrateWorkflows
       summary: Move running or paused workflows to the latest deploy of their type
-      parameters: [{ $ref: '#/components/parameters/Stamp' }]
+      parameters: [{ $ref: '#/components/parameters/Stamp' }, { $ref: '#/components/parameters/Labels' }]
       description: One whose journal the new code does not follow is left as it was. A repeat is harmless.
       requestBody:
         required: true
@@ -627,7 +628,7 @@ paths:
                       required: [id, outcome]
                       properties:
                         id: { type: string }
-                        outcome: { type: string, enum: [migrated, current, refused, ended, not-found, unknown] }
+                        outcome: { type: string, enum: [migrated, current, refused, ended, skipped, not-found, unknown] }
                         detail: { type: string, description: 'Where the new code differs, or on which deploy the workflow ended. For people.' }
         default: { $ref: '#/components/responses/Problem' }
 
@@ -887,6 +888,13 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: Made by `fermata token`. }
   parameters:
+    Labels:
+      name: label
+      in: query
+      description: |
+        Only a workflow that has all these labels, up to 8, each as `NAME=VALUE`.
+        `label.approver=dana` is short for `label=approver%3Ddana`.
+      schema: { type: array, maxItems: 8, items: { type: string } }
     PauseReason:
       name: reason
       in: query
@@ -1065,6 +1073,14 @@ components:
           properties:
             reason: { type: string }
             detail: { type: string }
+        progress:
+          description: What a running workflow has published last. It promises no commit.
+          type: object
+          additionalProperties: true
+        labels:
+          description: The values of each name, if it has labels. Once it has ended, only those of its first branch.
+          type: object
+          additionalProperties: { $ref: '#/components/schemas/Texts' }
         failedBranches:
           description: |
             How many of its branches have thrown while no join was there to get the exception, and one of the latest.

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AfterCommit;
 import dev.fermata.core.schema.CallReport;
@@ -95,7 +96,11 @@ class AfterCommitTest {
       var resolve = ResolveCalls.newBuilder().setWorkflow("o").setDiscard(discard).build();
       for (int tries = 0; tries < 2; tries++) {
         cluster.<Status>done(
-            then -> cluster.lane().clientService().resolveCalls(resolve, stamp, then));
+            then ->
+                cluster
+                    .lane()
+                    .clientService()
+                    .intervene(Intervention.resolve(resolve).stamped(stamp), then));
         cluster.pass(ofSeconds(5));
         cluster.failOver();
       }
@@ -111,7 +116,9 @@ class AfterCommitTest {
     var client = cluster.lane().clientService();
     cluster.start("o", "orderLater", 0);
     for (int tries = 0; tries < 2; tries++) {
-      assertThat(cluster.<Status>ask(then -> client.resolveCalls(discard, stamp, then)))
+      assertThat(
+              cluster.<Status>ask(
+                  then -> client.intervene(Intervention.resolve(discard).stamped(stamp), then)))
           .isInstanceOf(Outcome.Refused.class);
       cluster.pass(ofMinutes(2));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.program.ServiceSettings;
@@ -161,16 +162,18 @@ class LateRequestsTest {
     cluster.<Status>done(then -> client.start("w", "work", input, "", then));
     var late = stamp();
     var pause = stamp();
-    cluster.<Status>done(then -> client.pause("w", pause, then));
+    cluster.<Status>done(then -> client.intervene(Intervention.pause("w").stamped(pause), then));
     cluster.failOver();
 
-    assertOvertaken(cluster.<Outcome<Status>>await(then -> client.resume("w", "", late, then)));
+    assertOvertaken(
+        cluster.<Outcome<Status>>await(
+            then -> client.intervene(Intervention.resume("w").stamped(late), then)));
     var beforeTheDeploy = stamp();
     assertDone(deploy(SECOND, stamp()));
     assertThat(migrate(beforeTheDeploy)).isEqualTo(MigrationResult.Kind.UNKNOWN);
     var beforeThePause = stamp();
     var again = stamp();
-    cluster.<Status>done(then -> client.pause("w", again, then));
+    cluster.<Status>done(then -> client.intervene(Intervention.pause("w").stamped(again), then));
     assertThat(migrate(beforeThePause)).isEqualTo(MigrationResult.Kind.UNKNOWN);
     assertThat(cluster.<Status>done(then -> client.status("w", 0, then)).hasPaused()).isTrue();
     assertThat(migrate(stamp())).isEqualTo(MigrationResult.Kind.MIGRATED);
@@ -187,7 +190,9 @@ class LateRequestsTest {
     assertThat(migrate(stamp())).isEqualTo(MigrationResult.Kind.MIGRATED);
     cluster.failOver();
 
-    assertOvertaken(cluster.<Outcome<Status>>await(then -> client.pause("w", late, then)));
+    assertOvertaken(
+        cluster.<Outcome<Status>>await(
+            then -> client.intervene(Intervention.pause("w").stamped(late), then)));
   }
 
   /** A try that allows repeats stands for one that passes the checks by the time it arrives. */
@@ -231,11 +236,13 @@ class LateRequestsTest {
     var client = cluster.lane().clientService();
     cluster.<Status>done(then -> client.start("w", "work", input, "", then));
     var pause = undated();
-    cluster.<Status>done(then -> client.pause("w", pause, then));
+    cluster.<Status>done(then -> client.intervene(Intervention.pause("w").stamped(pause), then));
     assertDone(deploy(SECOND, stamp()));
 
     var resume = undated();
-    assertOvertaken(cluster.<Outcome<Status>>await(then -> client.resume("w", "", resume, then)));
+    assertOvertaken(
+        cluster.<Outcome<Status>>await(
+            then -> client.intervene(Intervention.resume("w").stamped(resume), then)));
     assertThat(migrate(undated())).isEqualTo(MigrationResult.Kind.UNKNOWN);
     assertThat(cluster.<Status>done(then -> client.status("w", 0, then)).hasPaused()).isTrue();
   }
@@ -280,7 +287,7 @@ class LateRequestsTest {
   }
 
   private MigrationResult.Kind migrate(Stamp stamp, boolean allowRepeats) {
-    var options = new Migrator.Options(false, allowRepeats, stamp);
+    var options = new Migrator.Options(false, allowRepeats, stamp, List.of());
     List<MigrationResult> results =
         cluster.done(then -> cluster.lane().migrator().migrate(List.of("w"), options, then));
     return results.getFirst().kind();

@@ -31,6 +31,7 @@ import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.Labels;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -102,8 +103,7 @@ public final class Home {
           change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
       case CANCEL ->
           change(command.getCancel(), w -> isMeant(w, command) ? cancel(w) : statusOf(w));
-      case PAUSE ->
-          edit(command.getPause().getWorkflow(), command, w -> w.pause(command.getPause()));
+      case PAUSE -> edit(command.getPause().getWorkflow(), command, w -> pause(w, command));
       case RESUME -> edit(command.getResume(), command, w -> resume(w, command));
       case MIGRATE -> fenced(command.getMigrate().getWorkflow(), command, w -> migrate(w, command));
       case EXPIRE -> change(command.getExpire(), this::expire);
@@ -405,6 +405,12 @@ public final class Home {
     return HomeResponse.newBuilder().setMigrated(migrated).build();
   }
 
+  private static void pause(WorkflowState workflow, HomeCommand command) {
+    if (isMeant(workflow, command)) {
+      workflow.pause(command.getPause());
+    }
+  }
+
   private void resume(WorkflowState workflow, HomeCommand command) {
     if (isMeant(workflow, command)) {
       workflows.restores().clear(workflow);
@@ -412,10 +418,12 @@ public final class Home {
     }
   }
 
-  /** An operator who chose workflows by the reason of their pause means no later pause or run. */
+  /** An operator who chose workflows from a list means none that has left that list since. */
   private static boolean isMeant(WorkflowState workflow, HomeCommand command) {
     var reason = command.getIfPausedAs();
-    return reason.isEmpty() || reason.equals(workflow.status().getPaused().getReason());
+    var status = workflow.status();
+    return (reason.isEmpty() || reason.equals(status.getPaused().getReason()))
+        && Labels.haveAll(status.getReport().getLabelsList(), command.getIfLabelledList());
   }
 
   private HomeResponse expire(WorkflowState workflow) {

@@ -175,6 +175,9 @@ public final class HomeLeader implements Home.Listener {
 
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
     var command = HomeCommand.newBuilder().setIfPausedAs(request.getIfPausedAs());
+    if (request.getIfLabelledCount() > 0) {
+      command.addAllIfLabelled(request.getIfLabelledList());
+    }
     if (request.hasStamp()) {
       command.setStamp(request.getStamp());
     }

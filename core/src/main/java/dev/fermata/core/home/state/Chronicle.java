@@ -1,10 +1,13 @@
 package dev.fermata.core.home.state;
 
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
+import dev.fermata.core.schema.Label;
 import dev.fermata.core.schema.LogLine;
 import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.SelfReport;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.workflow.Conflicts;
@@ -12,8 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a workflow's record keeps only for people: its counts, warnings, incidents and latest log
- * lines.
+ * What a workflow's record keeps only for people: its report, counts, warnings, incidents and
+ * latest log lines.
  *
  * <p>Invariant: nothing that the workflow does depends on it, and each of its lists is bounded.
  */
@@ -75,6 +78,9 @@ final class Chronicle {
       var others = falseClaims.stream().filter(it -> !it.equals(claim)).toList();
       falseClaims = latest(others, claim, Conflicts.MAX_CAUSES);
     }
+    if (progress.hasReport()) {
+      setReport(progress.getReport());
+    }
     count(append);
   }
 
@@ -90,10 +96,17 @@ final class Chronicle {
   void migrated(Migrate migrate, long events) {
     add(incident(migrate.getVerdict().getUntil(), events).setMigratedTo(migrate.getProgram()));
     status.clearWarning();
+    if (migrate.getVerdict().hasReport()) {
+      setReport(migrate.getVerdict().getReport());
+    }
   }
 
   void ended() {
     status.clearSetbacks();
+    if (status.hasReport()) {
+      var lasting = status.getReport().getLabelsList().stream().filter(Label::getLasts).toList();
+      setReport(SelfReport.newBuilder().addAllLabels(lasting).build());
+    }
     falseClaims = List.of();
   }
 
@@ -106,6 +119,20 @@ final class Chronicle {
     incidents.forEach(record::addIncidents);
     log.forEach(record::addLog);
     falseClaims.forEach(record::addFalseClaims);
+  }
+
+  void addReportTo(History.Builder history) {
+    if (status.hasReport()) {
+      history.setReport(status.getReport());
+    }
+  }
+
+  private void setReport(SelfReport report) {
+    if (report.equals(SelfReport.getDefaultInstance())) {
+      status.clearReport();
+    } else {
+      status.setReport(report);
+    }
   }
 
   private void count(Append append) {

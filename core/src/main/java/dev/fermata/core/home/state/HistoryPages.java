@@ -82,6 +82,7 @@ public final class HistoryPages {
   private static @Nullable HistoryCursor begin(
       WorkflowState workflow, long from, long until, History.Builder page) {
     page.setStart(workflow.start()).setUntil(until).setAppended(!workflow.isNew());
+    workflow.chronicle().addReportTo(page);
     return fill(workflow, HistoryCursor.newBuilder().setEvent(from).setUntil(until).build(), page);
   }
 

@@ -6,17 +6,22 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Label;
 import dev.fermata.core.schema.ListEntry;
 import dev.fermata.core.schema.StatusOrBuilder;
+import dev.fermata.core.schema.WorkflowRecord;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An index of a home's workflows by state, and within a state newest first. Each workflow has one
  * entry, which holds the fields that lists filter by. So a few paused workflows are found without
  * scanning all the others. The entry is written with the workflow's record, and only if it has
- * changed.
+ * changed. A copy of it is under each of the workflow's labels.
  */
 public final class StartIndex {
   /** The order is part of the keys, so add only at the end. */
@@ -34,7 +39,11 @@ public final class StartIndex {
     }
   }
 
-  record Entry(Section section, long startedMillis, String workflow, ListEntry value) {
+  /**
+   * @param labels if the entry comes from a scan, only those that were asked for
+   */
+  record Entry(
+      Section section, long startedMillis, String workflow, ListEntry value, List<Label> labels) {
     static Entry of(StatusOrBuilder status, ByteString program) {
       var value = ListEntry.newBuilder().setType(status.getType());
       if (status.hasEnding()) {
@@ -42,11 +51,20 @@ public final class StartIndex {
       } else {
         value.setReason(status.getPaused().getReason()).setProgram(program);
       }
-      return new Entry(Section.of(status), timeOf(status), status.getWorkflow(), value.build());
+      return new Entry(
+          Section.of(status),
+          timeOf(status),
+          status.getWorkflow(),
+          value.build(),
+          status.getReport().getLabelsList());
     }
 
     byte[] key() {
-      return StartIndex.key(section, startedMillis, workflow);
+      return StartIndex.key(prefix(ENTRIES, section), startedMillis, workflow);
+    }
+
+    byte[] keyUnder(Label label) {
+      return StartIndex.key(prefix(listOf(label), section), startedMillis, workflow);
     }
   }
 
@@ -55,6 +73,9 @@ public final class StartIndex {
    * ListEntry}.
    */
   private static final Key ENTRIES = Key.of(0x79);
+
+  /** The same, with a label's name and value before the section. */
+  private static final Key LABELLED = Key.of(0x7d);
 
   /** The number of workflows that are paused. */
   private static final byte[] PAUSED = Key.of(0x7a).bytes();
@@ -90,19 +111,57 @@ public final class StartIndex {
       store.put(after.key(), after.value.toByteArray());
       count(after, moves ? 1 : 0);
     }
+    updateCopies(before, after);
+  }
+
+  private void updateCopies(@Nullable Entry before, @Nullable Entry after) {
+    var old = before == null ? List.<Label>of() : before.labels;
+    var now = after == null ? List.<Label>of() : after.labels;
+    if (old.isEmpty() && now.isEmpty()) {
+      return;
+    }
+    boolean sameCopies =
+        before != null
+            && after != null
+            && before.section == after.section
+            && before.value.equals(after.value);
+    if (before != null) {
+      for (var label : old) {
+        if (!sameCopies || !now.contains(label)) {
+          store.delete(before.keyUnder(label));
+        }
+      }
+    }
+    if (after != null) {
+      for (var label : now) {
+        if (!sameCopies || !old.contains(label)) {
+          store.put(after.keyUnder(label), after.value.toByteArray());
+        }
+      }
+    }
   }
 
   /**
    * Packs an ended workflow's start time and outcome into one number. From that number and the
-   * workflow's id, {@link #deleteEnded} can compute the entry's key.
+   * workflow's id, {@link #deleteEnded} can compute the entry's key. The number is negative if the
+   * workflow has labels.
    */
   static long locatorOf(StatusOrBuilder ended) {
-    return timeOf(ended) << 1 | (ended.getEnding().getCommitted() ? 1 : 0);
+    long labelled = ended.hasReport() ? Long.MIN_VALUE : 0;
+    return labelled | timeOf(ended) << 1 | (ended.getEnding().getCommitted() ? 1 : 0);
   }
 
+  /** Must come before the record is deleted, since only that has the labels. */
   void deleteEnded(String workflow, long locator) {
+    if (locator < 0) {
+      var record = store.get(Table.RECORDS.key(workflow));
+      if (record != null) { // A split's sweep may have deleted it, and its entries.
+        update(find(Stored.parse(WorkflowRecord.parser(), record).getStatus()), null);
+      }
+      return;
+    }
     var section = (locator & 1) == 1 ? Section.COMMITTED : Section.ABORTED;
-    store.delete(key(section, locator >>> 1, workflow));
+    store.delete(key(prefix(ENTRIES, section), locator >>> 1, workflow));
   }
 
   /** The stored entry of the workflow that has this stored status. */
@@ -115,22 +174,41 @@ public final class StartIndex {
   }
 
   /**
-   * Visits a section's entries from a start time and id on, newest first, down to {@code
-   * sinceMillis}.
+   * Visits a section's entries that have all these labels, from a start time and id on, newest
+   * first, down to {@code sinceMillis}.
+   *
+   * @return if the scan gave up because too few had them all, the last entry that it ruled out
    */
-  void scan(
-      Section section, long fromMillis, String fromId, long sinceMillis, Predicate<Entry> visitor) {
-    var prefix = prefix(section);
-    store.scan(
-        key(section, fromMillis, fromId),
-        prefix.and(Long.MAX_VALUE - sinceMillis).end(),
+  @Nullable Entry scan(
+      Section section,
+      List<Label> labels,
+      long fromMillis,
+      String fromId,
+      long sinceMillis,
+      Predicate<Entry> visitor) {
+    var lists = labels.isEmpty() ? Stream.of(ENTRIES) : labels.stream().map(StartIndex::listOf);
+    var prefixes = lists.map(list -> prefix(list, section)).toList();
+    var first = prefixes.getFirst();
+    BiFunction<byte[], byte[], Entry> read =
         (key, value) -> {
-          var parts = prefix.partsAfter(key);
+          var parts = first.partsAfter(key);
           long started = Long.MAX_VALUE - parts.number();
           var workflow = new String(parts.raw(), UTF_8);
-          return visitor.test(
-              new Entry(section, started, workflow, Stored.parse(ListEntry.parser(), value)));
-        });
+          return new Entry(
+              section, started, workflow, Stored.parse(ListEntry.parser(), value), labels);
+        };
+    var ruledOut =
+        LeapfrogJoin.scan(
+            store,
+            prefixes,
+            key(first, fromMillis, fromId),
+            first.and(Long.MAX_VALUE - sinceMillis).end(),
+            (key, value) -> visitor.test(read.apply(key, value)));
+    return ruledOut == null ? null : read.apply(ruledOut, new byte[0]);
+  }
+
+  private static Key listOf(Label label) {
+    return LABELLED.and(label.getName()).and(label.getValue());
   }
 
   private void count(Entry entry, int change) {
@@ -144,15 +222,12 @@ public final class StartIndex {
     }
   }
 
-  private static byte[] key(Section section, long startedMillis, String workflow) {
-    return prefix(section)
-        .and(Long.MAX_VALUE - startedMillis)
-        .andRaw(workflow.getBytes(UTF_8))
-        .bytes();
+  private static byte[] key(Key prefix, long startedMillis, String workflow) {
+    return prefix.and(Long.MAX_VALUE - startedMillis).andRaw(workflow.getBytes(UTF_8)).bytes();
   }
 
   @SuppressWarnings("EnumOrdinal") // See Section.
-  private static Key prefix(Section section) {
-    return ENTRIES.andRaw(new byte[] {(byte) section.ordinal()});
+  private static Key prefix(Key list, Section section) {
+    return list.andRaw(new byte[] {(byte) section.ordinal()});
   }
 }

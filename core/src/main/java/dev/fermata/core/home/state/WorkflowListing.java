@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.tuple.Labels;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -109,12 +110,17 @@ public final class WorkflowListing {
     long since = Math.max(0, browse.getSinceWallMillis());
     examined = matches = 0;
     if (Math.min(from, cursor) >= since) {
-      index.scan(
-          section,
-          Math.min(from, cursor),
-          fromId,
-          since,
-          entry -> examine(entry, MAX_ENTRIES_IN_A_SECTION));
+      var ruledOut =
+          index.scan(
+              section,
+              browse.getLabelsList(),
+              Math.min(from, cursor),
+              fromId,
+              since,
+              entry -> examine(entry, MAX_ENTRIES_IN_A_SECTION));
+      if (ruledOut != null) {
+        stopAt(ruledOut);
+      }
     }
   }
 
@@ -143,10 +149,16 @@ public final class WorkflowListing {
   private boolean examine(Entry entry, int maxExamined) {
     matches += consider(entry) ? 1 : 0;
     boolean full = matches >= limit || ++examined >= maxExamined || bytes >= MAX_BYTES;
-    if (full && isReached(placeOf(entry))) {
-      reached = placeOf(entry);
+    if (full) {
+      stopAt(entry);
     }
     return !full;
+  }
+
+  private void stopAt(Entry last) {
+    if (isReached(placeOf(last))) {
+      reached = placeOf(last);
+    }
   }
 
   private boolean consider(Entry entry) {
@@ -159,6 +171,7 @@ public final class WorkflowListing {
 
   private Browsed browsed() {
     var page = Browsed.newBuilder().setReached(reached);
+    long pageBytes = 0;
     for (var each : found.entrySet()) {
       if (!isReached(each.getKey())) {
         break;
@@ -168,7 +181,8 @@ public final class WorkflowListing {
       page.addWorkflows(
           brief(status != null ? status : read(id, store.get(Table.RECORDS.key(id))))
               .setProgram(each.getValue().value().getProgram()));
-      if (page.getWorkflowsCount() == limit) {
+      pageBytes += page.getWorkflows(page.getWorkflowsCount() - 1).getSerializedSize();
+      if (page.getWorkflowsCount() == limit || pageBytes >= MAX_BYTES) {
         return page.setReached(each.getKey()).build();
       }
     }
@@ -205,6 +219,7 @@ public final class WorkflowListing {
   private boolean matches(Entry entry) {
     var value = entry.value();
     return wants(entry.section())
+        && Labels.haveAll(entry.labels(), browse.getLabelsList())
         && entry.workflow().startsWith(browse.getPrefix())
         && entry.startedMillis() >= browse.getSinceWallMillis()
         && (!browse.hasUntilWallMillis() || entry.startedMillis() < browse.getUntilWallMillis())

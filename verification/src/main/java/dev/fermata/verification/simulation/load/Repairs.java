@@ -2,6 +2,7 @@ package dev.fermata.verification.simulation.load;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.MigrationResult.Kind;
 import dev.fermata.core.migration.Migrator;
@@ -206,14 +207,11 @@ final class Repairs {
       world.reach(CoveragePoint.WAIVER);
       world.record(new Event.Waiver(order.submission.workflow(), world.micros()));
     }
+    var resume = waives ? Intervention.waive(order.id) : Intervention.resume(order.id);
     clients.<Status>ask(
-        (lane, then) -> {
-          if (waives) {
-            lane.clientService().waive(order.id, Conflicts.REASON, stamp, then);
-          } else {
-            lane.clientService().resume(order.id, Conflicts.REASON, stamp, then);
-          }
-        },
+        (lane, then) ->
+            lane.clientService()
+                .intervene(resume.ifPausedAs(Conflicts.REASON).stamped(stamp), then),
         _ -> {});
   }
 

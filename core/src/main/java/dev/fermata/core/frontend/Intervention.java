@@ -1,0 +1,68 @@
+package dev.fermata.core.frontend;
+
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Label;
+import dev.fermata.core.schema.PauseWorkflow;
+import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.schema.Stamp;
+import java.util.List;
+
+/** Builds what an operator asks of one workflow, for {@link ClientService#intervene}. */
+public final class Intervention {
+  final String id;
+  final HomeRequest.Builder request;
+
+  private Intervention(String id, HomeRequest.Builder request) {
+    this.id = id;
+    this.request = request;
+  }
+
+  public static Intervention cancel(String id) {
+    return new Intervention(id, HomeRequest.newBuilder().setCancel(id));
+  }
+
+  /** A workflow that is committing is not paused, which its status shows. */
+  public static Intervention pause(String id) {
+    var paused = Paused.newBuilder().setReason("operator").setDetail("It was paused by hand.");
+    var pause = PauseWorkflow.newBuilder().setWorkflow(id).setPaused(paused);
+    return new Intervention(id, HomeRequest.newBuilder().setPause(pause));
+  }
+
+  /** Lets a paused workflow run again, from its journal. */
+  public static Intervention resume(String id) {
+    return new Intervention(id, HomeRequest.newBuilder().setResume(id));
+  }
+
+  /** Like {@link #resume}, but a workflow in a conflict goes on without the deeds that it owes. */
+  public static Intervention waive(String id) {
+    return new Intervention(id, resume(id).request.setWaive(true));
+  }
+
+  /** Resends or discards undelivered calls. */
+  public static Intervention resolve(ResolveCalls calls) {
+    return new Intervention(calls.getWorkflow(), HomeRequest.newBuilder().setResolveCalls(calls));
+  }
+
+  /**
+   * Leaves the workflow alone unless it is paused for this reason. An empty one is no condition.
+   */
+  public Intervention ifPausedAs(String reason) {
+    request.setIfPausedAs(reason);
+    return this;
+  }
+
+  /** Leaves the workflow alone unless it has all these labels. */
+  public Intervention ifLabelled(List<Label> labels) {
+    request.addAllIfLabelled(labels);
+    return this;
+  }
+
+  public Intervention stamped(Stamp stamp) {
+    if (!stamp.equals(Stamps.NONE)) {
+      request.setStamp(stamp);
+    }
+    return this;
+  }
+}
