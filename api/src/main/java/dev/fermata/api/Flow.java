@@ -188,6 +188,13 @@ public interface Flow {
   String startAfterCommit(String type, Record input);
 
   /**
+   * The same under an id of your choice. If a workflow with that id, type and input exists, it is
+   * the child. If another request has the id, the child gets a random one, and is paused as {@code
+   * id-taken}.
+   */
+  void startAfterCommit(String id, String type, Record input);
+
+  /**
    * Ends the whole workflow at once, from any branch, and leaves nothing. It never returns: write
    * {@code throw flow.abort("sold-out")}, so that the compiler knows.
    */

@@ -46,4 +46,12 @@ public @interface Workflow {
    * was not measured. See journal/change-feed.md.
    */
   boolean readOnly() default false;
+
+  /**
+   * A service and its operation, such as {@code "office/ended"}, that are told of every ending:
+   * commits, aborts and cancels. The call has the workflow's {@code id}, {@code type}, {@code
+   * state}, {@code position}, {@code result}, {@code reason}, {@code detail} and {@code labels}.
+   * Like an after-commit call, it is keyed and is sent until it is accepted.
+   */
+  String onEnd() default "";
 }

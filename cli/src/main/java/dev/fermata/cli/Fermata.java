@@ -38,6 +38,7 @@ import dev.fermata.cli.workflows.PutCommand;
 import dev.fermata.cli.workflows.ReadCommand;
 import dev.fermata.cli.workflows.ReplayCommand;
 import dev.fermata.cli.workflows.ResumeCommand;
+import dev.fermata.cli.workflows.RetryCommand;
 import dev.fermata.cli.workflows.ShowCommand;
 import dev.fermata.cli.workflows.StartCommand;
 import dev.fermata.cli.workflows.TakeCommand;
@@ -81,6 +82,7 @@ import picocli.CommandLine.ScopeType;
       MigrateCommand.class,
       PauseCommand.class,
       ResumeCommand.class,
+      RetryCommand.class,
       AnswerCommand.class,
       CancelCommand.class,
       CallsCommand.class,

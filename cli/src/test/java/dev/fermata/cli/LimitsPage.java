@@ -9,7 +9,6 @@ import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
-import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.rpc.Lanes;
@@ -153,7 +152,7 @@ final class LimitsPage {
               "`/openapi.yaml` describes each request.",
               List.of(
                   bytes("A request's JSON body", Limits.MAX_BODY_BYTES, REFUSED),
-                  bytes("A workflow's id", ClientService.MAX_ID_BYTES, REFUSED),
+                  bytes("A workflow's id", Limits.MAX_ID_BYTES, REFUSED),
                   count("Labels in a filter or a condition", Labels.MAX_WANTED, REFUSED),
                   count("Fields in a match", Limits.MAX_MATCH_FIELDS, REFUSED),
                   count("The `limit` of a page of a read", Snapshots.MAX_ROWS, REFUSED),

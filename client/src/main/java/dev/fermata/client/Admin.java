@@ -159,6 +159,25 @@ public final class Admin {
     return resume(id, new Condition(Objects.requireNonNull(reason), List.of()));
   }
 
+  /**
+   * Resumes a paused workflow from keyed calls that have used up their attempts, and sends them
+   * again under their keys.
+   *
+   * @param call {@code SERVICE}, {@code SERVICE/OPERATION} or a key. It may be null if all such
+   *     calls are of one operation
+   * @throws RefusedException with 409 if the workflow is paused, but has no such call
+   */
+  public Status retry(String id, @Nullable String call) {
+    return retry(id, call, Condition.NONE);
+  }
+
+  /** The same, but it leaves the workflow alone unless the condition is true. */
+  public Status retry(String id, @Nullable String call, Condition condition) {
+    var query = condition.query("call=" + encode(Objects.requireNonNullElse(call, "")));
+    return requests.change(
+        "POST", "/v1/admin/retries/" + encode(id) + query, null, TO_ANSWER, Status.class);
+  }
+
   private Status changePause(String method, String id, String query) {
     return requests.change(
         method, "/v1/admin/pauses/" + encode(id) + query, null, TO_ANSWER, Status.class);

@@ -3,6 +3,7 @@ package dev.fermata.testkit;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.api.Operation;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.inspect.WorkflowExport;
@@ -166,6 +167,16 @@ public final class Run {
   public void waive() {
     cluster.<Status>done(
         then -> cluster.lane().clientService().intervene(Intervention.waive(id), then));
+  }
+
+  /**
+   * Sends a call again that has used up its attempts, as {@code fermata retry} would. Fails unless
+   * the workflow is paused, and has such a call.
+   */
+  public void retry(Operation<?, ?> operation) {
+    var _ = paused();
+    var retry = Intervention.retry(id, operation.service() + "/" + operation.name());
+    cluster.<Status>done(then -> cluster.lane().clientService().intervene(retry, then));
   }
 
   void pause() {

@@ -158,9 +158,17 @@ public final class TestCluster {
 
   /** The ids of the running workflows that have this label once they wait, newest first. */
   public List<String> labelled(String name, String value) {
+    return running(Browse.newBuilder().addLabels(Labels.of(name, value)));
+  }
+
+  /** The ids of the workflows that are paused, newest first. */
+  public List<String> paused() {
+    return running(Browse.newBuilder().setPaused(true));
+  }
+
+  private List<String> running(Browse.Builder browse) {
     time.settle();
-    var browse = Browse.newBuilder().setState(Browse.State.RUNNING).setNewestFirst(true);
-    browse.addLabels(Labels.of(name, value)).setLimit(PAGE_WORKFLOWS);
+    browse.setState(Browse.State.RUNNING).setNewestFirst(true).setLimit(PAGE_WORKFLOWS);
     var found = new ArrayList<String>();
     while (true) {
       Page page = cluster.done(then -> cluster.lane().inspector().list(browse.build(), then));

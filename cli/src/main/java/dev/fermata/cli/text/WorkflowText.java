@@ -245,6 +245,9 @@ public final class WorkflowText {
     if (incident.has("migratedTo")) {
       parts.add("migrated to program " + shortHash(incident.path("migratedTo")));
     }
+    if (incident.has("retried")) {
+      parts.add("a call was retried by hand, undoing %s events".formatted(incident.path("undone")));
+    }
     if (incident.path("resumes").asInt() > 0) {
       parts.add("resumed on " + incident.path("worker").asText());
     }

@@ -95,6 +95,7 @@ class OpenApiIT {
     var token = rig.services.approvalPath("described").substring("/v1/replies/".length());
     ask(200, "GET /v1/inspections/{id}", "described");
     ask(200, "PUT /v1/admin/pauses/{id}", "described");
+    ask(409, "POST /v1/admin/retries/{id}", "described?call=bank");
     ask(200, "DELETE /v1/admin/pauses/{id}", "described");
     ask(200, "POST /v1/admin/migrations", "", "{'ids': ['described', 'nobody'], 'dryRun': true}");
     ask(404, "POST /v1/admin/answers/{id}", "described?key=none", "{}");

@@ -1,7 +1,5 @@
 package dev.fermata.core.frontend;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Cause;
 import dev.fermata.core.admission.Door;
@@ -34,6 +32,7 @@ import dev.fermata.core.schema.TriggerRun;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
@@ -47,8 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates clients' requests, routes them to the right shards, and times them out. */
 public final class ClientService {
-
-  public static final int MAX_ID_BYTES = 256;
 
   private static final int SECRET_BYTES = 16;
   private static final String NOT_JOINED =
@@ -96,7 +93,8 @@ public final class ClientService {
           request.whileOpen(why -> refuseUnlessRepeat(request, start, why)),
           request.whileOpen(
               program -> {
-                var problem = supervisor.problemWith(program, start.setProgram(program.hash()));
+                start.setProgram(program.hash()).setOnEnd(program.onEnd(start.getType()));
+                var problem = supervisor.problemWith(program, start);
                 if (problem.isPresent()) {
                   refuseUnlessRepeat(request, start, problem.get());
                 } else {
@@ -437,9 +435,8 @@ public final class ClientService {
 
   /** If not, this has answered the request. */
   private <T> boolean mayAskAbout(String id, Consumer<Outcome<T>> then) {
-    if (!isId(id)) {
-      var rule = "An id has 1 to " + MAX_ID_BYTES + " bytes, and no control characters.";
-      then.accept(new Outcome.Refused<>(Why.INVALID, rule));
+    if (!Limits.isId(id)) {
+      then.accept(new Outcome.Refused<>(Why.INVALID, Limits.RULE_FOR_IDS));
       return false;
     }
     if (!isOpen()) {
@@ -447,15 +444,6 @@ public final class ClientService {
       return false;
     }
     return true;
-  }
-
-  private static boolean isId(String id) {
-    for (int i = 0; i < id.length(); i++) {
-      if (Character.isISOControl(id.charAt(i))) {
-        return false;
-      }
-    }
-    return !id.isEmpty() && id.getBytes(UTF_8).length <= MAX_ID_BYTES;
   }
 
   /**
@@ -523,6 +511,8 @@ public final class ClientService {
       case OVERLOADED -> clientRequest.refuseForOverload();
       case OVERTAKEN -> clientRequest.end(Stamps.overtaken());
       case READ_ONLY -> clientRequest.deferForReadOnly();
+      case NOTHING_TO_RETRY ->
+          clientRequest.refuse(Why.CONFLICT, Intervention.NOTHING_TO_RETRY.formatted(id));
       case NO_UNDELIVERED_CALL ->
           clientRequest.refuse(
               Why.NOT_FOUND, "'" + id + "' has no such call that is pending or failed.");

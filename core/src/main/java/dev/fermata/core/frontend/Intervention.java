@@ -11,6 +11,10 @@ import java.util.List;
 
 /** Builds what an operator asks of one workflow, for {@link ClientService#intervene}. */
 public final class Intervention {
+  static final String NOTHING_TO_RETRY =
+      "'%s' has no call to retry. It must be paused as failed or operator, and the call must be keyed"
+          + " and have used up its attempts. If those of several operations have, name one.";
+
   final String id;
   final HomeRequest.Builder request;
 
@@ -38,6 +42,15 @@ public final class Intervention {
   /** Like {@link #resume}, but a workflow in a conflict goes on without the deeds that it owes. */
   public static Intervention waive(String id) {
     return new Intervention(id, resume(id).request.setWaive(true));
+  }
+
+  /**
+   * Like {@link #resume}, but first goes back to calls that have used up their attempts.
+   *
+   * @param call their service, their service and operation, a key, or empty
+   */
+  public static Intervention retry(String id, String call) {
+    return new Intervention(id, resume(id).request.setRetry(call));
   }
 
   /** Resends or discards undelivered calls. */

@@ -165,7 +165,7 @@ final class Migration {
             replay(
                 program,
                 question.setBaseline(old.getBaseline()).build(),
-                verdict -> onVerdict(found, program.hash(), verdict),
+                verdict -> onVerdict(found, program, verdict),
                 interrupted);
     // An old program that is too costly to replay gives no baseline. All that is amiss then counts
     // against the new one.
@@ -190,7 +190,7 @@ final class Migration {
         });
   }
 
-  private void onVerdict(Extracted found, ByteString program, MigrationVerdict verdict) {
+  private void onVerdict(Extracted found, Program program, MigrationVerdict verdict) {
     if (!verdict.getDifference().isEmpty()) {
       refuse(found, verdict.getDifference());
     } else if (options.dryRun()) {
@@ -198,12 +198,13 @@ final class Migration {
     } else if (CheckpointPieces.areNeededFor(verdict.getCheckpoint()) && !takesTurnForPieces()) {
       migrator.loop.after(migrator.loop.timings().rpc().retryPauseMillis, this::attempt);
     } else {
-      proposed = program;
+      proposed = program.hash();
       var migrate =
           Migrate.newBuilder()
               .setWorkflow(id)
               .setRevision(found.getMigrationFacts().getRevision())
-              .setProgram(program)
+              .setProgram(program.hash())
+              .setOnEnd(program.onEnd(found.getStatus().getType()))
               .setEncoding(Encoder.VERSION)
               .setVerdict(verdict);
       send(migrate, CheckpointPieces.of(verdict.getCheckpoint()).iterator());

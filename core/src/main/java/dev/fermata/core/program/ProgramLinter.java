@@ -3,6 +3,7 @@ package dev.fermata.core.program;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
 import dev.fermata.continuations.loader.HostCall;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.TypeCheck;
@@ -89,6 +90,10 @@ public final class ProgramLinter {
 
   private void checkWorkflow(Method workflow) {
     var where = workflow.getDeclaringClass().getName() + "." + workflow.getName();
+    var onEnd = workflow.getAnnotation(Workflow.class).onEnd();
+    if (!onEnd.isEmpty()) {
+      called.add(onEnd.substring(0, onEnd.indexOf('/')));
+    }
     report(where, "its input", TypeCheck.problemReading(workflow.getParameterTypes()[1]));
     report(where, "its result", TypeCheck.problemWriting(workflow.getGenericReturnType()));
   }

@@ -29,6 +29,10 @@ public final class Limits {
    */
   public static final int MAX_REWOUND_ANSWER_BYTES = 4 * MAX_ANSWER_BYTES;
 
+  public static final int MAX_ID_BYTES = 256;
+  public static final String RULE_FOR_IDS =
+      "An id has 1 to " + MAX_ID_BYTES + " bytes, and no control characters.";
+
   public static final int MAX_NAME_BYTES = 256;
   public static final int MAX_KEY_BYTES = 1_024;
   public static final int MAX_DEPTH = 100;
@@ -73,6 +77,15 @@ public final class Limits {
       throw new IllegalArgumentException(
           "The channels that hold triggers are changed only through /v1/admin/triggers.");
     }
+  }
+
+  public static boolean isId(String id) {
+    for (int i = 0; i < id.length(); i++) {
+      if (Character.isISOControl(id.charAt(i))) {
+        return false;
+      }
+    }
+    return !id.isEmpty() && hasWholeCharacters(id) && id.getBytes(UTF_8).length <= MAX_ID_BYTES;
   }
 
   /** The channel with this name and key. The key may be empty. */

@@ -45,6 +45,8 @@ final class AppendPieces {
     // all of the journal that led to it.
     var calls = progress.toBuilder().setSegment(blank.getSegment());
     calls.clearObserved().clearIntents().clearFacts().clearCheckpoint().clearOwed();
+    pieces.getFirst().addAllGivenFailures(progress.getGivenFailuresList());
+    calls.clearGivenFailures();
     for (var intent : progress.getIntentsList()) {
       (intent.getKind() == Intent.Kind.MEMO ? pieces.getFirst() : calls).addIntents(intent);
     }

@@ -57,6 +57,7 @@ final class LatestDeploy {
         child.setOutdated("%.400s".formatted(problem.get()));
       } else if (program != null) {
         child.setProgram(program.hash()).setEncoding(Encoder.VERSION);
+        child.setOnEnd(program.onEnd(child.getType()));
       }
     }
     return moved.build();

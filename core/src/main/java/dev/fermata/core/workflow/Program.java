@@ -81,6 +81,7 @@ public final class Program {
   private final Map<Class<?>, Entry> tasks = new HashMap<>();
   private final Map<String, Class<?>> records = new HashMap<>();
   private final Set<String> readOnlyTypes = new HashSet<>();
+  private final Map<String, String> onEnd = new HashMap<>();
   private final boolean resumesAtEveryWait;
 
   private Program(
@@ -97,7 +98,9 @@ public final class Program {
     this.resumesAtEveryWait = resumesAtEveryWait;
     workflows.forEach(
         (type, entry) -> {
-          if (entry.method().getAnnotation(Workflow.class).readOnly()) {
+          var options = entry.method().getAnnotation(Workflow.class);
+          onEnd.put(type, options.onEnd());
+          if (options.readOnly()) {
             readOnlyTypes.add(type);
           }
         });
@@ -197,6 +200,11 @@ public final class Program {
   boolean pausesOnFailure(String type) {
     var entry = workflows.get(type);
     return entry != null && entry.method().getAnnotation(Workflow.class).pauseOnFailure();
+  }
+
+  /** The service and operation that are told when a workflow of this type ends, or empty. */
+  public String onEnd(String type) {
+    return onEnd.getOrDefault(type, "");
   }
 
   public boolean isReadOnly(String type) {
@@ -341,6 +349,10 @@ public final class Program {
         || parameters[0] != Flow.class
         || !parameters[1].isRecord()) {
       return Optional.of("a workflow must be static, and take a Flow and a record.");
+    }
+    var onEnd = workflow.getAnnotation(Workflow.class).onEnd();
+    if (!onEnd.matches("|[^/]{1,256}/[\\w./~-]{1,256}")) {
+      return Optional.of("onEnd must be a service and a plain path, such as \"office/ended\".");
     }
     return Optional.empty();
   }

@@ -62,7 +62,8 @@ final class CallRoutes {
       boolean prepared =
           call.getKind() == CallReport.Kind.PREPARE
               && call.getStage() == DeliveryState.Stage.CLOSED;
-      json.writeStringField("state", prepared ? "prepared" : word(call.getStage()));
+      var stage = call.getUsedUp() ? "used-up" : word(call.getStage());
+      json.writeStringField("state", prepared ? "prepared" : stage);
       json.writeNumberField("failedAttempts", call.getFailedAttempts());
       json.writeStringField(
           "lastError", call.getLastError().isEmpty() ? null : call.getLastError());

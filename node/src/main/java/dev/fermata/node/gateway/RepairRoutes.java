@@ -20,6 +20,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.worker.calls.ReplyToken;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -35,6 +36,7 @@ record RepairRoutes(
     return List.of(
         new Route(ADMIN, PUT, "/v1/admin/pauses/{id}", stamping.of(this::pause)),
         new Route(ADMIN, DELETE, "/v1/admin/pauses/{id}", stamping.of(this::resume)),
+        new Route(ADMIN, POST, "/v1/admin/retries/{id}", stamping.of(this::retry)),
         new Route(ADMIN, POST, "/v1/admin/migrations", stamping.of(this::migrate)),
         new Route(ADMIN, POST, "/v1/admin/answers/{id}", this::answer));
   }
@@ -52,6 +54,15 @@ record RepairRoutes(
     var resume = waive ? Intervention.waive(id) : Intervention.resume(id);
     clientService.intervene(
         resume.ifPausedAs(reason).ifLabelled(labels).stamped(stamp),
+        ClientRoutes.withStatus(exchange, 200));
+  }
+
+  private void retry(Exchange exchange, Stamp stamp) {
+    var labels = exchange.labelsBeside("stamp", "reason", "call");
+    var call = Objects.requireNonNullElse(exchange.parameter("call"), "");
+    var retry = Intervention.retry(exchange.subject(), call).ifLabelled(labels).stamped(stamp);
+    clientService.intervene(
+        retry.ifPausedAs(Parameters.pauseReason(exchange.parameter("reason"))),
         ClientRoutes.withStatus(exchange, 200));
   }
 

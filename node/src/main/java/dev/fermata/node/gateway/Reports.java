@@ -119,6 +119,9 @@ final class Reports {
     json.writeNumberField("rewinds", incident.getRewinds());
     json.writeNumberField("undone", incident.getUndone());
     json.writeStringField("worker", incident.getWorker());
+    if (incident.getRetried()) {
+      json.writeBooleanField("retried", true);
+    }
     Documents.writeIfAny(json, "migratedTo", Jars.name(incident.getMigratedTo()));
     json.writeEndObject();
   }

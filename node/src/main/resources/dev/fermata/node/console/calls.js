@@ -49,7 +49,7 @@ function actions({ workflow, key, kind, state, service }, refresh) {
   const send = (method) => change(method, `/v1/admin/calls/${encodeURIComponent(workflow)}?${new URLSearchParams({ key })}`)
     .then(refresh).catch((failure) => alert(failure.message));
   const discard = () => confirm(`Discard this call? ${service} will never get it.`) && send('DELETE');
-  const isOwed = ['after-commit', 'cancellation', 'confirm', 'release'].includes(kind) && ['waiting', 'sending', 'failed'].includes(state);
+  const isOwed = ['after-commit', 'on-end', 'cancellation', 'confirm', 'release'].includes(kind) && ['waiting', 'sending', 'failed'].includes(state);
   return isOwed && div('actions',
     state === 'failed' && h('button', { className: 'plain', onclick: () => send('POST') }, 'Resend'),
     h('button', { className: 'danger', onclick: discard }, 'Discard'));

@@ -592,6 +592,26 @@ paths:
         '200': { $ref: '#/components/responses/Status' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/admin/retries/{id}:
+    post:
+      operationId: retryCall
+      summary: Resume a paused workflow from a keyed call that has used up its attempts
+      description: |
+        The call is sent again under its key, and what followed its failure is run again, as after a rewind.
+        A workflow that is not paused is left alone. It is 409 if the workflow has no such call, or is paused as anything but `failed` or `operator`.
+      parameters:
+        - $ref: '#/components/parameters/Id'
+        - $ref: '#/components/parameters/Stamp'
+        - $ref: '#/components/parameters/PauseReason'
+        - $ref: '#/components/parameters/Labels'
+        - name: call
+          in: query
+          description: '`SERVICE`, `SERVICE/OPERATION` or an `Idempotency-Key`. It may be left out if all such calls are of one operation.'
+          schema: { type: string }
+      responses:
+        '200': { $ref: '#/components/responses/Status' }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/admin/migrations:
     post:
       operationId: migrateWorkflows
@@ -1135,8 +1155,8 @@ components:
           key: { type: string, description: Its `Idempotency-Key`. }
           service: { type: string }
           operation: { type: string }
-          kind: { type: string, enum: [once, keyed, after-commit, cancellation, prepare, confirm, release] }
-          state: { type: string, enum: [waiting, sending, accepted, prepared, failed, closed] }
+          kind: { type: string, enum: [once, keyed, after-commit, on-end, cancellation, prepare, confirm, release] }
+          state: { type: string, enum: [waiting, sending, accepted, used-up, prepared, failed, closed] }
           failedAttempts: { type: integer }
           lastError: { type: [string, 'null'] }
           nextTry:
@@ -1163,6 +1183,7 @@ components:
                   resumes: { type: integer }
                   rewinds: { type: integer }
                   undone: { type: integer }
+                  retried: { type: boolean, description: An operator has retried a call. }
                   migratedTo: { type: string }
                   worker: { type: string }
             calls:

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
@@ -11,6 +12,8 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse.Refusal;
+import dev.fermata.core.schema.PauseWorkflow;
+import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Start;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,7 +53,7 @@ final class ChildStarter implements LeaderTask {
 
   /**
    * One parent's children: those whose start is not sent yet, and those whose start is not answered
-   * yet.
+   * yet, by their secrets.
    */
   private record Starts(
       String parent,
@@ -58,7 +61,7 @@ final class ChildStarter implements LeaderTask {
       boolean restored,
       long bytes,
       Iterator<Start> unsent,
-      Map<String, PendingRequest> open) {}
+      Map<ByteString, PendingRequest> open) {}
 
   private final WorkflowTable workflows;
   private final Router router;
@@ -130,6 +133,15 @@ final class ChildStarter implements LeaderTask {
     }
   }
 
+  /** Whether a child should run although its id was taken is for a person to say. */
+  static PauseWorkflow pauseOf(Start child) {
+    var detail =
+        "'%s' has started it as '%s', but another request has that id. Resume it to run it under this one, or cancel it."
+            .formatted(child.getStarter().getParent(), child.getTakenId());
+    var paused = Paused.newBuilder().setReason("id-taken").setDetail(detail);
+    return PauseWorkflow.newBuilder().setPaused(paused).build();
+  }
+
   private boolean isWorthScanning() {
     return Stream.concat(soughtTypes.stream(), dueTypes.stream()).anyMatch(this::hasRoom);
   }
@@ -175,21 +187,25 @@ final class ChildStarter implements LeaderTask {
         .getStarterBuilder()
         .setParent(starts.parent);
     starts.open.put(
-        id,
+        child.getSecret(),
         router.askHome(
             id,
             request,
             response -> {
               if (response.getRefusal() == Refusal.OVERLOADED) {
                 send(starts, child);
+              } else if (response.getRefusal() == Refusal.ID_TAKEN
+                  && !child.getSpareId().isEmpty()) {
+                var spare = child.toBuilder().setWorkflow(child.getSpareId()).setTakenId(id);
+                send(starts, spare.clearSpareId().build());
               } else {
-                onStarted(starts, id);
+                onStarted(starts, child);
               }
             }));
   }
 
-  private void onStarted(Starts starts, String child) {
-    starts.open.remove(child);
+  private void onStarted(Starts starts, Start child) {
+    starts.open.remove(child.getSecret());
     sendMore(starts);
     if (starts.open.isEmpty()) {
       tickOff(starts.parent);

@@ -5,6 +5,7 @@ import dev.fermata.core.commit.Attempts;
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.home.state.BackupFence;
+import dev.fermata.core.home.state.CallRetries;
 import dev.fermata.core.home.state.Retention;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
@@ -103,8 +104,8 @@ public final class Home {
           change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
       case CANCEL ->
           change(command.getCancel(), w -> isMeant(w, command) ? cancel(w) : statusOf(w));
-      case PAUSE -> edit(command.getPause().getWorkflow(), command, w -> pause(w, command));
-      case RESUME -> edit(command.getResume(), command, w -> resume(w, command));
+      case PAUSE -> fenced(command.getPause().getWorkflow(), command, w -> pause(w, command));
+      case RESUME -> fenced(command.getResume(), command, w -> resume(w, command));
       case MIGRATE -> fenced(command.getMigrate().getWorkflow(), command, w -> migrate(w, command));
       case EXPIRE -> change(command.getExpire(), this::expire);
       case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
@@ -244,19 +245,12 @@ public final class Home {
     }
     workflows.suspendedIndex().countRunning(1);
     listener.started(workflow);
+    if (!start.getTakenId().isEmpty()) {
+      var pause = HomeCommand.newBuilder().setPause(ChildStarter.pauseOf(start)).build();
+      return change(workflow.id(), it -> pause(it, pause));
+    }
     listener.changed(workflow);
     return statusOf(workflow);
-  }
-
-  /** Applies a change, and responds with the workflow's new status. */
-  private HomeResponse edit(String id, HomeCommand command, Consumer<WorkflowState> edit) {
-    return fenced(
-        id,
-        command,
-        workflow -> {
-          edit.accept(workflow);
-          return statusOf(workflow);
-        });
   }
 
   /**
@@ -278,7 +272,8 @@ public final class Home {
             return refusal(Refusal.OVERTAKEN);
           }
           if (before.command().equals(digest)) {
-            return before.inVain() ? refusal(Refusal.NO_UNDELIVERED_CALL) : statusOf(workflow);
+            var why = command.hasRetry() ? Refusal.NOTHING_TO_RETRY : Refusal.NO_UNDELIVERED_CALL;
+            return before.inVain() ? refusal(why) : statusOf(workflow);
           }
           if (advancesAMigration(command) && before.refusesMigration(stamp)) {
             return refusal(Refusal.OVERTAKEN);
@@ -405,17 +400,22 @@ public final class Home {
     return HomeResponse.newBuilder().setMigrated(migrated).build();
   }
 
-  private static void pause(WorkflowState workflow, HomeCommand command) {
+  private static HomeResponse pause(WorkflowState workflow, HomeCommand command) {
     if (isMeant(workflow, command)) {
       workflow.pause(command.getPause());
     }
+    return statusOf(workflow);
   }
 
-  private void resume(WorkflowState workflow, HomeCommand command) {
-    if (isMeant(workflow, command)) {
+  private HomeResponse resume(WorkflowState workflow, HomeCommand command) {
+    if (workflow.isPaused() && isMeant(workflow, command)) {
+      if (command.hasRetry() && !CallRetries.takeBack(workflow, command.getRetry())) {
+        return refusal(Refusal.NOTHING_TO_RETRY);
+      }
       workflows.restores().clear(workflow);
       workflow.resume(command.getWaive(), time);
     }
+    return statusOf(workflow);
   }
 
   /** An operator who chose workflows from a list means none that has left that list since. */

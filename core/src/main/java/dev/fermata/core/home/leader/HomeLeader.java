@@ -178,6 +178,9 @@ public final class HomeLeader implements Home.Listener {
     if (request.getIfLabelledCount() > 0) {
       command.addAllIfLabelled(request.getIfLabelledList());
     }
+    if (request.hasRetry()) {
+      command.setRetry(request.getRetry());
+    }
     if (request.hasStamp()) {
       command.setStamp(request.getStamp());
     }
@@ -407,7 +410,12 @@ public final class HomeLeader implements Home.Listener {
     var parent = home.workflows.find(id);
     var children = WorkflowIds.newBuilder();
     if (parent != null) {
-      parent.children().forEach(child -> children.addIds(child.getWorkflow()));
+      for (var child : parent.children()) {
+        children.addIds(child.getWorkflow());
+        if (!child.getSpareId().isEmpty()) {
+          children.addIds(child.getSpareId());
+        }
+      }
     }
     return HomeResponse.newBuilder().setChildren(children).build();
   }

@@ -99,14 +99,14 @@ final class StartGuard implements LeaderTask {
   private void review(List<Pin> page) {
     var asked = page.stream().filter(this::mayBeStruckOff).toList();
     mayHavePins |= !page.isEmpty();
-    var struckOff = new ArrayList<String>();
+    var struckOff = new ArrayList<Pin>();
     int[] unanswered = {asked.size()};
     for (var pin : asked) {
       starters.ask(
           pin.starter(),
           listed -> {
             if (listed.isPresent() && !listed.get().contains(pin.workflow())) {
-              struckOff.add(pin.workflow());
+              struckOff.add(pin);
             }
             if (--unanswered[0] == 0) {
               unpin(struckOff, page);
@@ -127,19 +127,20 @@ final class StartGuard implements LeaderTask {
     return workflow != null && workflow.hasEnded();
   }
 
-  private void unpin(List<String> struckOff, List<Pin> page) {
-    struckOff.removeIf(arriving::containsKey);
+  private void unpin(List<Pin> struckOff, List<Pin> page) {
+    struckOff.removeIf(pin -> arriving.containsKey(pin.workflow()));
     if (struckOff.isEmpty()) {
       goOnAfter(page);
     } else {
-      var unpin = HomeCommand.newBuilder().setUnpin(WorkflowIds.newBuilder().addAllIds(struckOff));
+      var names = struckOff.stream().map(Pin::name).toList();
+      var unpin = HomeCommand.newBuilder().setUnpin(WorkflowIds.newBuilder().addAllIds(names));
       homeLog.propose(unpin.build(), _ -> goOnAfter(page));
     }
   }
 
   private void goOnAfter(List<Pin> page) {
     if (page.size() == PAGE) {
-      review(workflows.pins().after(page.getLast().workflow(), PAGE));
+      review(workflows.pins().after(page.getLast().name(), PAGE));
     } else {
       nextPassAt = loop.millis() + loop.timings().workflow().triggerPollMillis;
     }

@@ -83,6 +83,10 @@ final class AnswerLog {
     }
   }
 
+  void noteRewind() {
+    rewound = true;
+  }
+
   void convert() {
     oldLimit = null;
   }

@@ -52,13 +52,16 @@ public final class CallReports {
   }
 
   /**
-   * Counts the after-commit calls, confirms and releases that are neither delivered nor discarded.
+   * Counts the after-commit calls, confirms, releases and {@code onEnd} that are neither delivered
+   * nor discarded.
    */
   static void countAfterCommit(CallTable table, Status.Builder status) {
     for (var entry : table.detached) {
       var delivery = entry.delivery();
       if (delivery.isUndelivered()
-          && (delivery.isEnding() || delivery.kind() == CallReport.Kind.AFTER_COMMIT)) {
+          && (delivery.isEnding()
+              || delivery.kind() == CallReport.Kind.AFTER_COMMIT
+              || delivery.kind() == CallReport.Kind.ON_END)) {
         var counts = status.getAfterCommitBuilder();
         if (delivery.stage() == Stage.FAILED) {
           counts.setFailed(counts.getFailed() + 1);

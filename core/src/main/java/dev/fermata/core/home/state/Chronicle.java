@@ -101,6 +101,11 @@ final class Chronicle {
     }
   }
 
+  void retried(long at, long events) {
+    add(incident(at, events).setRetried(true));
+    status.setRewinds(status.getRewinds() + 1);
+  }
+
   void ended() {
     status.clearSetbacks();
     if (status.hasReport()) {

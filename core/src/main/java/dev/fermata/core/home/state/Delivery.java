@@ -211,6 +211,24 @@ final class Delivery {
     return stage == Stage.CLOSED && !detached && !hasIntent() && past.firstWallMillis() == 0;
   }
 
+  /** Whether its answer is only its last failed attempt. A prepare has been released by then. */
+  boolean isUsedUp() {
+    return past.state().getUsedUp();
+  }
+
+  /** The event that gave that answer to the program, or the largest long. */
+  long givenAt() {
+    return past.state().hasGivenAt() ? past.state().getGivenAt() : Long.MAX_VALUE;
+  }
+
+  void setGivenAt(long event) {
+    past = past.givenAt(event);
+  }
+
+  void takeBackFailure() {
+    past = past.usedUp(false);
+  }
+
   boolean hasFailedAttempts() {
     return past.failures() > 0;
   }
@@ -364,6 +382,11 @@ final class Delivery {
         past.failed(report, intent, time, wait, deadline == 0 ? Long.MAX_VALUE : deadline - time);
     if (failed == null) {
       past = past.withError(attempt.getError());
+      if (report.getKind() == Answer.Kind.FAILED
+          && Retries.retries(intent, report.getStatus())
+          && !isPrepare()) {
+        past = past.usedUp(true);
+      }
       return report.toBuilder().clearAttempt().build();
     }
     leaveQueue();
@@ -441,8 +464,8 @@ final class Delivery {
         answer.getKind() == Answer.Kind.CANCELLED || answer.getKind() == Answer.Kind.TIMED_OUT;
     var notice = abandoned && before == Stage.ACCEPTED ? takeNotice() : null;
     if (stage == Stage.CLOSED) {
-      // Only a deed that was given up can be wanted again.
-      past = abandoned && !intent.getQuestion() ? past : past.withoutKey();
+      // Only a deed that was given up, or has used up its attempts, can be wanted again.
+      past = (abandoned || isUsedUp()) && !intent.getQuestion() ? past : past.withoutKey();
       forgetIntent(abandoned && before == Stage.SENDING);
     }
     return notice;
@@ -495,6 +518,7 @@ final class Delivery {
         .setOperation(intent.getOperation())
         .setKind(kind())
         .setStage(stage)
+        .setUsedUp(isUsedUp())
         .setFailedAttempts(past.failures())
         .setLastError(past.state().getLastError())
         .setNextTry(stage == Stage.WAITING ? due : 0)
@@ -506,6 +530,8 @@ final class Delivery {
       return intent.getEnds() == Intent.Ends.CONFIRM
           ? CallReport.Kind.CONFIRM
           : CallReport.Kind.RELEASE;
+    } else if (intent.getTellsEnd()) {
+      return CallReport.Kind.ON_END;
     } else if (isPrepare()) {
       return CallReport.Kind.PREPARE;
     } else if (detached) {

@@ -68,6 +68,14 @@ record PastSends(DeliveryState state, long firstWallMillis) {
     return new PastSends(renewed.clearInProgressSince().clearSentByEarlierRun().build(), 0);
   }
 
+  PastSends usedUp(boolean isUsedUp) {
+    return with(state.toBuilder().setUsedUp(isUsedUp).clearGivenAt());
+  }
+
+  PastSends givenAt(long event) {
+    return with(state.toBuilder().setGivenAt(event));
+  }
+
   PastSends withoutKey() {
     return new PastSends(state, 0);
   }

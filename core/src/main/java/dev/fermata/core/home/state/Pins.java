@@ -10,10 +10,22 @@ import java.util.List;
 /**
  * The workflows whose parent or trigger may still repeat their start. Only its outcome shows that a
  * start is a repeat, so {@link Retention} keeps that for as long as the workflow is pinned.
+ *
+ * <p>Parents that choose the same id each have a pin. Invariant: while a workflow has any, one of
+ * them is under its id alone.
  */
 public final class Pins {
-  /** A pinned workflow, and what started it. */
-  public record Pin(String workflow, Starter starter) {}
+  /**
+   * @param name the workflow's id, and for all but one of its pins also the starter
+   */
+  public record Pin(String name, Starter starter) {
+    public String workflow() {
+      return name.contains(FURTHER) ? name.substring(0, name.indexOf(FURTHER)) : name;
+    }
+  }
+
+  /** No id has this character. */
+  private static final String FURTHER = "\0";
 
   private final Store store;
 
@@ -22,12 +34,30 @@ public final class Pins {
   }
 
   public void add(String workflow, Starter starter) {
-    store.put(Table.PINS.key(workflow), starter.toByteArray());
+    var first = store.get(Table.PINS.key(workflow));
+    boolean isFirst = first == null || Arrays.equals(first, starter.toByteArray());
+    var name =
+        isFirst
+            ? workflow
+            : String.join(FURTHER, workflow, starter.getParent(), starter.getTrigger());
+    store.put(Table.PINS.key(name), starter.toByteArray());
   }
 
-  public void remove(String workflow) {
-    if (has(workflow)) {
-      store.delete(Table.PINS.key(workflow));
+  public void remove(String name) {
+    if (has(name)) {
+      store.delete(Table.PINS.key(name));
+      for (var next : after(name, 1)) {
+        if (next.workflow().equals(name)) {
+          store.delete(Table.PINS.key(next.name()));
+          add(name, next.starter());
+        }
+      }
+    }
+  }
+
+  void removeAll(String workflow) {
+    while (has(workflow)) {
+      remove(workflow);
     }
   }
 
@@ -35,9 +65,9 @@ public final class Pins {
     return store.get(Table.PINS.key(workflow)) != null;
   }
 
-  /** The first pins whose ids follow this one. */
-  public List<Pin> after(String workflow, int limit) {
-    var key = Table.PINS.key(workflow);
+  /** The first pins whose names follow this one. */
+  public List<Pin> after(String name, int limit) {
+    var key = Table.PINS.key(name);
     var page = new ArrayList<Pin>();
     store.scan(
         Arrays.copyOf(key, key.length + 1),

@@ -92,6 +92,9 @@ public final class Restores {
         intents.add(
             Objects.requireNonNull(workflow.calls().find(confirm.getCall())).delivery().intent());
       }
+      if (append.hasEnding() && !workflow.start().getOnEnd().isEmpty()) {
+        intents.add(EndNotice.of(workflow.start(), workflow.status()));
+      }
       for (var intent : intents) {
         boolean call =
             intent.getKind() == Intent.Kind.ONCE || intent.getKind() == Intent.Kind.KEYED;

@@ -364,6 +364,7 @@ public final class WorkflowState {
   public void append(Append append, long time) {
     var progress = append.getProgress();
     chronicle.appended(append, journal.length());
+    CallRetries.note(calls, progress, journal.length());
     if (progress.hasSegment()) {
       journal.append(progress);
       journalBytes += progress.getSegment().getEvents().size();
@@ -455,6 +456,9 @@ public final class WorkflowState {
     firstAttemptWallMillis = contender.getSince();
     contender = Contender.getDefaultInstance();
     chronicle.ended();
+    if (!start.getOnEnd().isEmpty()) {
+      calls.detach(EndNotice.of(start, chronicle.newStatus().setEnding(ending).build()), time);
+    }
     journal.dropCheckpoints();
     if (ending.getCommitted() && ending.hasCommitActions()) {
       children =
@@ -514,7 +518,12 @@ public final class WorkflowState {
       chronicle.migrated(migrate, journal.length());
       new CallMigration(calls, time).apply(migrate);
       int encoding = Math.max(start.getEncoding(), migrate.getEncoding());
-      start = start.toBuilder().setProgram(migrate.getProgram()).setEncoding(encoding).build();
+      start =
+          start.toBuilder()
+              .setProgram(migrate.getProgram())
+              .setEncoding(encoding)
+              .setOnEnd(migrate.getOnEnd())
+              .build();
     }
     journal.migrate(verdict);
     enter(phase.after(verdict));

@@ -169,7 +169,7 @@ public final class WorkflowTable {
 
   /** Deletes all traces of a workflow that a split has given to another home. */
   public void discard(String id) {
-    pins.remove(id);
+    pins.removeAll(id);
     var workflow = findStored(id);
     if (workflow == null) {
       return;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.home.state.ImageConverter;
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Finished;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
@@ -11,7 +13,9 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +82,58 @@ class RetentionTest {
     purge(new HomePolicy(HOUR, DAY, false), DAY.toMillis());
     assertThat(outcomes()).isEqualTo(1);
     purge(new HomePolicy(HOUR, DAY, false), DAY.toMillis() + 6_000);
+    assertThat(outcomes()).isZero();
+  }
+
+  @Test
+  void labelsLeaveTheIndexWithTheirOutcomesLargeOrSmall() {
+    for (int bytes : new int[] {10, 5_000}) {
+      start("w" + bytes, bytes, 0);
+      var append = Append.newBuilder().setWorkflow("w" + bytes).setNonce(1);
+      append.setRevision(WorkflowState.firstRevision(0)).getEndingBuilder().setCommitted(true);
+      append
+          .getProgressBuilder()
+          .getReportBuilder()
+          .addLabelsBuilder()
+          .setName("buyer")
+          .setLasts(true);
+      replica.home.apply(HomeCommand.newBuilder().setAppend(append).build(), 0);
+    }
+    replica.restart();
+    assertThat(keysWith("buyer")).isEqualTo(2);
+
+    purge(new HomePolicy(HOUR, DAY, false), 2 * HOUR.toMillis());
+    assertThat(keysWith("buyer")).isEqualTo(2);
+
+    purge(new HomePolicy(HOUR, DAY, false), 2 * DAY.toMillis());
+    assertThat(keysWith("buyer")).isZero();
+  }
+
+  private long keysWith(String text) {
+    return replica.entries.keySet().stream()
+        .filter(key -> new String(key, StandardCharsets.UTF_8).contains(text))
+        .count();
+  }
+
+  @Test
+  void aChildIsKeptUntilEachOfItsParentsIsDoneWithIt() {
+    for (var parent : List.of("a", "b", "c", "a", "c")) {
+      var child = Start.newBuilder().setWorkflow("w0");
+      child.getStarterBuilder().setParent(parent);
+      replica.home.apply(HomeCommand.newBuilder().setStart(child).build(), 0);
+    }
+    replica.home.apply(HomeCommand.newBuilder().setCancel("w0").build(), 0);
+    var pins = replica.home.workflows.pins();
+
+    long now = 0;
+    for (var parent : List.of("a", "c", "b")) {
+      assertThat(outcomes()).isEqualTo(1);
+      pins.after("", 9).stream()
+          .filter(pin -> pin.starter().getParent().equals(parent))
+          .forEach(pin -> pins.remove(pin.name()));
+      now += 2 * DAY.toMillis();
+      purge(new HomePolicy(HOUR, DAY, false), now);
+    }
     assertThat(outcomes()).isZero();
   }
 
