@@ -13,8 +13,9 @@ profile = lambda what: subprocess.run([JAVA[:-4] + 'jcmd', str(pid), 'JVMTI.agen
 for before, run in zip(sys.argv[1:], sys.argv[2:]):
     if run == 'profile': profile('start,event=cpu,interval=1ms,threads'); continue
     m0 = c.metrics('fermata_', [L]); g.stdin.write(run + '\n'); g.stdin.flush(); g.stdout.readline()
-    t0 = threads(pid); n, secs, p50, p99, refused, settles, left = map(float, g.stdout.readline().split())
+    t0 = threads(pid); n, secs, p50, p99, others, refused, left, taken = map(float, g.stdout.readline().split())
     t = threads(pid) - t0; lane = max(v for k, v in t.items() if re.search('lane.*2$', k)); m = c.metrics('fermata_', [L]); d = lambda k: m[f'fermata_{k}_total'] - m0[f'fermata_{k}_total']
-    say(f'{run:24} {n / secs:6.0f}/s lane {lane / n:5.1f} us {lane / secs / 1e4:3.0f}% all lanes {sum(v for k, v in t.items() if "lane" in k) / n:5.1f} node {sum(t.values()) / n:5.1f} | vote p50 {p50} p99 {p99} ms | each: writes {d("peer_writes") / n:.2f} commands {d("commands") / n:.2f} syncs {d("log_syncs") / n:.3f} sent {d("peer_sent_bytes") / n:.0f} B | refused {refused:.0f} left {left:.0f}')
+    say(f'{run:24} {n / secs:6.0f}/s lane {lane / n:5.1f} us {lane / secs / 1e4:3.0f}% all lanes {sum(v for k, v in t.items() if "lane" in k) / n:5.1f} node {sum(t.values()) / n:5.1f} | vote p50 {p50} p99 {p99} ms, other items p99 {others} | each: writes {d("peer_writes") / n:.2f} commands {d("commands") / n:.2f} syncs {d("log_syncs") / n:.3f} sent {d("peer_sent_bytes") / n:.0f} B | refused {refused:.0f} left {left:.0f}')
     if before == 'profile': profile(f'stop,collapsed,total,file={RUN}/hot.txt'); open(RUN + '/hot.n', 'w').write(str(n))
+say('every unit is accounted for' if str(STOCK - int(taken)) in c.cli('read', 'stock', 'peak-i0', '--cluster', c.url(L)).replace(',', '') else 'THE STOCK IS WRONG')
 c.down()

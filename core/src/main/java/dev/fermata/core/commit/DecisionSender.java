@@ -67,11 +67,14 @@ final class DecisionSender {
 
   /** Sends the decision of an attempt that has one. */
   void send(Participant participant) {
+    if (sending == null && unsent.isEmpty()) {
+      router.soon(this::sendNext); // The other decisions of this log entry then go with it.
+    }
     unsent.add(participant);
-    sendNext();
   }
 
   void stop() {
+    unsent.clear();
     if (sending != null) {
       sending.cancel();
     }

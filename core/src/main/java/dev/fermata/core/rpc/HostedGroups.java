@@ -18,6 +18,8 @@ import java.util.function.BiConsumer;
  * <p>Invariant: a request reaches a server only between its {@link #host} and its {@link #unhost}.
  */
 final class HostedGroups {
+  final HotChannels hotChannels;
+
   private final Owner self;
   private final Loop loop;
   private final FailureDetector detector;
@@ -42,6 +44,7 @@ final class HostedGroups {
     this.leaders = leaders;
     this.flow = flow;
     this.post = post;
+    this.hotChannels = new HotChannels(loop.timings().rpc(), loop.millis());
     this.ratesSince = loop.millis();
   }
 
@@ -50,7 +53,7 @@ final class HostedGroups {
   }
 
   void host(int group, Server server) {
-    hosted.put(group, new HostedServer(server, loop, this::respond));
+    hosted.put(group, new HostedServer(server, hotChannels, this::respond));
   }
 
   int unanswered(int group) {

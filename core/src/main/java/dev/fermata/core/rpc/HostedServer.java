@@ -22,7 +22,7 @@ final class HostedServer {
   private static final int BUSY_REQUESTS_PER_SECOND = 3_000;
 
   private final Server server;
-  private final Loop loop;
+  private final HotChannels hotChannels;
   private final BiConsumer<String, Packet.Builder> send;
   private final Map<Asker, Open> open = new LinkedHashMap<>();
   private int served;
@@ -80,22 +80,32 @@ final class HostedServer {
 
   private final class Open implements Consumer<Response> {
     private final Asker asker;
+    private final boolean isPrepare;
+    private HotChannels.@Nullable Load load;
 
-    Open(Asker asker) {
+    Open(Asker asker, boolean isPrepare) {
       this.asker = asker;
+      this.isPrepare = isPrepare;
     }
 
     @Override
     public void accept(Response response) {
       if (open.remove(asker, this)) {
-        asker.answer(response);
+        end();
+        asker.answer(load == null ? response : load.advising(response));
+      }
+    }
+
+    void end() {
+      if (load != null) {
+        load.end(isPrepare);
       }
     }
   }
 
-  HostedServer(Server server, Loop loop, BiConsumer<String, Packet.Builder> send) {
+  HostedServer(Server server, HotChannels hotChannels, BiConsumer<String, Packet.Builder> send) {
     this.server = server;
-    this.loop = loop;
+    this.hotChannels = hotChannels;
     this.send = send;
   }
 
@@ -107,9 +117,10 @@ final class HostedServer {
   }
 
   void serve(Asker asker, Request request) {
-    var reply = new Open(asker);
+    var reply = new Open(asker, request.getSpace().hasPrepare());
     if (open.putIfAbsent(asker, reply) == null) {
       served++;
+      reply.load = hotChannels.begin(request.getSpace());
       server.serve(request, reply);
     }
   }
@@ -132,6 +143,7 @@ final class HostedServer {
   void close() {
     var deposed = Redirect.newBuilder().setDeposed(true).build();
     open.keySet().forEach(asker -> asker.redirect(deposed));
+    open.values().forEach(Open::end);
     open.clear();
   }
 }

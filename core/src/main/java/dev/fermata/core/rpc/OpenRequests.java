@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The client's side of a {@link Router}: the requests that this lane has made, until each is
  * answered or cancelled.
  *
- * <p>Invariants: each such request is either out at one node, or stranded until its group has a
+ * <p>Invariants: each such request is with the {@link Combiner}, out at one node, or stranded until its group has a
  * known leader. Its callback runs at most once. One that is sent again though an earlier try may
  * have arrived is marked as uncertain.
  */
@@ -42,6 +42,7 @@ final class OpenRequests {
   private final LeaderCache leaders;
   private final FlowControl flow;
   private final HostedGroups hosted;
+  private final Combiner combiner;
   private final BiConsumer<String, Packet> post;
   private final Map<Long, PendingRequest> asking = new LinkedHashMap<>();
 
@@ -75,21 +76,33 @@ final class OpenRequests {
     this.leaders = leaders;
     this.flow = flow;
     this.hosted = hosted;
+    this.combiner = new Combiner(loop, this);
     this.post = post;
     // A random first id keeps responses to an earlier process of this node from matching a request.
     this.nextId = loop.random().nextLong();
   }
 
   PendingRequest ask(int group, Request request, long holdMillis, Consumer<Response> answered) {
+    var ask = open(group, request, holdMillis, answered);
+    if (isLeaderless(group) || !combiner.gathers(ask)) {
+      send(ask);
+    }
+    return ask;
+  }
+
+  PendingRequest open(int group, Request request, long holdMillis, Consumer<Response> answered) {
     var ask = new PendingRequest(this, nextId++, group, request, holdMillis, answered);
     ask.askedAt = loop.millis();
-    if (hosted.leads(group) && !isLeaderless(group)) {
+    return ask;
+  }
+
+  void send(PendingRequest ask) {
+    if (hosted.leads(ask.group) && !isLeaderless(ask.group)) {
       loop.soon(new OwnRequest(ask));
     } else {
       asking.put(ask.id, ask);
       dispatch(ask);
     }
-    return ask;
   }
 
   /**
@@ -283,11 +296,8 @@ final class OpenRequests {
     if (response.getShards() > 0 && followsSplit(ask, response)) {
       return;
     }
-    try {
-      ask.answered.accept(response);
-    } catch (DamagedStoreException damage) {
-      damage.stopMachine();
-    }
+    combiner.advise(ask, response);
+    ask.answer(response);
   }
 
   /**
@@ -333,6 +343,7 @@ final class OpenRequests {
 
   void tick() {
     leaders.tick();
+    hosted.hotChannels.tick(loop.millis());
     outAt.forEach(
         (node, out) -> {
           if (out.all > 0 && pinger.keepsSilent(node, out.prompt == 0)) {

@@ -1,5 +1,6 @@
 package dev.fermata.core.rpc;
 
+import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
@@ -11,7 +12,7 @@ public final class PendingRequest {
   final long id;
   final Request request;
   final long holdMillis;
-  final Consumer<Response> answered;
+  private final Consumer<Response> answered;
   private final OpenRequests requests;
 
   /** The target group, which changes if a split moves the request's key. */
@@ -59,6 +60,14 @@ public final class PendingRequest {
     return timeout == 0 || now == askedAt
         ? request
         : request.toBuilder().setTimeoutMillis(Math.max(1, timeout - (now - askedAt))).build();
+  }
+
+  void answer(Response response) {
+    try {
+      answered.accept(response);
+    } catch (DamagedStoreException damage) {
+      damage.stopMachine();
+    }
   }
 
   boolean isBulk() {

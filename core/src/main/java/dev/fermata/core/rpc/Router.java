@@ -85,6 +85,16 @@ public final class Router {
     return loop.timings();
   }
 
+  /** Runs a task later in this turn, so that what it sends can cover more. */
+  public void soon(Runnable task) {
+    loop.soon(task);
+  }
+
+  /** Whether a shard that this lane leads has so many requests that it has them combined. */
+  public boolean servesHotChannel() {
+    return hosted.hotChannels.anyIsHot();
+  }
+
   public Pinger pinger() {
     return pinger;
   }

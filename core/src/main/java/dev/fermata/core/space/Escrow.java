@@ -31,6 +31,9 @@ public final class Escrow {
   /** A part with more changes than this is a bulk part. */
   static final int BULK_CHANGES = 256;
 
+  /** Sums for so many puts can still be made in one task. A hot channel holds thousands. */
+  private static final int MAX_BLIND_PUTS = 8_192;
+
   private final ChannelId channel;
   private final Channels channels;
   private final PatternMap<PatternSums> sumsByPattern = new PatternMap<>();
@@ -106,7 +109,8 @@ public final class Escrow {
 
   void add(long number, ChannelPart channelPart) {
     if (!channelPart.claims().isEmpty()
-        || channelPart.changes().size() + blindPuts > BULK_CHANGES) {
+        || channelPart.changes().size() > BULK_CHANGES
+        || blindPuts > MAX_BLIND_PUTS) {
       keepSums();
     }
     if (keepsSums) {

@@ -131,12 +131,12 @@ public final class Holds {
     return byNumber.values().stream().takeWhile(hold -> hold.number() <= mark).toList();
   }
 
-  /** The holds of the same home whose attempts precede this one. */
-  List<Hold> before(AttemptId attempt) {
+  /** The attempts of the same home that precede this one, and have a hold. */
+  List<AttemptId> before(AttemptId attempt) {
     var holds = of(attempt.getHome()).holds;
     return holds.lowerKey(attempt) == null
         ? List.of()
-        : List.copyOf(holds.headMap(attempt).values());
+        : List.copyOf(holds.headMap(attempt).keySet());
   }
 
   /**
@@ -197,12 +197,15 @@ public final class Holds {
   }
 
   void add(Prepare prepare, List<ChannelPart> channelParts) {
-    var hold = new Hold(++lastNumber, prepare, channelParts);
-    var earlier = of(hold.attempt().getHome()).holds.put(hold.attempt(), hold);
-    invariant(earlier == null, "attempt %s holds twice", hold.attempt());
+    add(new Hold(++lastNumber, prepare, channelParts));
+  }
+
+  private void add(Hold hold) {
+    var ofHome = of(hold.attempt().getHome()).holds;
+    hold.forEachAttempt(it -> invariant(ofHome.put(it, hold) == null, "attempt %s holds twice", it));
     byNumber.put(hold.number(), hold);
-    weigh(prepare, 1);
-    for (var channelPart : channelParts) {
+    weigh(hold.prepare(), 1);
+    for (var channelPart : hold.channelParts()) {
       escrows
           .computeIfAbsent(channelPart.channel(), channel -> new Escrow(channel, channels))
           .add(hold.number(), channelPart);
@@ -211,9 +214,35 @@ public final class Holds {
 
   /** Drops a hold, and applies its changes if it has committed. */
   void release(Hold hold, boolean committed) {
-    var held = of(hold.attempt().getHome()).holds.remove(hold.attempt());
-    invariant(held != null, "the hold of attempt %s is released twice", hold.attempt());
     byNumber.remove(hold.number());
+    vacate(hold, committed);
+  }
+
+  /**
+   * Replaces a combined hold by that of its undecided members, and applies those that have
+   * committed. The rest keeps its number, and so its place before the readers that wait for it.
+   */
+  void divide(Hold combined, @Nullable Hold committed, @Nullable Hold undecided) {
+    vacate(combined, false);
+    if (committed != null) {
+      add(committed);
+      vacate(committed, true);
+    }
+    if (undecided == null) {
+      byNumber.remove(combined.number());
+      return;
+    }
+    add(undecided);
+    if (undecided.number() <= lastSaved) {
+      write(undecided);
+    }
+  }
+
+  /** Drops all of a hold but its place in the order of numbers. */
+  private void vacate(Hold hold, boolean committed) {
+    var ofHome = of(hold.attempt().getHome()).holds;
+    hold.forEachAttempt(
+        it -> invariant(ofHome.remove(it) != null, "the hold of attempt %s is released twice", it));
     weigh(hold.prepare(), -1);
     if (hold.number() <= lastSaved) {
       store.delete(keyOf(Tables.HOLDS, hold.attempt()));
@@ -314,9 +343,13 @@ public final class Holds {
       if (hold.number() <= lastSaved) {
         break;
       }
-      store.put(keyOf(Tables.HOLDS, hold.attempt()), hold.prepare().toByteArray());
+      write(hold);
     }
     lastSaved = lastNumber;
+  }
+
+  private void write(Hold hold) {
+    store.put(keyOf(Tables.HOLDS, hold.attempt()), hold.prepare().toByteArray());
   }
 
   private static <T> long youngest(

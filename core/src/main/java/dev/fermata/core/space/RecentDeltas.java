@@ -218,14 +218,14 @@ public final class RecentDeltas {
   }
 
   /** Adds the deltas of a commit, or of one slice of a large commit. */
-  void add(Position position, Prepare prepare, int slice, List<Delta> deltas, long time) {
+  void add(Position position, String workflow, int slice, List<Delta> deltas, long time) {
     if (deltas.isEmpty()) {
       return;
     }
     var commit =
         AppliedCommit.newBuilder().setPosition(position).setSlice(slice).addAllDeltas(deltas);
     if (archive.isOn()) {
-      commit.setWorkflow(prepare.getContender().getWorkflow());
+      commit.setWorkflow(workflow);
     }
     append(commit.build());
     openTime = time;

@@ -1,5 +1,8 @@
 package dev.fermata.core.space;
 
+import dev.fermata.core.schema.Decision;
+import java.util.ArrayList;
+import java.util.Map;
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.ApplyPuts;
@@ -35,8 +38,8 @@ public final class Space {
 
     default void committed(Hold hold, Position position) {}
 
-    /** One slice of a large commit has been applied. The hold has only the parts of that slice. */
-    default void appliedPuts(Hold slice) {}
+    /** This share of a hold has ended: a slice of a large commit, or some members. */
+    default void releasedShare(Hold share, boolean committed) {}
 
     default void released(Hold hold, boolean committed) {}
   }
@@ -94,7 +97,9 @@ public final class Space {
 
   /** The attempts that have a hold. */
   public List<AttemptId> holders() {
-    return holds.upTo(Long.MAX_VALUE).stream().map(Hold::attempt).toList();
+    var holders = new ArrayList<AttemptId>();
+    holds.upTo(Long.MAX_VALUE).forEach(hold -> hold.forEachAttempt(holders::add));
+    return holders;
   }
 
   /**
@@ -124,8 +129,18 @@ public final class Space {
     return settled.contains(attempt) ? Verdict.SETTLED : null;
   }
 
+  /** The same for any prepare. A combined one is judged only if all its members are new. */
+  public @Nullable Verdict knownVerdict(Prepare prepare) {
+    for (var member : prepare.getMembersList()) {
+      if (knownVerdict(member.getAttempt()) != null) {
+        return Verdict.BUSY;
+      }
+    }
+    return knownVerdict(prepare.getAttempt());
+  }
+
   private Verdict prepare(Prepare prepare) {
-    var knownVerdict = knownVerdict(prepare.getAttempt());
+    var knownVerdict = knownVerdict(prepare);
     if (knownVerdict != null) {
       return knownVerdict;
     }
@@ -139,28 +154,39 @@ public final class Space {
   }
 
   private Verdict settle(Settle settle, long shardTime) {
-    for (var decision : settle.getDecisionsList()) {
+    settle(settle.getDecisionsList(), settle.getMaxPuts(), shardTime);
+    settle.getRangesList().forEach(settled::add);
+    if (settle.hasLowWater()) {
+      settled.raise(settle.getLowWater());
+      for (var attempt : holds.before(settle.getLowWater())) {
+        settle(List.of(Decision.newBuilder().setAttempt(attempt).build()), 0, shardTime);
+      }
+    }
+    return Verdict.SETTLED;
+  }
+
+  private void settle(List<Decision> decisions, int maxPuts, long shardTime) {
+    Map<Long, DecidedMembers> combined = Map.of();
+    for (var decision : decisions) {
       settled.add(decision.getAttempt());
       var hold = holds.get(decision.getAttempt());
       if (hold == null || isCommitting(hold)) {
         continue;
       }
-      if (decision.hasPosition()) {
-        commit(hold, decision.getPosition(), settle.getMaxPuts(), shardTime);
+      if (hold.isCombined()) {
+        var members = combined.get(hold.number());
+        if (members == null) {
+          members = new DecidedMembers(hold);
+          combined = SmallMaps.with(combined, hold.number(), members);
+        }
+        members.add(decision);
+      } else if (decision.hasPosition()) {
+        commit(hold, decision.getPosition(), maxPuts, shardTime);
       } else {
         release(hold, false);
       }
     }
-    settle.getRangesList().forEach(settled::add);
-    if (settle.hasLowWater()) {
-      settled.raise(settle.getLowWater());
-      for (var hold : holds.before(settle.getLowWater())) {
-        if (!isCommitting(hold)) {
-          release(hold, false);
-        }
-      }
-    }
-    return Verdict.SETTLED;
+    combined.forEach((_, members) -> members.apply(holds, recent, observer, shardTime));
   }
 
   /**
@@ -175,7 +201,7 @@ public final class Space {
       holds.beginCommit(hold, position);
       observer.committed(hold, position);
     } else {
-      recent.add(position, hold.prepare(), 0, hold.prepare().getPart().getDeltasList(), shardTime);
+      recent.add(position, workflowOf(hold), 0, hold.prepare().getPart().getDeltasList(), shardTime);
       observer.committed(hold, position);
       release(hold, true);
     }
@@ -189,14 +215,18 @@ public final class Space {
     }
     var slice = holds.applyPuts(hold, command.getMaxPuts());
     int number = progress.getAppliedPuts();
-    recent.add(progress.getPosition(), hold.prepare(), number, deltasOf(slice), shardTime);
-    observer.appliedPuts(new Hold(hold.number(), hold.prepare(), slice));
+    recent.add(progress.getPosition(), workflowOf(hold), number, deltasOf(slice), shardTime);
+    observer.releasedShare(new Hold(hold.number(), hold.prepare(), slice), true);
     var rest = hold.channelParts();
     if (rest.isEmpty() || !rest.getLast().isUnconditional()) {
-      recent.add(progress.getPosition(), hold.prepare(), number + 1, deltasOf(rest), shardTime);
+      recent.add(progress.getPosition(), workflowOf(hold), number + 1, deltasOf(rest), shardTime);
       release(hold, true);
     }
     return Verdict.SETTLED;
+  }
+
+  private static String workflowOf(Hold hold) {
+    return hold.prepare().getContender().getWorkflow();
   }
 
   private static List<Delta> deltasOf(List<ChannelPart> channelParts) {

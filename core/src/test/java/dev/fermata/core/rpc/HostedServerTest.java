@@ -1,5 +1,6 @@
 package dev.fermata.core.rpc;
 
+import dev.fermata.core.port.Timings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.timing.RpcTimings;
@@ -19,7 +20,7 @@ class HostedServerTest {
   private final List<String> answered = new ArrayList<>();
   private final HostedServer hosted =
       new HostedServer(
-          (_, reply) -> served.add(reply), new VirtualLoop(1), (node, _) -> answered.add(node));
+          (_, reply) -> served.add(reply), new HotChannels(Timings.DEFAULT.rpc(), 0), (node, _) -> answered.add(node));
 
   @Test
   void aRepeatOfAnOpenRequestCostsNoWork() {
@@ -45,7 +46,7 @@ class HostedServerTest {
     var server =
         new HostedServer(
             (_, reply) -> reply.accept(Response.getDefaultInstance()),
-            new VirtualLoop(1),
+            new HotChannels(Timings.DEFAULT.rpc(), 0),
             (_, it) -> sent.add(it.build()));
     for (int perSecond : List.of(1_000, 20_000, 1_000)) {
       IntStream.range(0, perSecond).forEach(_ -> server.serve("n1", REQUEST));

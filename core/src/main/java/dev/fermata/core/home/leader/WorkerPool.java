@@ -18,16 +18,21 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the nodes that run one home's workflows. The leader's own node runs them, which saves
- * network hops, except for two shares, which go only to preferred zones:
+ * network hops, except for three shares, which go only to preferred zones:
  *
  * <ul>
  *   <li>Nodes that take no replicas, and followers that lead nothing, always get a fair share. The
  *       former are there for it, and the latter must be warm when they are elected.
  *   <li>Spare nodes, which have no replica yet, get a share that grows while this lane lags.
+ *   <li>While this lane serves a hot channel, a few other nodes get a share that soon grows to all.
+ *       No other lane can take that channel's work.
  * </ul>
  */
 final class WorkerPool {
   private static final int HASH_BITS = 24;
+
+  /** Each node that relieves a hot lane then gets only a little more work than it has. */
+  private static final int MAX_RELIEVERS = 8;
 
   /** Some workers, and the fraction of the workflows that is their fair share. */
   private record Workers(List<String> nodes, double share) {
@@ -47,9 +52,13 @@ final class WorkerPool {
   private View view = View.getDefaultInstance();
   private Workers steady = Workers.NONE;
   private Workers spare = Workers.NONE;
+  private Workers relievers = Workers.NONE;
 
   /** How much of their fair share the spare nodes get, from 0 to 1. */
   private double pressure;
+
+  /** The same for the relievers. */
+  private double heat;
 
   private long tickedAtMillis;
 
@@ -76,6 +85,8 @@ final class WorkerPool {
       chosen = steady.pick(hash);
     } else if (point < steady.share() + (1 - steady.share()) * spare.share() * pressure) {
       chosen = spare.pick(hash);
+    } else if (point < relievers.share() * heat) {
+      chosen = relievers.pick(hash);
     } else {
       chosen = slowStart.workerFor(hash, loop.millis());
     }
@@ -95,6 +106,8 @@ final class WorkerPool {
             ? (double) millis / timings.offloadRiseMillis
             : (double) -millis / timings.offloadFallMillis;
     pressure = Math.clamp(pressure + step, 0, 1);
+    double heating = (double) (router.servesHotChannel() ? millis : -millis) / timings.reliefMillis;
+    heat = Math.clamp(heat + heating, 0, 1);
   }
 
   private void refresh() {
@@ -108,13 +121,14 @@ final class WorkerPool {
             .map(GroupInfo::getPreferredLeader)
             .filter(leader -> !alwaysElsewhere)
             .collect(Collectors.toSet());
-    var free =
+    var others =
         view.getNodesList().stream()
             .filter(node -> Views.isInService(node) && node.getWorker())
             .filter(node -> Views.isInPreferredZone(view, node))
-            .filter(node -> !leaders.contains(node.getId()))
             .filter(node -> !node.getId().equals(router.self().getNode()))
             .toList();
+    relievers = relieversAmong(others);
+    var free = others.stream().filter(node -> !leaders.contains(node.getId())).toList();
     var withShards = Groups.nodesWithShards(view);
     var voters = view.getGroups(Groups.CONTROL).getReplicasList();
     Predicate<NodeInfo> isSteady =
@@ -124,6 +138,13 @@ final class WorkerPool {
         shareOf(
             free.stream().filter(isSteady.negate()).filter(node -> !voters.contains(node.getId())),
             leaders.size());
+  }
+
+  private Workers relieversAmong(List<NodeInfo> others) {
+    var few =
+        IntStream.range(0, Math.min(others.size(), MAX_RELIEVERS))
+            .mapToObj(i -> others.get((shard + i) % others.size()).getId());
+    return others.isEmpty() ? Workers.NONE : new Workers(few.toList(), 1);
   }
 
   /** This shard's few of the nodes, so that no leader talks to all of them. */

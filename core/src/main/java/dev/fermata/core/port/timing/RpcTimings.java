@@ -31,6 +31,18 @@ public final class RpcTimings extends TimingGroup {
   /** The same, if requests are held up until the condition is true. */
   public final long urgentPollMillis = vary(2);
 
+  /**
+   * A channel with more requests a second than this is hot, and they are combined. So many take
+   * about a third of a lane.
+   */
+  public final long hotChannelPerSecond = threshold(10_000);
+
+  /** The longest that such requests are gathered. That time is adjusted as often. */
+  public final long maxGatherMillis = vary(100);
+
+  /** How long they are gathered when their channel has just become hot. */
+  public final long firstGatherMillis = maxGatherMillis / 12;
+
   /** The silence after which a link is suspected, and relays are tried. */
   public final long linkSuspectTicks = vary(4);
 

@@ -1,5 +1,7 @@
 package dev.fermata.core.rpc.validation;
 
+import dev.fermata.core.tuple.Member;
+import dev.fermata.core.schema.Prepare;
 import static dev.fermata.core.rpc.validation.Rules.checkShard;
 import static dev.fermata.core.rpc.validation.Rules.checkWait;
 import static dev.fermata.core.rpc.validation.Rules.require;
@@ -40,10 +42,7 @@ final class SpaceRules {
         check(request.getTurn().getPart(), shards);
         checkWait(request.getTurn().getWaitMillis());
       }
-      case PREPARE -> {
-        check(request.getPrepare().getPart(), shards);
-        check(request.getPrepare().getAttempt(), shards);
-      }
+      case PREPARE -> check(request.getPrepare(), shards);
       case SETTLE -> {
         check(request.getSettle().getLowWater(), shards);
         for (var decision : request.getSettle().getDecisionsList()) {
@@ -53,6 +52,35 @@ final class SpaceRules {
       }
       case KIND_NOT_SET -> {}
     }
+  }
+
+  private static void check(Prepare prepare, int shards) {
+    check(prepare.getPart(), shards);
+    check(prepare.getAttempt(), shards);
+    if (prepare.getMembersCount() > 0) {
+      checkMembers(prepare, shards);
+    }
+  }
+
+  private static void checkMembers(Prepare prepare, int shards) {
+    long deltas = 0;
+    AttemptId before = null;
+    for (var member : prepare.getMembersList()) {
+      var attempt = member.getAttempt();
+      check(attempt, shards);
+      require(
+          before == null
+              ? attempt.equals(prepare.getAttempt())
+              : attempt.getHome() == before.getHome() && AttemptIds.ORDER.compare(before, attempt) < 0,
+          "the members of a prepare are out of order");
+      require(member.getDeltas() >= 0, "a member has a negative number of deltas");
+      deltas += member.getDeltas();
+      before = attempt;
+    }
+    var part = prepare.getPart();
+    require(
+        deltas == part.getDeltasCount() && deltas <= Member.MAX_COMBINED_DELTAS && part.getClaimsCount() == 0,
+        "a part is not that of its members");
   }
 
   private static void check(AttemptId attempt, int shards) {

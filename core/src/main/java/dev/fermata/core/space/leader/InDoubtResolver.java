@@ -90,7 +90,7 @@ final class InDoubtResolver {
       if (!open.containsKey(home) && holds.progressOf(hold.attempt()) == null) {
         var inquiry = byHome.computeIfAbsent(home, _ -> Inquiry.newBuilder());
         if (inquiry.getAttemptsCount() < MAX_ATTEMPTS) {
-          inquiry.addAttempts(hold.attempt());
+          hold.forEachAttempt(inquiry::addAttempts);
         }
       }
     }

@@ -48,7 +48,7 @@ final class LargeCommits {
   }
 
   boolean isLarge(Prepare prepare) {
-    return prepare.getPart().getDeltasCount() > maxPuts;
+    return prepare.getPart().getDeltasCount() > maxPuts && prepare.getMembersCount() == 0;
   }
 
   /** Runs a large prepare in its turn. It must run its argument once it has a verdict. */

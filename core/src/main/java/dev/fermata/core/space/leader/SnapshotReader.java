@@ -316,6 +316,10 @@ final class SnapshotReader {
       reply.accept(Checked.newBuilder().setExpired(true).build());
       return 0;
     }
+    if (check.hasUnchangedSince() && mayHaveChanged(check)) {
+      reply.accept(Checked.newBuilder().setHeldUp(true).build());
+      return 0;
+    }
     var later = new Later(check.getPosition());
     var checked = Checked.newBuilder();
     for (int i = 0; i < check.getClaimsCount(); i++) {
@@ -340,6 +344,13 @@ final class SnapshotReader {
     }
     reply.accept(checked.build());
     return 0;
+  }
+
+  private boolean mayHaveChanged(Check check) {
+    var later = new Later(check.getUnchangedSince());
+    return !space.recent.reachBackTo(check.getUnchangedSince())
+        || check.getClaimsList().stream()
+            .anyMatch(claim -> !later.changesTo(claim.getPattern().getChannel()).isEmpty());
   }
 
   /** The net changes that were committed above a position, on the channels that are asked about. */

@@ -52,7 +52,7 @@ public final class SpaceLeader {
     void confirm(Runnable confirmed);
   }
 
-  /** A hold that has ended, or only one slice of a large commit. */
+  /** A hold that has ended, or only a share of one. */
   private record Release(Hold hold, boolean committed, boolean whole) {}
 
   private final Space space;
@@ -272,7 +272,7 @@ public final class SpaceLeader {
           reply.accept(verdict);
         };
     // A verdict that has been applied is durable, so a repeated prepare needs no log entry.
-    var knownVerdict = space.knownVerdict(prepare.getAttempt());
+    var knownVerdict = space.knownVerdict(prepare);
     if (knownVerdict != null) {
       reply.accept(knownVerdict);
     } else if (!hasRoomFor(prepare)) {
@@ -315,7 +315,7 @@ public final class SpaceLeader {
       var hold = space.holds.get(decision.getAttempt());
       // An abort counts only once it is logged here. A home presumes it of what it has forgotten,
       // which includes a commit that this leader's successor has settled.
-      if (decision.hasPosition() && hold != null && !largeCommits.isLarge(hold.prepare())) {
+      if (decision.hasPosition() && hold != null && !hold.isCombined() && !largeCommits.isLarge(hold.prepare())) {
         snapshotReader.commits(hold, decision.getPosition());
       }
     }
@@ -371,8 +371,8 @@ public final class SpaceLeader {
     }
 
     @Override
-    public void appliedPuts(Hold slice) {
-      announceSoon(new Release(slice, /* committed= */ true, /* whole= */ false));
+    public void releasedShare(Hold share, boolean committed) {
+      announceSoon(new Release(share, committed, /* whole= */ false));
     }
 
     @Override

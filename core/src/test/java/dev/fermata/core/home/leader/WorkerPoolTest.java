@@ -1,5 +1,9 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.space.leader.Messages;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Response;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,6 +57,23 @@ class WorkerPoolTest {
   void aNodeThatTakesNoReplicasAlwaysGetsItsShare() {
     see(List.of("leader"), "worker", false);
     assertThat(workers().get("worker")).isBetween(300L, 370L);
+  }
+
+  @Test
+  void aLaneRunsNoWorkflowsWhileItServesAHotChannel() {
+    see(List.of("leader"), "spare", true);
+    router.host(1, (_, reply) -> reply.accept(Response.getDefaultInstance()));
+    var find = Find.newBuilder().setPattern(Messages.pattern("stock/hot", "*"));
+    for (int i = 0; i < 15; i++) {
+      for (int n = 0; n < 3_000; n++) {
+        router.askSpace(0, SpaceRequest.newBuilder().setFind(find), 0, _ -> {});
+      }
+      pass(100, 0);
+    }
+    assertThat(workers()).containsOnlyKeys("control", "voter", "spare");
+
+    pass(2_000, 0);
+    assertThat(workers()).containsOnlyKeys("leader");
   }
 
   private void see(List<String> replicas, String other, boolean storage) {

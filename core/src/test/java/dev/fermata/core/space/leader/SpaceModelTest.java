@@ -1,5 +1,6 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.tuple.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -57,6 +58,19 @@ class SpaceModelTest {
     assertThat(run.verdicts).contains(Verdict.GRANTED, Verdict.STALE, Verdict.SETTLED);
   }
 
+  /** The model knows only single holds, so each member must behave as one. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void agreesWithBruteForceOnCombinedHolds(long seed) {
+    var run = new Run(seed);
+    int granted = 0;
+    for (int i = 0; i < 400; i++) {
+      run.step();
+      granted += i % 8 == 0 && run.prepareCombined() ? 1 : 0;
+    }
+    assertThat(granted).isPositive();
+  }
+
   private static final class Run {
     private static final int MAX_HOLDS = 6;
 
@@ -106,7 +120,43 @@ class SpaceModelTest {
         case 14, 15, 16 -> extendAnIndex();
         default -> readAPage();
       }
-      assertThat(leader.holds()).isEqualTo(follower.holds()).isEqualTo(model.holds.size());
+      assertThat(leader.holds()).isEqualTo(follower.holds());
+      assertThat(leader.holders()).containsExactlyInAnyOrderElementsOf(model.holds.keySet());
+    }
+
+    boolean prepareCombined() {
+      int count = 2 + random.nextInt(2);
+      if (model.holds.size() + count > MAX_HOLDS) {
+        return false;
+      }
+      var putInto = terms.channel();
+      var present =
+          model.counts.keySet().stream()
+              .filter(it -> !it.channel().equals(Messages.channel(putInto)))
+              .limit(2)
+              .toList();
+      var singles = new ArrayList<Prepare>();
+      var members = new ArrayList<Member>();
+      for (int i = 1; i <= count; i++) {
+        var part = Part.newBuilder().addDeltas(Messages.delta(putInto, terms.tuple(), 1));
+        if (!present.isEmpty() && random.nextBoolean()) {
+          var taken = terms.pick(present);
+          part.addDeltasBuilder().setChannel(taken.channel()).setTuple(taken.tuple()).setChange(-1);
+        }
+        var single = Messages.prepare(Messages.attempt(0, prepares.size() + i), part.build()).getPrepare();
+        singles.add(single);
+        members.add(new Member(single.getAttempt(), "", single.getPart().getDeltasList()));
+      }
+      prepares.addAll(singles);
+      var command = SpaceCommand.newBuilder().setPrepare(Member.combine(members, 0, 0)).build();
+      if (apply(command) != Verdict.GRANTED) {
+        singles.forEach(this::send);
+        return false;
+      }
+      singles.forEach(
+          it -> assertThat(model.prepare(it.getAttempt(), it.getPart())).contains(Verdict.GRANTED));
+      assertThat(apply(command)).as("a repeat").isEqualTo(Verdict.BUSY);
+      return true;
     }
 
     private void prepare() {

@@ -37,6 +37,8 @@ import java.util.stream.Stream;
 /** A run's clients: workflows in bursts, cancels at awkward times, and readers at every node. */
 public final class ClientLoad {
   private static final int WORKFLOWS_AFTERWARDS = 10;
+  private static final int WORKFLOWS_IN_A_RUSH = 80;
+  private static final int RUSH_MILLIS = 700;
   private static final ByteString TIDEWELL =
       Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class));
   private static final ByteString CLASSICS = Program.pack(List.of(Conflicts.class, Waiting.class));
@@ -139,10 +141,20 @@ public final class ClientLoad {
     for (int left = random.between(40, 100); left > 0; ) {
       int at = random.between(0, millis);
       for (int burst = random.between(1, largestBurst); burst > 0; burst--, left--) {
-        clients.later("a workflow", at + random.between(0, 5), this::arrive);
+        clients.later("a workflow", at + random.between(0, 5), () -> arrive(inputs.next()));
       }
       clients.later("a read", at + random.between(0, 60), this::look);
       clients.later("a read", random.between(0, millis), this::look);
+    }
+    if (world.timings.rpc().hotChannelPerSecond < WORKFLOWS_IN_A_RUSH && random.chance(0.25)) {
+      rush(random.between(0, Math.max(0, millis - RUSH_MILLIS)));
+    }
+  }
+
+  /** Makes one channel hot, so that its requests are combined. */
+  private void rush(int at) {
+    for (int i = 0; i < WORKFLOWS_IN_A_RUSH; i++) {
+      clients.later("a rush", at + random.between(0, RUSH_MILLIS), () -> arrive(List.of(inputs.inRush())));
     }
   }
 
@@ -212,8 +224,7 @@ public final class ClientLoad {
         _ -> {});
   }
 
-  private void arrive() {
-    var items = inputs.next();
+  private void arrive(List<InputGenerator.Item> items) {
     var order = place(items.getFirst());
     repairs.perhapsIntervene(order);
     if (random.chance(cancelRate)) {

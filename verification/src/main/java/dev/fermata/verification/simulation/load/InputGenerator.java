@@ -191,6 +191,15 @@ final class InputGenerator {
             random.pick(List.of(0, 2, 5))));
   }
 
+  /** Purchases of the first item alone, which may run out meanwhile, and a few restockings. */
+  Item inRush() {
+    if (random.chance(0.1)) {
+      return putting(List.of(new Put("stock", keys.getFirst(), UNIT, 10)));
+    }
+    var line = new Purchase.Line(keys.getFirst(), random.between(1, 3), 5);
+    return new Item(Purchase.TYPE, Purchase.of(key(), List.of(line), Purchase.suppliers(1, 0)));
+  }
+
   private Item restocking() {
     return putting(List.of(new Put("stock", key(), UNIT, 5), new Put("escrow", key(), UNIT, 30)));
   }
