@@ -84,7 +84,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
     if (((proposals.hasWaiting() || leadership.membershipChanger.isHandingOver())
             && isAllCommitted())
         || (proposals.hasWaiting() && mayPipeline())
-        || (leadership.readIndexQueue.isPingDue() && !proposals.hasWaiting())) {
+        || leadership.readIndexQueue.isPingDue(proposals.hasWaiting())) {
       sendSoon();
     }
   }

@@ -42,27 +42,40 @@ final class ReadIndexQueue {
     }
   }
 
-  /** Whether some waiter came after the last ping, and fewer than two pings are in flight. */
-  boolean isPingDue() {
+  /** Whether some waiter needs another ping, and fewer than two are in flight. */
+  boolean isPingDue(boolean entryFollows) {
     return !waiters.isEmpty()
+        && !(entryFollows && usesEntries())
         && waiters.getLast().round > pingedAfterRound
         && confirmedRound() > earlierPingAfterRound;
   }
 
-  /** Notes that an entry is about to be sent. Its answers confirm leadership as a ping's do. */
+  /**
+   * Whether an entry is to stand in for a ping. Its answers confirm leadership too, but only after
+   * a sync. The packets that this saves are worth a quick sync, and any sync once the lane lags.
+   */
+  private boolean usesEntries() {
+    var host = guard.host;
+    return host.writer.syncMillis() < host.timings.raft().slowSyncMillis
+        || host.loop.lagMillis() > 0;
+  }
+
+  /** Notes that an entry is about to be sent. */
   void onEntry() {
-    pingedAfterRound = guard.envelopes.round();
-    pingedAt = guard.host.now();
+    if (waiters.isEmpty() || usesEntries()) {
+      pingedAfterRound = guard.envelopes.round();
+      pingedAt = guard.host.now();
+    }
   }
 
   /**
-   * Pings the voters if a ping is due and no entry is about to be sent, or if the last ping or
-   * entry has been unanswered for more than a tick.
+   * Pings the voters if a ping is due, or if the last ping or entry has been unanswered for more
+   * than a tick.
    */
   void ask(boolean entryFollows) {
     long now = guard.host.now();
     if (waiters.isEmpty()
-        || (now - pingedAt <= RaftTimings.TICK_MILLIS && (entryFollows || !isPingDue()))) {
+        || (now - pingedAt <= RaftTimings.TICK_MILLIS && !isPingDue(entryFollows))) {
       return;
     }
     earlierPingAfterRound = pingedAfterRound;

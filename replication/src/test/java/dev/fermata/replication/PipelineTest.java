@@ -7,6 +7,7 @@ import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.store.StateStore;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +38,19 @@ class PipelineTest {
   @Test
   void aWriteBetweenNearReplicasDoesNotWaitForTheOneBefore() {
     assertThat(new Run(4, 0).write(WRITES)).isBetween(8.0, 12.0);
+  }
+
+  @Test
+  void aReadBesideAWriteDoesNotWaitForASlowSync() {
+    var run = new Run(4, 0);
+    run.servers.forEach(server -> server.disk.setSyncMillis(10));
+    run.write(20);
+    var confirmed = new AtomicBoolean();
+    run.server("A").hashMachine.write(8, 8);
+    run.server("A").hashMachine.log.confirm(() -> confirmed.set(true));
+    run.runFor(10);
+
+    assertThat(confirmed).isTrue();
   }
 
   @Test

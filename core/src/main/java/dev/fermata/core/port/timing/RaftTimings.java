@@ -49,6 +49,9 @@ public final class RaftTimings extends TimingGroup {
   /** An empty append is skipped this soon after another append, since the commit index can wait. */
   public final long emptyAppendGapMillis = HEARTBEAT_MILLIS - TICK_MILLIS;
 
+  /** A read does not wait for a sync that takes this long, though it then needs a ping. */
+  public final long slowSyncMillis = vary(2);
+
   /**
    * A follower is pinged after this much silence, since its answers may be waiting for its disk.
    */
