@@ -80,7 +80,7 @@ final class DecisionSender {
     }
   }
 
-  private void sendNext() {
+  void sendNext() {
     if (sending != null || unsent.isEmpty()) {
       return;
     }

@@ -13,7 +13,8 @@ final class CombinedFind implements Combination {
   static boolean accepts(Find find) {
     return Patterns.isExact(find.getPattern())
         && find.getCopies() > 0
-        && find.toBuilder().clearPattern().clearCopies().clearTaker().build().getSerializedSize() == 0;
+        && find.toBuilder().clearPattern().clearCopies().clearTaker().build().getSerializedSize()
+            == 0;
   }
 
   @Override

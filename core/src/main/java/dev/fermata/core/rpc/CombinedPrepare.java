@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Prepares of one home that ask for one hold. If there are enough copies for the sum of their takes,
- * there are enough for each, whichever of the others commit and in whatever order.
+ * Prepares of one home that ask for one hold. If there are enough copies for the sum of their
+ * takes, there are enough for each, whichever of the others commit and in whatever order.
  *
  * <p>Invariant: no channel has both takes and puts, since a put would hide a take in the sum.
  */

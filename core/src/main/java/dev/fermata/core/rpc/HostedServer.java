@@ -1,6 +1,5 @@
 package dev.fermata.core.rpc;
 
-import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Redirect;

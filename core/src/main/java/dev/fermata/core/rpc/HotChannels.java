@@ -11,8 +11,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the channels that one lane's shards are asked about too often, and tells the senders for how
- * long to gather their requests ({@link Combiner}).
+ * Finds the channels that one lane's shards are asked about too often, and tells the senders for
+ * how long to gather their requests ({@link Combiner}).
  *
  * <p>A channel's window grows while too many of its requests arrive, or too many of its prepares
  * are unanswered, and otherwise shrinks. So it is no longer than this load and these senders need.
@@ -53,7 +53,8 @@ final class HotChannels {
   /** The hash of the first channel of a prepare, a check or a find. */
   static int channelOf(SpaceRequest request) {
     var part = request.getPrepare().getPart();
-    List<Claim> claims = request.hasCheck() ? request.getCheck().getClaimsList() : part.getClaimsList();
+    List<Claim> claims =
+        request.hasCheck() ? request.getCheck().getClaimsList() : part.getClaimsList();
     if (!claims.isEmpty()) {
       return ChannelHashes.of(claims.getFirst().getPattern().getChannel());
     }
@@ -99,7 +100,8 @@ final class HotChannels {
 
   /** The root damps the loop, since senders follow the advice only a window later. */
   private void adjust(Load load, double excess) {
-    double from = load.gatherMillis == 0 && excess > 1 ? timings.firstGatherMillis : load.gatherMillis;
+    double from =
+        load.gatherMillis == 0 && excess > 1 ? timings.firstGatherMillis : load.gatherMillis;
     double millis = Math.min(from * Math.sqrt(excess), (double) timings.maxGatherMillis);
     load.gatherMillis = millis < 1 ? 0 : millis;
   }

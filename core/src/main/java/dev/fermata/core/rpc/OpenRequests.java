@@ -1,6 +1,5 @@
 package dev.fermata.core.rpc;
 
-import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Elected;
 import dev.fermata.core.schema.Owner;
@@ -25,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * The client's side of a {@link Router}: the requests that this lane has made, until each is
  * answered or cancelled.
  *
- * <p>Invariants: each such request is with the {@link Combiner}, out at one node, or stranded until its group has a
- * known leader. Its callback runs at most once. One that is sent again though an earlier try may
- * have arrived is marked as uncertain.
+ * <p>Invariants: each such request is with the {@link Combiner}, out at one node, or stranded until
+ * its group has a known leader. Its callback runs at most once. One that is sent again though an
+ * earlier try may have arrived is marked as uncertain.
  */
 final class OpenRequests {
   /** The slowest link allowed for, before a large request is sent again. */

@@ -66,7 +66,8 @@ final class DecidedMembers {
       return null;
     }
     var whole = hold.prepare();
-    var share = Member.combine(members, whole.getPart().getShard(), whole.getContender().getSince());
+    var share =
+        Member.combine(members, whole.getPart().getShard(), whole.getContender().getSince());
     return new Hold(hold.number(), share, ChannelPart.of(share.getPart()));
   }
 }

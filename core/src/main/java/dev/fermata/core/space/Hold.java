@@ -1,12 +1,13 @@
 package dev.fermata.core.space;
 
-import java.util.function.Consumer;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Prepare;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * A part that has been granted and waits for its home's decision. A combined one is that of several attempts, and waits for a decision for each.
+ * A part that has been granted and waits for its home's decision. A combined one is that of several
+ * attempts, and waits for a decision for each.
  *
  * @param number increases with each grant. It is local to this replica
  * @param channelParts what is still held. It shrinks while a large commit is being applied

@@ -202,7 +202,8 @@ public final class Holds {
 
   private void add(Hold hold) {
     var ofHome = of(hold.attempt().getHome()).holds;
-    hold.forEachAttempt(it -> invariant(ofHome.put(it, hold) == null, "attempt %s holds twice", it));
+    hold.forEachAttempt(
+        it -> invariant(ofHome.put(it, hold) == null, "attempt %s holds twice", it));
     byNumber.put(hold.number(), hold);
     weigh(hold.prepare(), 1);
     for (var channelPart : hold.channelParts()) {

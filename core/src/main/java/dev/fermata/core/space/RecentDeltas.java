@@ -13,7 +13,6 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.DeltaSegment;
 import dev.fermata.core.schema.ListChanged;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.SegmentSummary;
 import dev.fermata.core.space.channel.Slice;

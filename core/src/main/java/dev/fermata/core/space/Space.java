@@ -1,12 +1,10 @@
 package dev.fermata.core.space;
 
-import dev.fermata.core.schema.Decision;
-import java.util.ArrayList;
-import java.util.Map;
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.ApplyPuts;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Decision;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
@@ -14,7 +12,9 @@ import dev.fermata.core.schema.Settle;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.channel.Channels;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,7 +201,8 @@ public final class Space {
       holds.beginCommit(hold, position);
       observer.committed(hold, position);
     } else {
-      recent.add(position, workflowOf(hold), 0, hold.prepare().getPart().getDeltasList(), shardTime);
+      recent.add(
+          position, workflowOf(hold), 0, hold.prepare().getPart().getDeltasList(), shardTime);
       observer.committed(hold, position);
       release(hold, true);
     }

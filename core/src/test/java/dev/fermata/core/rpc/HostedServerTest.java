@@ -1,12 +1,11 @@
 package dev.fermata.core.rpc;
 
-import dev.fermata.core.port.Timings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.port.Timings;
 import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Response;
-import dev.fermata.core.space.leader.VirtualLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +19,9 @@ class HostedServerTest {
   private final List<String> answered = new ArrayList<>();
   private final HostedServer hosted =
       new HostedServer(
-          (_, reply) -> served.add(reply), new HotChannels(Timings.DEFAULT.rpc(), 0), (node, _) -> answered.add(node));
+          (_, reply) -> served.add(reply),
+          new HotChannels(Timings.DEFAULT.rpc(), 0),
+          (node, _) -> answered.add(node));
 
   @Test
   void aRepeatOfAnOpenRequestCostsNoWork() {

@@ -136,7 +136,9 @@ public final class WorkflowTimings extends TimingGroup {
   /** How long that share takes to end. It is steady when the lane lags for a tenth of the time. */
   public final long offloadFallMillis = 9 * offloadRiseMillis;
 
-  /** How long a lane with a hot channel takes to give all its workflows away, and to take them back. */
+  /**
+   * How long a lane with a hot channel takes to give all its workflows away, and to take them back.
+   */
   public final long reliefMillis = vary(1_000);
 
   public WorkflowTimings(Variation variation) {

@@ -1,7 +1,5 @@
 package dev.fermata.core.rpc.validation;
 
-import dev.fermata.core.tuple.Member;
-import dev.fermata.core.schema.Prepare;
 import static dev.fermata.core.rpc.validation.Rules.checkShard;
 import static dev.fermata.core.rpc.validation.Rules.checkWait;
 import static dev.fermata.core.rpc.validation.Rules.require;
@@ -12,9 +10,11 @@ import dev.fermata.core.schema.AttemptRange;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.tuple.AttemptIds;
 import dev.fermata.core.tuple.JsonText;
+import dev.fermata.core.tuple.Member;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
 
@@ -71,7 +71,8 @@ final class SpaceRules {
       require(
           before == null
               ? attempt.equals(prepare.getAttempt())
-              : attempt.getHome() == before.getHome() && AttemptIds.ORDER.compare(before, attempt) < 0,
+              : attempt.getHome() == before.getHome()
+                  && AttemptIds.ORDER.compare(before, attempt) < 0,
           "the members of a prepare are out of order");
       require(member.getDeltas() >= 0, "a member has a negative number of deltas");
       deltas += member.getDeltas();
@@ -79,7 +80,9 @@ final class SpaceRules {
     }
     var part = prepare.getPart();
     require(
-        deltas == part.getDeltasCount() && deltas <= Member.MAX_COMBINED_DELTAS && part.getClaimsCount() == 0,
+        deltas == part.getDeltasCount()
+            && deltas <= Member.MAX_COMBINED_DELTAS
+            && part.getClaimsCount() == 0,
         "a part is not that of its members");
   }
 

@@ -315,7 +315,10 @@ public final class SpaceLeader {
       var hold = space.holds.get(decision.getAttempt());
       // An abort counts only once it is logged here. A home presumes it of what it has forgotten,
       // which includes a commit that this leader's successor has settled.
-      if (decision.hasPosition() && hold != null && !hold.isCombined() && !largeCommits.isLarge(hold.prepare())) {
+      if (decision.hasPosition()
+          && hold != null
+          && !hold.isCombined()
+          && !largeCommits.isLarge(hold.prepare())) {
         snapshotReader.commits(hold, decision.getPosition());
       }
     }

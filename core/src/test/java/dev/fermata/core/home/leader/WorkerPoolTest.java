@@ -1,9 +1,5 @@
 package dev.fermata.core.home.leader;
 
-import dev.fermata.core.space.leader.Messages;
-import dev.fermata.core.schema.SpaceRequest;
-import dev.fermata.core.schema.Find;
-import dev.fermata.core.schema.Response;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.space.leader.Messages;
 import dev.fermata.core.space.leader.VirtualLoop;
 import java.util.List;
 import java.util.Map;

@@ -159,7 +159,7 @@ class HotChannelTest {
 
   /** These ask for too much, so they leave no trace. */
   private void heatPrepares() {
-    var hopeless = Messages.prepare(Messages.attempt(0, 1_000), purchase(1_000).build());
+    var hopeless = Messages.prepare(Messages.attempt(1, 1_000), purchase(1_000).build());
     heat(SpaceRequest.newBuilder().setPrepare(hopeless.getPrepare()));
   }
 
@@ -197,7 +197,8 @@ class HotChannelTest {
 
   private static SpaceRequest.Builder soldOutAt(Position position) {
     var none = Claim.newBuilder().setPattern(UNITS).setMax(0);
-    return SpaceRequest.newBuilder().setCheck(Check.newBuilder().addClaims(none).setPosition(position));
+    return SpaceRequest.newBuilder()
+        .setCheck(Check.newBuilder().addClaims(none).setPosition(position));
   }
 
   private static SpaceRequest.Builder find(int copies) {

@@ -190,7 +190,7 @@ class SlicedCommitsTest {
 
     /** The model commits the slice by itself, and holds the rest. */
     @Override
-    public void appliedPuts(Hold slice) {
+    public void releasedShare(Hold slice, boolean committed) {
       slices++;
       var applied = Part.newBuilder();
       var rest = Objects.requireNonNull(model.holds.get(slice.attempt())).toBuilder();

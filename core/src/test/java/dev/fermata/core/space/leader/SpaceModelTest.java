@@ -1,6 +1,5 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.tuple.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +23,7 @@ import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.Space;
+import dev.fermata.core.tuple.Member;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -143,7 +143,8 @@ class SpaceModelTest {
           var taken = terms.pick(present);
           part.addDeltasBuilder().setChannel(taken.channel()).setTuple(taken.tuple()).setChange(-1);
         }
-        var single = Messages.prepare(Messages.attempt(0, prepares.size() + i), part.build()).getPrepare();
+        var single =
+            Messages.prepare(Messages.attempt(0, prepares.size() + i), part.build()).getPrepare();
         singles.add(single);
         members.add(new Member(single.getAttempt(), "", single.getPart().getDeltasList()));
       }

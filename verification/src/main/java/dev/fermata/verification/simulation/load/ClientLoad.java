@@ -146,7 +146,8 @@ public final class ClientLoad {
       clients.later("a read", at + random.between(0, 60), this::look);
       clients.later("a read", random.between(0, millis), this::look);
     }
-    if (world.timings.rpc().hotChannelPerSecond < WORKFLOWS_IN_A_RUSH && random.chance(0.25)) {
+    if (world.scheduler.timings().rpc().hotChannelPerSecond < WORKFLOWS_IN_A_RUSH
+        && random.chance(0.25)) {
       rush(random.between(0, Math.max(0, millis - RUSH_MILLIS)));
     }
   }
@@ -154,7 +155,8 @@ public final class ClientLoad {
   /** Makes one channel hot, so that its requests are combined. */
   private void rush(int at) {
     for (int i = 0; i < WORKFLOWS_IN_A_RUSH; i++) {
-      clients.later("a rush", at + random.between(0, RUSH_MILLIS), () -> arrive(List.of(inputs.inRush())));
+      clients.later(
+          "a rush", at + random.between(0, RUSH_MILLIS), () -> arrive(List.of(inputs.inRush())));
     }
   }
 

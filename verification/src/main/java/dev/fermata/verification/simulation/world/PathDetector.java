@@ -41,7 +41,9 @@ final class PathDetector {
     when(command.hasPrepare() && verdict == Verdict.GRANTED, CoveragePoint.HOLD);
     when(
         command.getPrepare().getMembersCount() > 0,
-        verdict == Verdict.GRANTED ? CoveragePoint.COMBINED_HOLD : CoveragePoint.REFUSED_COMBINATION);
+        verdict == Verdict.GRANTED
+            ? CoveragePoint.COMBINED_HOLD
+            : CoveragePoint.REFUSED_COMBINATION);
     when(
         command.hasPrepare() && verdict == Verdict.SETTLED, CoveragePoint.PREPARE_AFTER_SETTLEMENT);
   }
