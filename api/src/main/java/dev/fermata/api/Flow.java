@@ -164,6 +164,27 @@ public interface Flow {
 
   /** Removes this branch's labels of this name. */
   void unlabel(String name);
+  // Messages.
+
+  /** Takes the mailbox's next message, waiting for as long as there is none. */
+  @Waits
+  <I extends Record, O extends Record> Message<I, O> receive(Mailbox<I, O> mailbox);
+
+  /** Takes the next message, or returns empty if none has come within the timeout. */
+  @Waits
+  <I extends Record, O extends Record> Optional<Message<I, O>> receive(
+      Mailbox<I, O> mailbox, Duration timeout);
+
+  /**
+   * Answers a message, and waits until that is durable. A reply is a deed: the workflow commits
+   * having given it, or not at all. So keep what it has matched out of the reply.
+   */
+  @Waits
+  <O extends Record> void reply(Message<?, O> message, O reply);
+
+  /** Answers a message with a refusal, which is a deed too. */
+  @Waits
+  void refuse(Message<?, ?> message, String reason);
 
   // The end.
 

@@ -23,6 +23,15 @@ public interface Fork<T> {
     T run(Flow branch, I item);
   }
 
+  /** What a match finds once the branch has ended. */
+  record Ended() {}
+
+  /**
+   * A part of a join or a choice that matches once the branch has returned, thrown or been
+   * cancelled. It does not join the branch, but {@link #join} then returns at once.
+   */
+  Match.Want<Ended> ended();
+
   /** Waits for the branch to end, and returns its result or throws what it threw. */
   @Waits
   T join();

@@ -1,5 +1,6 @@
 package dev.fermata.cli;
 
+import dev.fermata.cli.workflows.SendCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -77,6 +78,7 @@ import picocli.CommandLine.ScopeType;
       DeployCommand.class,
       StatusCommand.class,
       StartCommand.class,
+      SendCommand.class,
       ListCommand.class,
       ShowCommand.class,
       MigrateCommand.class,

@@ -1,5 +1,6 @@
 package dev.fermata.cli;
 
+import dev.fermata.core.workflow.Mail;
 import static java.util.stream.Collectors.joining;
 
 import dev.fermata.continuations.codec.Codec;
@@ -78,6 +79,10 @@ final class LimitsPage {
                   bytes("A label's name", Labels.MAX_NAME_BYTES, "`label` throws"),
                   bytes("A label's value", Labels.MAX_VALUE_BYTES, "`label` throws"),
                   bytes("Progress", Budget.PROGRESS_BYTES.most(), HALTED),
+                  bytes("One message to it", Mail.MAX_MESSAGE_BYTES, "400"),
+                  count("Unread messages in one mailbox", Mail.MAX_UNREAD, "429"),
+                  count("Messages, over its whole life", Mail.MAX_MESSAGES, "429"),
+                  bytes("The size of its messages", Mail.MAX_TOTAL_BYTES, "429"),
                   count("Calls and starts after its commit", Budget.COMMIT_ACTIONS.most(), HALTED),
                   bytes("The size of those", Budget.COMMIT_ACTION_BYTES.most(), HALTED),
                   bytes("What it holds at a wait", Codec.MAX_COMPRESSIBLE_BYTES, "It is unsavable"),

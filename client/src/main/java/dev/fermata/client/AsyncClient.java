@@ -1,5 +1,8 @@
 package dev.fermata.client;
 
+import java.net.HttpURLConnection;
+import java.util.Optional;
+import dev.fermata.api.Mailbox;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.encode;
 
@@ -115,6 +118,44 @@ public final class AsyncClient {
   /** The same, but it leaves the workflow alone unless that is paused for this reason. */
   public CompletableFuture<Status> cancelIfPausedAs(String id, String reason) {
     return cancel(id, new Condition(Objects.requireNonNull(reason), List.of()));
+  }
+
+  /** Sends a message, and completes once it is durable. See {@link Client#send}. */
+  public <I extends Record> CompletableFuture<?> send(
+      String id, Mailbox<I, ?> mailbox, String messageId, I body) {
+    return ask(id, mailbox.name(), messageId, body, Duration.ZERO);
+  }
+
+  /** Sends a message, and completes with its reply. See {@link Client#ask(String, Mailbox, String, Record)}. */
+  public <I extends Record, O extends Record> CompletableFuture<O> ask(
+      String id, Mailbox<I, O> mailbox, String messageId, I body) {
+    var answered =
+        Futures.repeat(() -> ask(id, mailbox, messageId, body, LONG_POLL), Optional::isPresent);
+    return Futures.map(answered, Optional::orElseThrow);
+  }
+
+  /** The same, but it completes with nothing once the wait is over, which is at most a minute. */
+  public <I extends Record, O extends Record> CompletableFuture<Optional<O>> ask(
+      String id, Mailbox<I, O> mailbox, String messageId, I body, Duration wait) {
+    return Futures.map(
+        ask(id, mailbox.name(), messageId, body, wait),
+        reply -> reply.map(json -> JsonValues.fromJson(json, mailbox.reply())));
+  }
+
+  /** The same, for a caller who knows the mailbox only by its name. */
+  public CompletableFuture<Optional<JsonNode>> ask(
+      String id, String mailbox, String messageId, Object body, Duration wait) {
+    var path =
+        "%s/mailboxes/%s/%s?wait=%sms"
+            .formatted(workflow(id), encode(mailbox), encode(messageId), wait.toMillis());
+    var json = JsonValues.print(JsonValues.toJson(body));
+    var request = new Request("PUT", path, "application/json", json, TO_ANSWER.plus(wait), id);
+    return Futures.map(
+        requests.nodes().askForResponse(request),
+        response ->
+            response.statusCode() == HttpURLConnection.HTTP_ACCEPTED
+                ? Optional.empty()
+                : Optional.of(Requests.parse(response.body(), JsonNode.class)));
   }
 
   /** Makes one atomic change, and completes with its final status. See {@link Client#transact}. */

@@ -1,5 +1,7 @@
 package dev.fermata.client;
 
+import java.util.Optional;
+import dev.fermata.api.Mailbox;
 import static dev.fermata.client.Futures.block;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.TO_WORK;
@@ -102,6 +104,38 @@ public final class Client implements AutoCloseable {
    */
   public <T> T run(String id, String type, @Nullable Object input, Class<T> result) {
     return block(async.run(id, type, input, result));
+  }
+
+  /**
+   * Sends a running workflow a message, and returns once that is durable. The same message id and
+   * body again are the same message.
+   *
+   * @throws RefusedException with 410 if the workflow has ended, or 422 if it has refused already
+   */
+  public <I extends Record> void send(String id, Mailbox<I, ?> mailbox, String messageId, I body) {
+    block(async.send(id, mailbox, messageId, body));
+  }
+
+  /**
+   * Sends a message, waits for its reply however long that takes, and returns it.
+   *
+   * @throws RefusedException with 422 if the workflow refuses it, or 410 if it ends without a reply
+   */
+  public <I extends Record, O extends Record> O ask(
+      String id, Mailbox<I, O> mailbox, String messageId, I body) {
+    return block(async.ask(id, mailbox, messageId, body));
+  }
+
+  /** The same, but it returns empty once the wait is over, which is at most a minute. */
+  public <I extends Record, O extends Record> Optional<O> ask(
+      String id, Mailbox<I, O> mailbox, String messageId, I body, Duration wait) {
+    return block(async.ask(id, mailbox, messageId, body, wait));
+  }
+
+  /** The same, for a caller who knows the mailbox only by its name. */
+  public Optional<JsonNode> ask(
+      String id, String mailbox, String messageId, Object body, Duration wait) {
+    return block(async.ask(id, mailbox, messageId, body, wait));
   }
 
   /** How a workflow or a transaction stands now. Refused with 404 if there is none. */

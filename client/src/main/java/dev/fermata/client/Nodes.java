@@ -70,6 +70,11 @@ final class Nodes implements AutoCloseable {
 
   /** The body of the first 2xx. Cancelling the future ends the attempts. */
   CompletableFuture<byte[]> ask(Request request) {
+    return Futures.map(askForResponse(request), HttpResponse::body);
+  }
+
+  /** The same, for a caller who needs the status too. */
+  CompletableFuture<HttpResponse<byte[]>> askForResponse(Request request) {
     return begin(new Call(request, System.nanoTime(), false));
   }
 
@@ -78,10 +83,10 @@ final class Nodes implements AutoCloseable {
    * is final only if no earlier try can still take effect.
    */
   CompletableFuture<byte[]> change(Request request, long beganNanos) {
-    return begin(new Call(request, beganNanos, true));
+    return Futures.map(begin(new Call(request, beganNanos, true)), HttpResponse::body);
   }
 
-  private CompletableFuture<byte[]> begin(Call call) {
+  private CompletableFuture<HttpResponse<byte[]>> begin(Call call) {
     if (open.size() >= MAX_OPEN_CALLS) {
       return CompletableFuture.failedFuture(
           new RejectedExecutionException(
@@ -110,7 +115,7 @@ final class Nodes implements AutoCloseable {
 
   /** One request and its attempts, of which one is open at a time. */
   private final class Call {
-    final CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    final CompletableFuture<HttpResponse<byte[]>> answer = new CompletableFuture<>();
 
     private Request request;
 
@@ -205,7 +210,7 @@ final class Nodes implements AutoCloseable {
     private void onResponse(Endpoint node, HttpResponse<byte[]> response) {
       int status = response.statusCode();
       if (status / 100 == 2) {
-        answer.complete(response.body());
+        answer.complete(response);
       } else if (status == 412) {
         // A later request has overtaken this one, of which an earlier try may have taken effect.
         answer.completeExceptionally(new UnknownOutcomeException(detail(response)));

@@ -5,6 +5,9 @@ package dev.fermata.client;
  * that try may still have taken effect.
  */
 public final class RefusedException extends IllegalArgumentException {
+  /** The status of a message that its workflow has read and refused. The text is its reason. */
+  public static final int BY_THE_WORKFLOW = 422;
+
   private final int status;
 
   RefusedException(int status, String detail) {

@@ -114,6 +114,10 @@ final class Rehearsal {
 
   /** Answers a call if its operation has answered before, and says whether it has. */
   private boolean send(Intent intent, Execution execution) {
+    if (intent.getKind() == Intent.Kind.REPLY) {
+      execution.answer(Answer.newBuilder().setCall(intent.getCall()).build());
+      return true;
+    }
     var earlier = earlierAnswer(intent);
     if (earlier.isPresent()) {
       var answer = earlier.get().toBuilder().setCall(intent.getCall());

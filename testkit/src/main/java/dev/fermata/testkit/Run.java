@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Operation;
 import dev.fermata.core.frontend.Intervention;
+import dev.fermata.api.Mailbox;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
@@ -156,6 +158,12 @@ public final class Run {
     if (result.kind() != MigrationResult.Kind.MIGRATED) {
       throw new AssertionError(id + " is not migrated: " + result.kind() + ". " + result.detail());
     }
+  }
+
+  /** Sends it a message, as a client would. Fails if that is not recorded. */
+  public <I extends Record, O extends Record> Sent<O> send(
+      Mailbox<I, O> mailbox, String messageId, I body) {
+    return new Sent<>(cluster, time, id, mailbox, messageId, TestCluster.json(body));
   }
 
   /** As an operator's {@code fermata resume} would. */

@@ -81,9 +81,10 @@ public final class TestCluster {
     var jar = Program.pack(classes);
     try {
       var program = Program.load(jar);
-      if (!program.objections().isEmpty()) {
-        throw new AssertionError(
-            "The program is refused.\n" + String.join("\n", program.objections()));
+      var objections = new ArrayList<>(program.objections());
+      objections.addAll(program.mailboxes().errors());
+      if (!objections.isEmpty()) {
+        throw new AssertionError("The program is refused.\n" + String.join("\n", objections));
       }
       programs.put(jar, program);
       cluster.node().programs().keep(mode.apply(program));

@@ -133,6 +133,7 @@ public final class WorkflowText {
         + part
         + "\n"
         + CallText.section(workflow.path("calls"))
+        + messages(workflow)
         + summary(summary, workflow.path("incidents"), running);
   }
 
@@ -148,6 +149,16 @@ public final class WorkflowText {
         .propertyStream()
         .flatMap(it -> it.getValue().valueStream().map(value -> it.getKey() + "=" + value.asText()))
         .collect(joining(", "));
+  }
+
+  private static String messages(JsonNode workflow) {
+    var table = new Table("MAILBOX", "MESSAGE", "STATE", "BODY", "REPLY");
+    for (var it : workflow.path("messages")) {
+      table.add(it.path("mailbox"), it.path("id"), it.path("state"), it.path("body"), it.path("reply"));
+    }
+    long omitted = workflow.path("messagesOmitted").asLong();
+    var more = omitted == 0 ? "" : omitted + " earlier messages are not shown.\n";
+    return workflow.path("messages").isEmpty() ? "" : table + more + "\n";
   }
 
   private static String state(JsonNode status) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
-/** The id of the workflow or transaction that a command begins. */
+/** The id of the workflow, transaction or message that a command begins. */
 final class WorkflowId {
   @Option(
       names = "--id",
@@ -20,7 +20,7 @@ final class WorkflowId {
    * Sends the request. An unknown outcome reports the id, since a retry with a new id could act
    * twice.
    */
-  Status begin(Function<String, Status> request) {
+  <T> T begin(Function<String, T> request) {
     var id = given == null ? UUID.randomUUID().toString() : given;
     try {
       return request.apply(id);

@@ -94,6 +94,8 @@ class OpenApiIT {
     ask(202, "PUT /v1/workflows/{id}", "described", Rig.purchase("described"));
     var token = rig.services.approvalPath("described").substring("/v1/replies/".length());
     ask(200, "GET /v1/inspections/{id}", "described");
+    var send = "PUT /v1/workflows/{id}/mailboxes/{mailbox}/{messageId}";
+    ask(400, send, "described/mailboxes/none/1", "{}");
     ask(200, "PUT /v1/admin/pauses/{id}", "described");
     ask(409, "POST /v1/admin/retries/{id}", "described?call=bank");
     ask(200, "DELETE /v1/admin/pauses/{id}", "described");

@@ -105,6 +105,7 @@ final class LogTail {
     return switch (command.getKindCase()) {
       case APPEND -> command.getAppend().getWorkflow();
       case INPUT -> command.getInput().getWorkflow();
+      case SEND -> command.getSend().getWorkflow();
       case RECLAIM -> command.getReclaim().getWorkflow();
       case EXPIRE -> command.getExpire();
       case RESOLVE_CALLS -> command.getResolveCalls().getWorkflow();

@@ -68,6 +68,27 @@ final class ClientRequest<T> {
     party = owner;
   }
 
+  /** Runs the task once the archive has all that the workflow's home has applied by now. */
+  void awaitCut(long ticket, Runnable archived) {
+    if (!over) {
+      stopAsking();
+      var request = Request.newBuilder();
+      request.getArchiveBuilder().getAwaitBuilder().setWorkflow(workflow).setTicket(ticket);
+      pending =
+          router.ask(
+              Groups.ofShard(router.shardOf(workflow)),
+              request.build(),
+              loop.timings().shard().awaitCutMillis,
+              response -> {
+                if (response.getArchive().getArchived()) {
+                  archived.run();
+                } else {
+                  awaitCut(response.getArchive().getTicket(), archived);
+                }
+              });
+    }
+  }
+
   /** Counts its body against its home's bound, until it completes. */
   void hold(Door.Window window, Priority priority, int bytes) {
     window.hold(priority, bytes);
@@ -131,12 +152,16 @@ final class ClientRequest<T> {
    * "unknown" if an earlier send may have taken effect.
    */
   void refuseForOverload() {
+    refuseForOverload(OVERLOADED);
+  }
+
+  void refuseForOverload(String detail) {
 
     boolean uncertain = pending != null && pending.isUncertain();
     end(
         uncertain
-            ? new Outcome.Unknown<>(OVERLOADED)
-            : new Outcome.Refused<>(Outcome.Why.OVERLOADED, OVERLOADED));
+            ? new Outcome.Unknown<>(detail)
+            : new Outcome.Refused<>(Outcome.Why.OVERLOADED, detail));
   }
 
   /** Answers a write to a read-only cluster with "unknown", because that makes clients retry it. */

@@ -389,17 +389,28 @@ public final class ClientService {
         timings.timeoutMillis,
         then,
         clientRequest -> {
-          var window = door.to(router.shardOf(id));
-          if (window.hasBytesFor(Priority.ANSWER)) {
-            clientRequest.hold(window, Priority.ANSWER, body.size());
+          if (holdAsAnswer(clientRequest, id, body.size())) {
             clientRequest.ask(
                 HomeRequest.newBuilder().setInput(input),
                 response -> onReceipt(clientRequest, response));
-          } else {
-            scheduler.countRefusal(Priority.ANSWER, Cause.PENDING_BYTES);
-            clientRequest.refuseForOverload();
           }
         });
+  }
+
+  /** Counts a body against its home's bound. If there is no room, this refuses the request. */
+  boolean holdAsAnswer(ClientRequest<?> request, String id, int bytes) {
+    var window = door.to(router.shardOf(id));
+    if (window.hasBytesFor(Priority.ANSWER)) {
+      request.hold(window, Priority.ANSWER, bytes);
+      return true;
+    }
+    scheduler.countRefusal(Priority.ANSWER, Cause.PENDING_BYTES);
+    request.refuseForOverload();
+    return false;
+  }
+
+  public MessageSender messages() {
+    return new MessageSender(this, loop);
   }
 
   public void read(
@@ -426,7 +437,7 @@ public final class ClientService {
     return isOpen() ? new Outcome.Done<>(router.shardOf(keyOrId)) : closed();
   }
 
-  private <T> void begin(
+  <T> void begin(
       String id, long timeoutMillis, Consumer<Outcome<T>> then, Consumer<ClientRequest<T>> steps) {
     if (mayAskAbout(id, then)) {
       steps.accept(new ClientRequest<>(id, timeoutMillis, router, loop, then));

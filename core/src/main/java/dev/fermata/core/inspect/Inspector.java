@@ -93,6 +93,7 @@ public final class Inspector {
                         found.getLogList(),
                         found.getCallsList(),
                         found.getDeadlinesList(),
+                        found.getMessagesList(),
                         history,
                         program))));
   }

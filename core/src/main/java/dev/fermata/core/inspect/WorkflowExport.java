@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
 import dev.fermata.core.schema.LogLine;
+import dev.fermata.core.schema.MessageReport;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.workflow.Program;
@@ -29,6 +30,7 @@ public record WorkflowExport(
     List<LogLine> log,
     List<CallReport> calls,
     List<Deadline> deadlines,
+    List<MessageReport> messages,
     @Nullable History history,
     Program program) {
 

@@ -33,6 +33,17 @@ public interface Monitor {
   /** A workflow that keeps being rewound to the same place has been so again. */
   default void starved(String type, int rewinds) {}
 
+  /** What has happened to a client's message. */
+  enum MessageEvent {
+    RECORDED,
+    REPLIED,
+    REFUSED,
+    /** It was turned away, for want of room in its workflow. */
+    FULL
+  }
+
+  default void message(String type, MessageEvent event) {}
+
   default void ended(String type, boolean committed) {}
 
   /**

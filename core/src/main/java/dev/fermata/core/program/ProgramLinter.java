@@ -42,6 +42,7 @@ public final class ProgramLinter {
   public ProgramLinter(Program program, Set<String> given, Set<String> known) {
     fields = fieldsByChannel(program);
     program.apiCalls().forEach(this::read);
+    errors.addAll(program.mailboxes().errors());
     program.workflowMethods().forEach(this::checkWorkflow);
     program.classes().forEach(this::checkRequests);
     compareServices(given, known);

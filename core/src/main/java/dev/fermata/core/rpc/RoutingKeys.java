@@ -32,6 +32,7 @@ public final class RoutingKeys {
       case LOOK_UP -> request.getLookUp().getWorkflow();
       case APPEND -> request.getAppend().getWorkflow();
       case LOAD -> request.getLoad().getWorkflow();
+      case SEND -> request.getSend().getWorkflow();
       case INPUT -> request.getInput().getWorkflow();
       case RECLAIM -> request.getReclaim().getWorkflow();
       case AWAIT -> request.getAwait().getWorkflow();

@@ -72,8 +72,10 @@ final class ShardAdmission implements Server {
 
   private void serve(HomeRequest home, Request request, Consumer<Response> reply) {
     switch (home.getKindCase()) {
-      case INPUT -> {
-        int flow = flowOfWorkflow.applyAsInt(home.getInput().getWorkflow());
+      case INPUT, SEND -> {
+        var workflow =
+            home.hasSend() ? home.getSend().getWorkflow() : home.getInput().getWorkflow();
+        int flow = flowOfWorkflow.applyAsInt(workflow);
         queueRefusable(Priority.ANSWER, flow, request, reply);
       }
       case START -> {

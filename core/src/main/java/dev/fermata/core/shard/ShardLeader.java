@@ -138,7 +138,10 @@ final class ShardLeader implements Server {
   /** The sender of calls hears of the archive with their grant, since its own view may be old. */
   private HomeResponse withDeedRule(HomeResponse response) {
     var mark = shard.archiveMark.get();
-    return mark.hasRule() && (response.hasSends() || response.getAppended().getCallsCount() > 0)
+    return mark.hasRule()
+            && (response.hasSends()
+                || response.hasMessage()
+                || response.getAppended().getCallsCount() > 0)
         ? response.toBuilder().setDeedRule(mark.getRule()).build()
         : response;
   }

@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Envelope;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
 import java.util.List;
@@ -79,6 +80,17 @@ public final class Conflicts {
         - Give each wait a channel or a pattern of its own, or wait once in place of polling.
         - Make the matches that may turn false after the waits."""
             .formatted(reader.location(), LATE_TUPLE));
+  }
+
+  static Stop overALateMessage(Envelope message, Branch doubter) {
+    return new Stop(
+        REASON,
+        """
+        The message %s/%s came after a wait had timed out, and may be the reply to a later call. \
+        A rewind has undone that timeout, and nothing shows which wait it is for (%s).
+        Nothing was committed. Resume the workflow with --waive if the next wait is to have the \
+        message. Otherwise cancel it."""
+            .formatted(message.getMailbox(), message.getId(), doubter.location()));
   }
 
   static Stop overAnOversight(Branch sender, Intent deed) {

@@ -34,6 +34,12 @@ public final class Descriptions {
   static Need need(Branch branch, Wait wait) {
     var at = branch.location().toString();
     return switch (wait) {
+      case Wait.Calling(var reply, _) when reply.getKind() == Intent.Kind.REPLY ->
+          new Need(
+              reply.getRefuses() ? "refuse" : "reply",
+              reply.getOperation(),
+              clip(reply.getRequest()),
+              at);
       case Wait.Calling(var intent, _) ->
           new Need("call", subject(intent), clip(intent.getRequest()), at);
       case Wait.Matching matching ->
@@ -49,6 +55,11 @@ public final class Descriptions {
     };
   }
 
+  static Need arrival(Answer message) {
+    var name = message.getEnvelope().getMailbox() + "/" + message.getEnvelope().getId();
+    return new Need("message", name, clip(message.getBody()), "a client");
+  }
+
   static String outcome(Event event, Wait wait, KnownCalls calls) {
     return switch (event.getVerb()) {
       case CALL -> {
@@ -57,13 +68,15 @@ public final class Descriptions {
         }
         var call = wait.awaitedCall();
         var answer = call == null ? null : calls.answerTo(call.getCall());
-        yield answer == null ? "" : answer(answer);
+        yield call == null || answer == null || call.getKind() == Intent.Kind.REPLY
+            ? ""
+            : answer(answer);
       }
       case MATCH -> event.hasFinding() ? finding(event.getFinding()) : "";
       case NOW -> Instant.ofEpochMilli(event.getWallMillis()).toString();
       case EXPIRE -> "its time is up";
       case RENAME -> "it goes on under another key, after a rewind";
-      case SLEEP, JOIN, UNRECOGNIZED -> "";
+      case SLEEP, JOIN, RECEIVE, UNRECOGNIZED -> "";
     };
   }
 
@@ -88,7 +101,7 @@ public final class Descriptions {
     return amount + " × " + pattern(claim.getPattern());
   }
 
-  static String clip(ByteString text) {
+  public static String clip(ByteString text) {
     return text.size() <= MAX_BYTES
         ? text.toStringUtf8()
         : text.substring(0, MAX_BYTES).toStringUtf8() + "…";
@@ -149,6 +162,11 @@ public final class Descriptions {
   }
 
   private static String want(Want want) {
+    if (Mailroom.isMailbox(want) || BranchEnds.isForAnEnd(want)) {
+      return (want.alternative() > 1 ? "or " : "")
+          + (Mailroom.isMailbox(want) ? "a message in " : "the end of branch ")
+          + want.channel().getKey();
+    }
     boolean numbered = want.verb() == Want.Verb.TAKE || want.verb() == Want.Verb.READ;
     return (want.alternative() > 1 ? "or " : "")
         + words(want.verb())

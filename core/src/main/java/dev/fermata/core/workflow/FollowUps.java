@@ -5,6 +5,7 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.FollowUp;
 import dev.fermata.core.schema.journal.Lateness;
+import dev.fermata.core.schema.journal.PinnedFollowUps;
 import dev.fermata.core.workflow.TimeoutLog.Timeout;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -87,6 +88,36 @@ final class FollowUps {
         .filter(it -> isOpen(pattern, it.followUp()))
         .map(it -> new Open(it.followUp().getLateness(), calls.placeOf(it.key())))
         .toList();
+  }
+
+  /** Those that a message came after, and that are open. */
+  List<Open> openFor(Pattern pattern, ByteString message) {
+    var pinned = calls.answerTo(keyOfPins(message));
+    if (pinned == null) {
+      return open(pattern).stream().filter(it -> it.place() < calls.placeOf(message)).toList();
+    }
+    var before = Stored.parse(PinnedFollowUps.parser(), pinned.getBody().toByteArray());
+    return before.getFollowUpsList().stream()
+        .filter(it -> isOpen(pattern, it))
+        .map(it -> new Open(it.getLateness(), calls.placeOf(keyOfPins(message))))
+        .toList();
+  }
+
+  /** Keeps those that a message came after, since later ones will replace them. */
+  void pin(Pattern pattern, ByteString message) {
+    var before = PinnedFollowUps.newBuilder();
+    for (var memo : load(pattern)) {
+      if (calls.placeOf(memo.key()) < calls.placeOf(message) || isOwn(pattern, memo.followUp())) {
+        before.addFollowUps(memo.followUp());
+      }
+    }
+    if (before.getFollowUpsCount() > 0 && calls.answerTo(keyOfPins(message)) == null) {
+      calls.replaceMemo(keyOfPins(message), before.build().toByteString());
+    }
+  }
+
+  private ByteString keyOfPins(ByteString message) {
+    return Keys.lasting(Keys.derive(secret, 0, "follow-ups", message));
   }
 
   private static boolean makes(Branch branch, ByteString call) {

@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.api.Fork;
 import dev.fermata.api.Forks;
+import dev.fermata.api.Match;
 import dev.fermata.core.workflow.Wait.Joining.Quorum;
 import java.util.List;
 
@@ -13,6 +14,11 @@ final class Handles {
   private Handles() {}
 
   record One<T>(Interpreter interpreter, Branch branch) implements Fork<T> {
+    @Override
+    public Match.Want<Ended> ended() {
+      return interpreter.tree().ends().watch(branch);
+    }
+
     @Override
     public T join() {
       return interpreter.suspend(new Wait.Joining(List.of(branch), Quorum.ONE, 1));

@@ -97,6 +97,10 @@ final class LateTuples {
     return inDoubt;
   }
 
+  LateMessages messages() {
+    return new LateMessages(calls, timeouts, followUps, memos);
+  }
+
   ByteString askForWaiver() {
     return memos.askForWaiver();
   }
@@ -126,10 +130,15 @@ final class LateTuples {
         patterns.add(filter == null ? matching.wants().get(i).pattern() : filter.coarse());
       }
     }
+    undrained.addAll(patterns);
+    for (var want : matching.wants()) {
+      if (Mailroom.isMailbox(want)) {
+        patterns.add(Patterns.any(want.channel()));
+      }
+    }
     for (var pattern : patterns) {
       add(new Timeout(pattern, timer, branch.past.latestDeed(), branch.lastCall, branch.number()));
     }
-    undrained.addAll(patterns);
     if (finding.hasPassedOver()) {
       var tuple = finding.getPassedOver();
       oversights.add(new Oversight(branch.number(), timer, tuple, taken(tuple)));

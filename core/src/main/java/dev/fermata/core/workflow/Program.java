@@ -83,6 +83,7 @@ public final class Program {
   private final Set<String> readOnlyTypes = new HashSet<>();
   private final Map<String, String> onEnd = new HashMap<>();
   private final boolean resumesAtEveryWait;
+  private final Mailboxes mailboxes;
 
   private Program(
       ByteString hash,
@@ -96,6 +97,7 @@ public final class Program {
     this.code = code;
     this.workflows = workflows;
     this.resumesAtEveryWait = resumesAtEveryWait;
+    mailboxes = new Mailboxes(code == null ? List.of() : code.hostCalls());
     workflows.forEach(
         (type, entry) -> {
           var options = entry.method().getAnnotation(Workflow.class);
@@ -216,6 +218,10 @@ public final class Program {
     return entry == null ? Object.class : entry.method().getGenericReturnType();
   }
 
+  public Mailboxes mailboxes() {
+    return mailboxes;
+  }
+
   public List<HostCall> apiCalls() {
     return code().hostCalls();
   }
@@ -253,8 +259,14 @@ public final class Program {
     }
   }
 
-  /** Returns why a success cannot be read as the program's record of this name, or empty. */
+  /**
+   * Returns why a success cannot be read as the program's record of this name, or empty. A message
+   * is read as its mailbox's record.
+   */
   public Optional<String> problemWithAnswer(String record, Answer answer) {
+    if (answer.hasEnvelope()) {
+      return mailboxes.problemWith(answer.getEnvelope().getMailbox(), answer.getBody());
+    }
     var type = records.get(record);
     try {
       var _ = type == null ? null : HttpAnswers.decode(answer, type);

@@ -1,11 +1,14 @@
 package dev.fermata.core.workflow;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Copies;
+import dev.fermata.api.Mailbox;
 import dev.fermata.api.Match;
 import dev.fermata.api.Matched;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.HttpAnswers;
@@ -19,9 +22,9 @@ import java.util.TreeMap;
 final class Replies {
   private Replies() {}
 
-  static Reply to(Wait.Matching matching, Finding finding, Location where) {
+  static Reply to(Wait.Matching matching, Finding finding, Mailroom mail, Location where) {
     try {
-      return new Reply.Value(value(matching, finding));
+      return new Reply.Value(value(matching, finding, mail));
     } catch (TypeMismatch mismatch) {
       var channel = matching.wants().getFirst().channel().getName();
       var problem =
@@ -32,6 +35,9 @@ final class Replies {
   }
 
   static Reply to(Wait.Calling calling, Answer answer, Location where) {
+    if (calling.intent().getKind() == Intent.Kind.REPLY) {
+      return Reply.NOTHING;
+    }
     var kind = CallFailed.Kind.LOST;
     var problem = "was lost, and may or may not have arrived";
     switch (answer.getKind()) {
@@ -74,40 +80,48 @@ final class Replies {
     return new Reply.Failure(failed, where.toString());
   }
 
-  private static Object value(Wait.Matching matching, Finding finding) {
+  private static Object value(Wait.Matching matching, Finding finding, Mailroom mail) {
     boolean matched = finding.getAlternative() > 0;
     return switch (matching.form()) {
-      case TUPLE -> tuple(matching, finding);
-      case OPTIONAL_TUPLE -> matched ? Optional.of(tuple(matching, finding)) : Optional.empty();
-      case COPIES -> part(matching.asked().getFirst(), 0, finding).found();
+      case TUPLE -> tuple(matching, finding, mail);
+      case OPTIONAL_TUPLE ->
+          matched ? Optional.of(tuple(matching, finding, mail)) : Optional.empty();
+      case COPIES -> part(matching.asked().getFirst(), 0, finding, mail).found();
       case WHETHER -> matched;
       case COUNT -> finding.getCount();
-      case MATCHED -> matched(matching, finding);
-      case OPTIONAL_MATCHED -> matched ? Optional.of(matched(matching, finding)) : Optional.empty();
+      case MATCHED -> matched(matching, finding, mail);
+      case OPTIONAL_MATCHED ->
+          matched ? Optional.of(matched(matching, finding, mail)) : Optional.empty();
     };
   }
 
-  private static Record tuple(Wait.Matching matching, Finding finding) {
-    var type = matching.asked().getFirst().pattern().channel().type();
-    return Decoder.TUPLE.decode(finding.getPicks(0).getTuple(), type);
+  private static Record tuple(Wait.Matching matching, Finding finding, Mailroom mail) {
+    return decode(finding.getPicks(0).getTuple(), matching.asked().getFirst(), mail);
   }
 
-  private static Matched matched(Wait.Matching matching, Finding finding) {
+  private static <T extends Record> T decode(ByteString tuple, Match.Want<T> want, Mailroom mail) {
+    var channel = want.pattern().channel();
+    return !channel.shared() && channel.name().equals(Mailbox.CHANNEL)
+        ? channel.type().cast(mail.open(channel.key(), tuple))
+        : Decoder.TUPLE.decode(tuple, channel.type());
+  }
+
+  private static Matched matched(Wait.Matching matching, Finding finding, Mailroom mail) {
     var parts = new ArrayList<Matched.Part<?>>();
     for (int i = 0; i < matching.wants().size(); i++) {
       if (matching.wants().get(i).alternative() == finding.getAlternative()) {
-        parts.add(part(matching.asked().get(i), i, finding));
+        parts.add(part(matching.asked().get(i), i, finding, mail));
       }
     }
     return new Matched(List.copyOf(parts));
   }
 
   private static <T extends Record> Matched.Part<T> part(
-      Match.Want<T> want, int index, Finding finding) {
+      Match.Want<T> want, int index, Finding finding, Mailroom mail) {
     var found = new ArrayList<Copies<T>>();
     for (var pick : finding.getPicksList()) {
       if (pick.getWant() == index) {
-        var tuple = Decoder.TUPLE.decode(pick.getTuple(), want.pattern().channel().type());
+        var tuple = decode(pick.getTuple(), want, mail);
         found.add(new Copies<>(tuple, pick.getCopies()));
       }
     }

@@ -71,6 +71,11 @@ final class Exchange {
     return Parameters.decode(path.substring(path.lastIndexOf('/') + 1));
   }
 
+  /** The segment of the path with this index, from 0, decoded. */
+  String segment(int index) {
+    return Parameters.decode(Parameters.path(request.target()).split("/", -1)[index + 1]);
+  }
+
   @Nullable String parameter(String name) {
     var values = parameters(name);
     return values.isEmpty() ? null : values.getFirst();

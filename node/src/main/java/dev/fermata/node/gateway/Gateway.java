@@ -62,6 +62,7 @@ public final class Gateway implements Request.Handler {
     routes.addAll(new ClientRoutes(clientService, parser).routes());
     var stamping = new Stamping(admin, loop);
     routes.add(stamping.route());
+    routes.addAll(new MessageRoutes(clientService.messages(), parser).routes());
     routes.addAll(new AdminRoutes(admin).routes(stamping));
     routes.addAll(new ArchiveRoutes(admin).routes(stamping));
     var inspectionExecutor = new InspectionExecutor(loop);

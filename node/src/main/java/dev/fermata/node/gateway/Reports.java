@@ -84,6 +84,7 @@ final class Reports {
           }
           json.writeEndArray();
           CallRoutes.write(json, "calls", workflowExport.calls());
+          MessageRoutes.write(json, workflowExport);
           writeSummary(json, workflowExport, guard);
         });
   }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  * One route of the API.
  *
  * @param role the role that is required on a secured node
- * @param template a path, whose last segment may be a {@code {parameter}}
+ * @param template a path, in which any segment may be a {@code {parameter}}
  * @param handler refuses bad input by throwing an {@link IllegalArgumentException}
  */
 record Route(
@@ -40,12 +40,20 @@ record Route(
   }
 
   boolean matches(String path) {
-    int parameter = template.indexOf('{');
-    if (parameter < 0) {
-      return template.equals(path);
+    int at = 0;
+    for (int i = 0; i < template.length(); i++) {
+      if (template.charAt(i) == '{') {
+        int slash = path.indexOf('/', at);
+        int end = slash < 0 ? path.length() : slash;
+        if (end == at) {
+          return false;
+        }
+        at = end;
+        i = template.indexOf('}', i);
+      } else if (at == path.length() || path.charAt(at++) != template.charAt(i)) {
+        return false;
+      }
     }
-    return path.length() > parameter
-        && path.regionMatches(0, template, 0, parameter)
-        && path.indexOf('/', parameter) < 0;
+    return at == path.length();
   }
 }

@@ -60,6 +60,44 @@ paths:
         '200': { $ref: '#/components/responses/Status', description: 'The final status, unless `reason` or a label has left the workflow alone.' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/workflows/{id}/mailboxes/{mailbox}/{messageId}:
+    put:
+      operationId: sendMessage
+      summary: Send a running workflow a message
+      description: >-
+        The same message id with an equal JSON value is the same message, and gets the same reply. With another value it is 409.
+        The answer is 422 if the workflow refuses the message, with its reason as `detail`; 400 if the message does not fit;
+        410 if the workflow has ended without answering; and 429 if the mailbox is full.
+      parameters:
+        - $ref: '#/components/parameters/Id'
+        - { name: mailbox, in: path, required: true, schema: { type: string } }
+        - { name: messageId, in: path, required: true, schema: { type: string } }
+        - name: wait
+          in: query
+          description: Holds the answer until the workflow replies, for 60 s at most.
+          schema: { type: string, examples: [5s] }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, additionalProperties: true }
+      responses:
+        '200':
+          description: The workflow's reply.
+          content:
+            application/json:
+              schema: { type: object, additionalProperties: true }
+        '202':
+          description: The message is durable, and has no answer yet.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [read]
+                properties:
+                  read: { type: boolean, description: The workflow is known to have taken it. }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/transactions/{id}:
     put:
       operationId: transact
@@ -1189,6 +1227,20 @@ components:
             calls:
               $ref: '#/components/schemas/Calls'
               description: Its open calls and those that had failed attempts, up to 250.
+            messages:
+              description: Its latest 200 messages, oldest first. Long texts are cut short.
+              type: array
+              items:
+                type: object
+                required: [mailbox, id, state, body, reply, time]
+                properties:
+                  mailbox: { type: string }
+                  id: { type: string }
+                  state: { type: string, enum: [unread, read, replied, refused] }
+                  body: { type: string }
+                  reply: { type: [string, 'null'] }
+                  time: { type: string, format: date-time }
+            messagesOmitted: { type: integer }
             portrait: { $ref: '#/components/schemas/Portrait' }
             log:
               type: array

@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the answers of outside calls to the log. It also forwards them to the worker
@@ -94,19 +96,29 @@ final class AnswerIntake {
       record(input, reply);
       return;
     }
-    replyCheck.check(
-        workflow.start(),
+    check(
+        workflow,
         type,
         answer,
         problem -> {
-          if (closed) {
-            return; // The request goes on to the next leader.
-          }
           if (problem.isEmpty()) {
             record(input, reply);
           } else {
             var refusal = HomeResponse.newBuilder().setUnreadable(problem.get()).build();
             homeLog.confirm(() -> reply.accept(refusal));
+          }
+        });
+  }
+
+  /** Does not call back once the term is over, since the request then goes to the next leader. */
+  void check(WorkflowState workflow, String type, Answer answer, Consumer<Optional<String>> then) {
+    replyCheck.check(
+        workflow.start(),
+        type,
+        answer,
+        problem -> {
+          if (!closed) {
+            then.accept(problem);
           }
         });
   }
@@ -119,10 +131,19 @@ final class AnswerIntake {
     var workflow = workflows.find(input.getWorkflow());
     var command = HomeCommand.newBuilder().setInput(input).build();
     var likely = workflow == null ? List.<Answer>of() : likelyToBeRecorded(workflow, input);
+    propose(command, workflow, likely, reply);
+  }
+
+  /** Proposes a command, and shows the worker the answers that it is likely to record. */
+  void propose(
+      HomeCommand command,
+      @Nullable WorkflowState workflow,
+      List<Answer> likely,
+      Consumer<HomeResponse> reply) {
     // A large answer or a large workflow may have to wait for memory.
     if (workflow == null
         || likely.isEmpty()
-        || Flows.isLarge(input.getSerializedSize())
+        || Flows.isLarge(command.getSerializedSize())
         || scheduler.mustWait(workflow)) {
       homeLog.proposeBatched(command, reply);
       return;

@@ -6,6 +6,7 @@ import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.home.state.CallRetries;
+import dev.fermata.core.home.state.MessageLog;
 import dev.fermata.core.home.state.Retention;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
@@ -24,6 +25,7 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
@@ -100,6 +102,10 @@ public final class Home {
       case START -> start(command);
       case APPEND -> change(command.getAppend().getWorkflow(), w -> append(w, command.getAppend()));
       case INPUT -> change(command.getInput().getWorkflow(), w -> record(w, command.getInput()));
+      case SEND ->
+          change(
+              command.getSend().getWorkflow(),
+              w -> responseOf(new MessageLog(w).record(command.getSend(), time)));
       case RECLAIM ->
           change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
       case CANCEL ->
@@ -207,6 +213,10 @@ public final class Home {
 
   static HomeResponse statusOf(WorkflowState workflow) {
     return HomeResponse.newBuilder().setStatus(workflow.status()).build();
+  }
+
+  static HomeResponse responseOf(MessageStatus message) {
+    return HomeResponse.newBuilder().setMessage(message).build();
   }
 
   static HomeResponse refusal(Refusal refusal) {

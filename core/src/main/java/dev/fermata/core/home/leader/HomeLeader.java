@@ -5,6 +5,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.home.state.CallReports;
 import dev.fermata.core.home.state.HistoryPages;
+import dev.fermata.core.home.state.MessageLog;
 import dev.fermata.core.home.state.UndeliveredCalls;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.port.Loop;
@@ -57,6 +58,7 @@ public final class HomeLeader implements Home.Listener {
   private final HomeMetrics homeMetrics;
 
   private final AnswerIntake answerIntake;
+  private final MessageIntake messageIntake;
   private final CallDispatcher dispatcher;
   private final StartGuard startGuard;
   private final List<LeaderTask> tasks;
@@ -111,6 +113,7 @@ public final class HomeLeader implements Home.Listener {
     homeMetrics = new HomeMetrics(loop, monitor);
 
     answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler, replyCheck);
+    messageIntake = new MessageIntake(home.workflows, homeLog, answerIntake, monitor);
     var callQueue = home.workflows.callQueue();
     dispatcher =
         new CallDispatcher(
@@ -189,6 +192,7 @@ public final class HomeLeader implements Home.Listener {
       case CHILD -> homeLog.propose(commandOf(request.getChild()).build(), reply);
       case APPEND -> append(withWaitIndexed(request.getAppend()), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
+      case SEND -> messageIntake.serve(request.getSend(), reply);
       case RECLAIM ->
           homeLog.propose(command.setReclaim(bounded(request.getReclaim())).build(), reply);
       case CANCEL -> homeLog.propose(command.setCancel(request.getCancel()).build(), reply);
@@ -448,6 +452,9 @@ public final class HomeLeader implements Home.Listener {
           if (append.hasSetbacks() && response.getAppended().getAccepted()) {
             homeMetrics.rewound(home.workflows.find(append.getWorkflow()), append.getSetbacks());
           }
+          if (append.getProgress().getTakenCount() > 0 && response.getAppended().getAccepted()) {
+            homeMetrics.replied(home.workflows.find(append.getWorkflow()), append.getProgress());
+          }
           dispatcher.applied(append);
           if (append.hasAttempt()) {
             coordinator.appended(append.getAttempt());
@@ -474,7 +481,12 @@ public final class HomeLeader implements Home.Listener {
         CallReports.of(workflow.calls(), UndeliveredCalls.MAX_ROWS).stream()
             .map(dispatcher::explain);
     var deadlines = CallReports.deadlines(workflow.calls(), loop.wallMillis() - homeLog.now());
-    return extracted.toBuilder().addAllCalls(calls.toList()).addAllDeadlines(deadlines).build();
+    var messages = new MessageLog(workflow).reports();
+    return extracted.toBuilder()
+        .addAllMessages(messages)
+        .addAllCalls(calls.toList())
+        .addAllDeadlines(deadlines)
+        .build();
   }
 
   private ListedCalls list(ListCalls asked) {

@@ -8,7 +8,9 @@ import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.FailedBranches;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Malformed;
+import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Pulse;
 import dev.fermata.core.schema.Setbacks;
 import java.util.HashMap;
@@ -139,6 +141,15 @@ final class HomeMetrics implements LeaderTask {
           workflow.id(),
           latest.getChannel().getName(),
           latest.getChannel().getKey());
+    }
+  }
+
+  void replied(@Nullable WorkflowState workflow, Progress progress) {
+    for (var intent : progress.getIntentsList()) {
+      if (workflow != null && intent.getKind() == Intent.Kind.REPLY) {
+        var how = intent.getRefuses() ? Monitor.MessageEvent.REFUSED : Monitor.MessageEvent.REPLIED;
+        monitor.message(workflow.start().getType(), how);
+      }
     }
   }
 

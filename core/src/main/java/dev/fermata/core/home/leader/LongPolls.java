@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.home.state.MessageLog;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Loop;
@@ -14,8 +15,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the long polls of clients that wait for workflows to end. The commit ack is sent from here,
- * as soon as the ending is applied.
+ * Holds the long polls of clients that wait for workflows to end, or to answer a message. The
+ * commit ack is sent from here, as soon as the ending is applied.
  *
  * <p>Invariant: status reads are linearizable. A status that is read from the store is returned
  * only after leadership is confirmed. That includes an ending, since a later leader may have purged
@@ -25,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class LongPolls implements LeaderTask {
   private final class Listener {
     final Consumer<HomeResponse> reply;
-    final boolean untilPaused;
+    final Await await;
     final Loop.Timer timer;
     final long arrivedAt = homeLog.now();
 
     Listener(Await await, Consumer<HomeResponse> reply) {
       this.reply = reply;
-      this.untilPaused = await.getUntilPaused();
+      this.await = await;
       this.timer = loop.after(await.getWaitMillis(), () -> answerNow(await.getWorkflow(), this));
     }
   }
@@ -51,6 +52,8 @@ final class LongPolls implements LeaderTask {
     var workflow = workflows.find(await.getWorkflow());
     if (mustWait(await, workflow)) {
       listen(await, reply);
+    } else if (!await.getMessage().isEmpty() && isFinal(responseTo(await, workflow))) {
+      reply.accept(responseTo(await, workflow));
     } else {
       homeLog.confirm(() -> onConfirmed(await, reply));
     }
@@ -58,25 +61,29 @@ final class LongPolls implements LeaderTask {
 
   @Override
   public void onChange(WorkflowState workflow) {
-    if (workflow.isPaused()) {
-      for (var listener : List.copyOf(listeners.getOrDefault(workflow.id(), List.of()))) {
-        if (listener.untilPaused) {
-          listener.timer.cancel();
-          answerNow(workflow.id(), listener);
-        }
+    var waiting = listeners.get(workflow.id());
+    if (waiting == null) {
+      return;
+    }
+    var over = new ArrayList<Listener>(0);
+    for (var listener : waiting) {
+      if (!mustWait(listener.await, workflow)) {
+        over.add(listener);
       }
     }
-    var waiting = workflow.hasEnded() ? listeners.remove(workflow.id()) : null;
-    if (waiting != null) {
-      var status = Home.statusOf(workflow);
-      for (var listener : waiting) {
-        listener.timer.cancel();
-        // This uses only the order of the two times, so it holds even if the clock stood still.
-        if (listener.arrivedAt < homeLog.lastAppliedStamp()) {
-          listener.reply.accept(status);
-        } else {
-          homeLog.confirm(() -> listener.reply.accept(status));
-        }
+    if (over.size() == waiting.size()) {
+      listeners.remove(workflow.id());
+    } else if (!over.isEmpty()) {
+      waiting.removeIf(listener -> !mustWait(listener.await, workflow));
+    }
+    for (var listener : over) {
+      listener.timer.cancel();
+      var response = responseTo(listener.await, workflow);
+      // This uses only the order of the two times, so it holds even if the clock stood still.
+      if (listener.arrivedAt < homeLog.lastAppliedStamp() || isFinal(response)) {
+        listener.reply.accept(response);
+      } else {
+        homeLog.confirm(() -> listener.reply.accept(response));
       }
     }
   }
@@ -91,7 +98,7 @@ final class LongPolls implements LeaderTask {
     if (mustWait(await, workflow)) {
       listen(await, reply);
     } else {
-      reply.accept(statusOf(workflow));
+      reply.accept(responseTo(await, workflow));
     }
   }
 
@@ -99,7 +106,9 @@ final class LongPolls implements LeaderTask {
     return await.getWaitMillis() > 0
         && workflow != null
         && !workflow.hasEnded()
-        && !(await.getUntilPaused() && workflow.isPaused());
+        && !(await.getUntilPaused() && workflow.isPaused())
+        && (await.getMessage().isEmpty()
+            || new MessageLog(workflow).awaitsReply(await.getMessage()));
   }
 
   private void listen(Await await, Consumer<HomeResponse> reply) {
@@ -111,10 +120,20 @@ final class LongPolls implements LeaderTask {
   private void answerNow(String id, Listener listener) {
     listeners.computeIfPresent(
         id, (_, waiting) -> waiting.remove(listener) && waiting.isEmpty() ? null : waiting);
-    homeLog.confirm(() -> listener.reply.accept(statusOf(workflows.find(id))));
+    homeLog.confirm(() -> listener.reply.accept(responseTo(listener.await, workflows.find(id))));
   }
 
-  private static HomeResponse statusOf(@Nullable WorkflowState workflow) {
-    return workflow == null ? Home.refusal(Refusal.NO_SUCH_WORKFLOW) : Home.statusOf(workflow);
+  private static HomeResponse responseTo(Await await, @Nullable WorkflowState workflow) {
+    if (workflow == null) {
+      return Home.refusal(Refusal.NO_SUCH_WORKFLOW);
+    }
+    return await.getMessage().isEmpty()
+        ? Home.statusOf(workflow)
+        : Home.responseOf(new MessageLog(workflow).statusOf(await.getMessage()));
+  }
+
+  /** A message's key belongs to one workflow, and its reply never changes. */
+  private static boolean isFinal(HomeResponse response) {
+    return !response.getMessage().getReply().isEmpty();
   }
 }

@@ -23,9 +23,12 @@ final class AnswerLog {
   private final CallPages pages;
   private final List<CallEntry> answered = new ArrayList<>();
   private final List<CallEntry> unseen = new ArrayList<>();
+  private List<CallEntry> messages = List.of();
   private long bytes;
 
-  /** The part of those bytes that is in memos, and so counts towards no limit. */
+  /**
+   * The part of those bytes that is in memos and messages, which the limit on answers leaves out.
+   */
   private long memoBytes;
 
   private boolean rewound;
@@ -43,6 +46,7 @@ final class AnswerLog {
     answered.sort(Comparator.comparingInt(entry -> entry.answeredAs));
     for (var entry : answered) {
       count(entry, 1);
+      noteIfMessage(entry);
       if (!entry.seen) {
         entry.answer = pages.answerOf(entry);
         unseen.add(entry);
@@ -57,6 +61,10 @@ final class AnswerLog {
   /** Those that no worker has acted on yet. Their bodies are in memory. */
   List<CallEntry> unseen() {
     return unseen;
+  }
+
+  List<CallEntry> messages() {
+    return messages;
   }
 
   long bytes() {
@@ -99,6 +107,7 @@ final class AnswerLog {
     entry.seen = entry.kind == Intent.Kind.MEMO;
     count(entry, 1);
     addLast(entry);
+    noteIfMessage(entry);
     if (!entry.seen) {
       unseen.add(entry);
     }
@@ -155,7 +164,7 @@ final class AnswerLog {
     var entry = answered.get(index);
     var answer = pages.answerOf(entry);
     history.addAnswers(answer);
-    if (entry.kind == Intent.Kind.MEMO && !entry.waived) {
+    if (isNoCall(entry) && !entry.waived) {
       return answer.getSerializedSize();
     }
     var facts = entry.allFacts();
@@ -174,8 +183,20 @@ final class AnswerLog {
   void clear() {
     answered.clear();
     unseen.clear();
+    messages = List.of();
     bytes = memoBytes = 0;
     oldLimit = null;
+  }
+
+  private static boolean isNoCall(CallEntry entry) {
+    return entry.kind == Intent.Kind.MEMO || entry.kind == Intent.Kind.MESSAGE;
+  }
+
+  private void noteIfMessage(CallEntry entry) {
+    if (entry.kind == Intent.Kind.MESSAGE) {
+      messages = messages.isEmpty() ? new ArrayList<>() : messages;
+      messages.add(entry);
+    }
   }
 
   private void addLast(CallEntry entry) {
@@ -187,6 +208,6 @@ final class AnswerLog {
   private void count(CallEntry entry, int sign) {
     int more = sign * entry.answerBytes();
     bytes += more;
-    memoBytes += entry.kind == Intent.Kind.MEMO ? more : 0;
+    memoBytes += isNoCall(entry) ? more : 0;
   }
 }

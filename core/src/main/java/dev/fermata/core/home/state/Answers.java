@@ -65,6 +65,9 @@ public final class Answers {
     if (answer.getTimeoutMillis() > 0) {
       crc.update(ByteBuffer.allocate(Long.BYTES).putLong(answer.getTimeoutMillis()).array());
     }
+    if (answer.hasEnvelope()) {
+      crc.update(answer.getEnvelope().toByteArray());
+    }
     return (int) crc.getValue();
   }
 }

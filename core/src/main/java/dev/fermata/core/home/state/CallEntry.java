@@ -49,6 +49,11 @@ final class CallEntry {
 
   /** Null unless it is a prepare. */
   @Nullable PrepareFacts prepare;
+  /** For a message: whether the present run has taken it. */
+  boolean read;
+
+  /** For a message: the key of its first reply, or empty. */
+  ByteString reply = ByteString.EMPTY;
 
   /** When its latest {@code Retry-After} ends, in shard time, or 0. */
   long notBefore;
@@ -91,7 +96,8 @@ final class CallEntry {
   }
 
   boolean isDeed() {
-    return (kind == Intent.Kind.ONCE || kind == Intent.Kind.KEYED) && !question;
+    return (kind == Intent.Kind.ONCE || kind == Intent.Kind.KEYED || kind == Intent.Kind.REPLY)
+        && !question;
   }
 
   boolean isCancelled() {
@@ -161,6 +167,8 @@ final class CallEntry {
     entry.hasStoredRequest = call.getSeparateRequest();
     entry.hasStoredAnswer = call.getSeparateAnswerBytes() > 0;
     entry.owed = call.getOwed();
+    entry.read = call.getRead();
+    entry.reply = call.getReply();
     entry.notBefore = call.getNotBefore();
     entry.label = label;
     var facts = CallFacts.newBuilder().setIdentity(call.getIdentity());
@@ -191,6 +199,9 @@ final class CallEntry {
         .setCutOff(facts.getCutOff());
     if (prepare != null) {
       stored.setPrepare(prepare);
+    }
+    if (kind == Intent.Kind.MESSAGE) {
+      stored.setRead(read).setReply(reply);
     }
     if (facts.hasAfter()) {
       stored.setAfter(facts.getAfter());

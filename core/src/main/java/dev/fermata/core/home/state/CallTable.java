@@ -222,6 +222,9 @@ public final class CallTable {
     if (progress.getEvictionsCount() > 0) {
       evict(progress.getEvictionsList(), time);
     }
+    for (int i = 0; i < progress.getTakenCount(); i++) {
+      MessageLog.noteTaken(this, progress.getTaken(i));
+    }
     answers.noteRewinds(append);
     progress.getCancelsList().forEach(call -> cancel(call, time));
     return newDeed;
@@ -269,8 +272,11 @@ public final class CallTable {
     if (entry != null) {
       return intent.getReopen() ? enterAgain(entry, intent, time) : null;
     }
-    entry = pages.add(intent, time);
-    entries.put(entry.call, entry);
+    entry = add(intent, time);
+    if (entry.kind == Intent.Kind.REPLY) {
+      MessageLog.reply(this, entry, intent);
+      return null;
+    }
     if (entry.kind == Intent.Kind.MEMO) {
       answers.put(entry, entry.memo(intent));
       return null;
@@ -289,6 +295,16 @@ public final class CallTable {
     addInOrder(entry.isDetached() ? detached : open, entry);
     participants.add(entry);
     return entry.delivery;
+  }
+
+  CallEntry add(Intent intent, long time) {
+    var entry = pages.add(intent, time);
+    entries.put(entry.call, entry);
+    return entry;
+  }
+
+  Answer answerOf(CallEntry entry) {
+    return pages.answerOf(entry);
   }
 
   /**
@@ -356,7 +372,7 @@ public final class CallTable {
 
   Receipt record(Answer answer, long time) {
     var entry = find(answer.getCall());
-    if (entry == null || entry.kind == Intent.Kind.TIMER || entry.kind == Intent.Kind.MEMO) {
+    if (entry == null || (entry.kind != Intent.Kind.ONCE && entry.kind != Intent.Kind.KEYED)) {
       return Receipt.NO_SUCH_CALL;
     }
     long retryAfter = answer.getAttempt().getRetryAfterMillis();

@@ -97,7 +97,7 @@ public final class Restores {
       }
       for (var intent : intents) {
         boolean call =
-            intent.getKind() == Intent.Kind.ONCE || intent.getKind() == Intent.Kind.KEYED;
+            intent.getKind() != Intent.Kind.TIMER && intent.getKind() != Intent.Kind.MEMO;
         if (call
             && stops(workflow, intent.getService())
             && Prepares.leavesATrace(intent)

@@ -511,6 +511,7 @@ public final class WorkflowState {
     var verdict = migrate.getVerdict();
     if (!(isOpen() || isPaused())
         || migrate.getRevision() != revision
+        || verdict.getMessages() != calls.answers.messages().size()
         || verdict.getUntil() > journal.length()) {
       return false;
     }

@@ -38,6 +38,7 @@ final class HomeRules {
           LOOK_UP,
           RECLAIM,
           RESOLVE_CALLS,
+          SEND,
           CANCEL,
           PAUSE,
           RESUME,
@@ -129,6 +130,7 @@ final class HomeRules {
   private static void checkIntents(List<Intent> intents) {
     for (var intent : intents) {
       require(intent.getKind() != Intent.Kind.UNRECOGNIZED, "an intent is of an unknown kind");
+      require(intent.getKind() != Intent.Kind.MESSAGE, "only a home records a message");
       require(!intent.getDetached(), "only a home detaches a call");
     }
   }

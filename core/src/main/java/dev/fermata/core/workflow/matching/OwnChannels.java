@@ -72,6 +72,10 @@ public final class OwnChannels {
     return sizeEstimate.bytes();
   }
 
+  public long privateCopies(Pattern pattern) {
+    return privateTuples.of(pattern);
+  }
+
   public boolean holdsPrivately(ChannelId channel) {
     return privateTuples.addsTo(channel);
   }

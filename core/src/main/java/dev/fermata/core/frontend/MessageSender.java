@@ -1,0 +1,134 @@
+package dev.fermata.core.frontend;
+
+import dev.fermata.core.tuple.Limits;
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.schema.Await;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.MessageStatus;
+import dev.fermata.core.schema.Send;
+import dev.fermata.core.workflow.Mail;
+import java.util.function.Consumer;
+
+/** Takes a client's message to its workflow's home, and waits there for the reply. */
+public final class MessageSender {
+  private static final String FULL =
+      "The mailbox has %d unread messages. Send this one again once the workflow has taken some."
+          .formatted(Mail.MAX_UNREAD);
+
+  private static final String EXHAUSTED =
+      "A workflow takes %d messages, of %d MiB in all. This one has no room for more."
+          .formatted(Mail.MAX_MESSAGES, Mail.MAX_TOTAL_BYTES >> 20);
+
+  private final ClientService service;
+  private final Loop loop;
+
+  MessageSender(ClientService service, Loop loop) {
+    this.service = service;
+    this.loop = loop;
+  }
+
+  /**
+   * Answers once the message has its reply or refusal, or else once it is durable and the wait is
+   * over.
+   */
+  public void send(
+      String workflow,
+      String mailbox,
+      String id,
+      ByteString body,
+      long waitMillis,
+      Consumer<Outcome<MessageStatus>> then) {
+    var send = Send.newBuilder().setWorkflow(workflow).setMailbox(mailbox).setId(id).setBody(body);
+    var asked = HomeRequest.newBuilder().setSend(send.setWallMillis(loop.wallMillis()));
+    long untilMillis = loop.millis() + waitMillis;
+    service.begin(
+        workflow,
+        waitMillis + loop.timings().request().timeoutMillis,
+        then,
+        request -> {
+          if (!Limits.isId(mailbox) || !Limits.isId(id)) {
+            request.refuse(Why.INVALID, Limits.RULE_FOR_IDS);
+          } else if (body.size() > Mail.MAX_MESSAGE_BYTES) {
+            request.refuse(
+                Why.INVALID,
+                "A message may have %d bytes at most, but this has %d."
+                    .formatted(Mail.MAX_MESSAGE_BYTES, body.size()));
+          } else if (service.holdAsAnswer(request, workflow, body.size())) {
+            request.ask(asked, new Delivery(request, workflow, untilMillis)::onResponse);
+          }
+        });
+  }
+
+  private final class Delivery {
+    private final ClientRequest<MessageStatus> request;
+    private final String workflow;
+    private final long untilMillis;
+
+    Delivery(ClientRequest<MessageStatus> request, String workflow, long untilMillis) {
+      this.request = request;
+      this.workflow = workflow;
+      this.untilMillis = untilMillis;
+    }
+
+    void onResponse(HomeResponse response) {
+      if (response.hasMessage()) {
+        onStatus(response.getMessage(), response.hasDeedRule());
+      } else if (response.hasUnreadable()) {
+        request.refuse(Why.INVALID, "The message is not recorded: " + response.getUnreadable());
+      } else if (response.getRefusal() == HomeResponse.Refusal.NO_SUCH_WORKFLOW) {
+        request.refuse(Why.NOT_FOUND, "There is no workflow '" + workflow + "'.");
+      } else if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
+        request.deferForReadOnly();
+      } else {
+        request.refuseForOverload();
+      }
+    }
+
+    private void onStatus(MessageStatus status, boolean hasArchive) {
+      switch (status.getState()) {
+        case REPLIED, REFUSED -> {
+          if (hasArchive) {
+            // A reply is a deed, so a cluster that is promoted from the archive must know of it.
+            request.awaitCut(0, () -> request.done(status));
+          } else {
+            request.done(status);
+          }
+        }
+        case UNREAD -> onUnanswered(status, "has ended without reading this message.");
+        case READ -> onUnanswered(status, "has read this message, and has ended without a reply.");
+        case TOO_LATE -> gone("has ended. The message was not recorded, and is not read.");
+        case FORGOTTEN -> gone("has ended, and its messages are no longer kept.");
+        case ID_TAKEN ->
+            request.refuse(Why.CONFLICT, "That id was used for another message. Choose a new one.");
+        case FULL -> request.refuseForOverload(FULL);
+        case EXHAUSTED -> request.refuseForOverload(EXHAUSTED);
+        case MIGRATED, UNRECOGNIZED -> request.refuseForOverload();
+      }
+    }
+
+    private void onUnanswered(MessageStatus status, String ifEnded) {
+      long leftMillis = untilMillis - loop.millis();
+      if (status.getEnded()) {
+        gone(ifEnded);
+      } else if (leftMillis <= 0) {
+        request.done(status);
+      } else {
+        // A poll that is sent again to a new leader would wait for all of its time again.
+        long slackMillis = loop.timings().request().waitSlackMillis;
+        var over = loop.after(leftMillis + slackMillis, () -> request.done(status));
+        request.atEnd(over::cancel);
+        var poll = Await.newBuilder().setWorkflow(workflow).setMessage(status.getKey());
+        request.ask(
+            HomeRequest.newBuilder().setAwait(poll.setWaitMillis(leftMillis)), this::onResponse);
+      }
+    }
+
+    private void gone(String how) {
+      request.refuse(Why.GONE, "The workflow '" + workflow + "' " + how);
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.api.Mailbox;
+import dev.fermata.api.Message;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.matching.Want;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives one run its messages. See journal/messages.md.
+ *
+ * <p>A message is an answer in the call table, so it outlasts rewinds and keeps its place among the
+ * other answers. Its <em>delivery</em> is an event, which puts its number on a private channel.
+ * From there any match takes it. A reply is a deed that the home answers at once.
+ *
+ * <p>Invariant: a run is given a prefix of each mailbox's messages, each once.
+ */
+final class Mailroom {
+  /**
+   * @param delivered by mailbox, how many of its messages
+   * @param answered the {@link Keys#number} of each message that the run has answered
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
+  record Saved(Map<String, Integer> delivered, long[] answered) {
+    static final Saved NOTHING = new Saved(Map.of(), new long[0]);
+  }
+
+  private final Interpreter interpreter;
+  private final KnownCalls calls;
+  private final Map<String, Integer> delivered = new LinkedHashMap<>(0);
+  private Set<Long> answered = Set.of();
+
+  Mailroom(Interpreter interpreter, KnownCalls calls) {
+    this.interpreter = interpreter;
+    this.calls = calls;
+  }
+
+  static boolean isMailbox(Want want) {
+    return !want.shared() && want.channel().getName().equals(Mailbox.CHANNEL);
+  }
+
+  /** Matches any message of this mailbox. */
+  static Pattern patternOf(String mailbox) {
+    return Patterns.any(ChannelId.newBuilder().setName(Mailbox.CHANNEL).setKey(mailbox).build());
+  }
+
+  /** The first message of each mailbox that this run has not been given. */
+  List<Answer> undelivered() {
+    return calls.mailboxes().isEmpty()
+        ? List.of()
+        : calls.mailboxes().stream().map(this::nextOf).filter(Objects::nonNull).toList();
+  }
+
+  /** Null also if a later one has overtaken it on the way to this worker. */
+  @Nullable Answer nextOf(String mailbox) {
+    return calls.message(mailbox, delivered.getOrDefault(mailbox, 0));
+  }
+
+  /**
+   * Returns the message that is next among the answers, or null if another answer or none is. It
+   * also tells the call table where the next message stands.
+   */
+  @Nullable Answer due() {
+    if (calls.mailboxes().isEmpty()) {
+      return null;
+    }
+    Answer first = null;
+    int place = Integer.MAX_VALUE;
+    for (var message : undelivered()) {
+      if (calls.placeOf(message.getCall()) < place && !lateMessages().holdsBack(message)) {
+        first = message;
+        place = calls.placeOf(message.getCall());
+      }
+    }
+    calls.nextMessageIsAt(place);
+    return calls.nextAnswer() == place ? first : null;
+  }
+
+  /** Follows the event that records this. */
+  void deliver(Answer message) {
+    var envelope = message.getEnvelope();
+    delivered.put(envelope.getMailbox(), envelope.getNumber() + 1);
+    var channel = patternOf(envelope.getMailbox()).getChannel();
+    var number = ByteString.copyFromUtf8(Integer.toString(envelope.getNumber()));
+    interpreter.channels().put(0, channel, false, number, 1);
+    interpreter.queues().signalPrivatePut(channel);
+  }
+
+  /** The program is about to look at this mailbox. */
+  void listening(String mailbox) {
+    var _ = interpreter.program().mailboxes().bodyOf(mailbox);
+    lateMessages().listening(mailbox);
+  }
+
+  /** Returns the message that a tuple of the mailbox's channel stands for. */
+  Message<?, ?> open(String mailbox, ByteString number) {
+    var message =
+        Objects.requireNonNull(calls.message(mailbox, Integer.parseInt(number.toStringUtf8())));
+    var type = interpreter.program().mailboxes().bodyOf(mailbox);
+    var body = Decoder.INPUT.decode(message.getBody(), type);
+    return new Message<Record, Record>(mailbox, message.getEnvelope().getId(), body);
+  }
+
+  /** Returns the deed that answers a message, without its key. */
+  Intent.Builder reply(Message<?, ?> message, ByteString json, boolean refuses) {
+    var key = Mail.keyOf(interpreter.start().getSecret(), message.mailbox(), message.id());
+    var known = calls.answerTo(key);
+    if (known == null
+        || known.getEnvelope().getNumber() >= delivered.getOrDefault(message.mailbox(), 0)) {
+      throw new IllegalArgumentException("No message '" + message.id() + "' has been received.");
+    }
+    answered = answered.isEmpty() ? new LinkedHashSet<>() : answered;
+    if (!answered.add(Keys.number(key))) {
+      throw new IllegalStateException("The message '" + message.id() + "' is answered already.");
+    }
+    return Intent.newBuilder()
+        .setKind(Intent.Kind.REPLY)
+        .setService("reply to " + message.mailbox())
+        .setOperation(message.id())
+        .setRequest(json)
+        .setReplyTo(key)
+        .setRefuses(refuses);
+  }
+
+  /** Whether a branch waits for a message, so that the workflow is in no deadlock. */
+  boolean isAwaited() {
+    return interpreter.tree().branches().stream()
+        .anyMatch(
+            branch ->
+                branch.waitingFor instanceof Wait.Matching it
+                    && it.wants().stream().anyMatch(Mailroom::isMailbox));
+  }
+
+  /** Tells the home how many messages of each mailbox the run has taken. */
+  void drainInto(Progress.Builder progress) {
+    for (var mailbox : calls.mailboxes()) {
+      long waiting = interpreter.channels().privateCopies(patternOf(mailbox));
+      int taken = (int) (delivered.getOrDefault(mailbox, 0) - waiting);
+      progress.addTakenBuilder().setMailbox(mailbox).setMessages(taken);
+    }
+  }
+
+  Saved save() {
+    return delivered.isEmpty()
+        ? Saved.NOTHING
+        : new Saved(delivered, answered.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  void restore(Saved saved) {
+    delivered.putAll(saved.delivered());
+    answered = new LinkedHashSet<>(Arrays.stream(saved.answered()).boxed().toList());
+  }
+
+  private LateMessages lateMessages() {
+    return interpreter.lateTuples().messages();
+  }
+}
