@@ -164,6 +164,7 @@ public interface Flow {
 
   /** Removes this branch's labels of this name. */
   void unlabel(String name);
+
   // Messages.
 
   /** Takes the mailbox's next message, waiting for as long as there is none. */

@@ -1,6 +1,5 @@
 package dev.fermata.cli;
 
-import dev.fermata.cli.workflows.SendCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -40,6 +39,7 @@ import dev.fermata.cli.workflows.ReadCommand;
 import dev.fermata.cli.workflows.ReplayCommand;
 import dev.fermata.cli.workflows.ResumeCommand;
 import dev.fermata.cli.workflows.RetryCommand;
+import dev.fermata.cli.workflows.SendCommand;
 import dev.fermata.cli.workflows.ShowCommand;
 import dev.fermata.cli.workflows.StartCommand;
 import dev.fermata.cli.workflows.TakeCommand;

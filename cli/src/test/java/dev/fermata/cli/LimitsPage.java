@@ -1,6 +1,5 @@
 package dev.fermata.cli;
 
-import dev.fermata.core.workflow.Mail;
 import static java.util.stream.Collectors.joining;
 
 import dev.fermata.continuations.codec.Codec;
@@ -22,6 +21,7 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.worker.ComparisonCost;
 import dev.fermata.core.workflow.Budget;
 import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.Mail;
 import dev.fermata.core.workflow.binding.HttpRequests;
 import dev.fermata.http.ClientSession;
 import dev.fermata.node.sandbox.Containment;

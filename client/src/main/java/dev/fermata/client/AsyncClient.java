@@ -1,22 +1,22 @@
 package dev.fermata.client;
 
-import java.net.HttpURLConnection;
-import java.util.Optional;
-import dev.fermata.api.Mailbox;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.encode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
+import dev.fermata.api.Mailbox;
 import dev.fermata.client.Snapshot.Row;
 import dev.fermata.client.json.JsonValues;
 import dev.fermata.client.json.Spellings;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -126,7 +126,10 @@ public final class AsyncClient {
     return ask(id, mailbox.name(), messageId, body, Duration.ZERO);
   }
 
-  /** Sends a message, and completes with its reply. See {@link Client#ask(String, Mailbox, String, Record)}. */
+  /**
+   * Sends a message, and completes with its reply. See {@link Client#ask(String, Mailbox, String,
+   * Record)}.
+   */
   public <I extends Record, O extends Record> CompletableFuture<O> ask(
       String id, Mailbox<I, O> mailbox, String messageId, I body) {
     var answered =

@@ -1,7 +1,5 @@
 package dev.fermata.client;
 
-import java.util.Optional;
-import dev.fermata.api.Mailbox;
 import static dev.fermata.client.Futures.block;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.TO_WORK;
@@ -10,11 +8,13 @@ import static dev.fermata.client.Requests.encode;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
+import dev.fermata.api.Mailbox;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

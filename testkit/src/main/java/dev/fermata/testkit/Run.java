@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.api.Operation;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.api.Mailbox;
-import dev.fermata.core.control.Stamps;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;

@@ -154,7 +154,8 @@ public final class WorkflowText {
   private static String messages(JsonNode workflow) {
     var table = new Table("MAILBOX", "MESSAGE", "STATE", "BODY", "REPLY");
     for (var it : workflow.path("messages")) {
-      table.add(it.path("mailbox"), it.path("id"), it.path("state"), it.path("body"), it.path("reply"));
+      table.add(
+          it.path("mailbox"), it.path("id"), it.path("state"), it.path("body"), it.path("reply"));
     }
     long omitted = workflow.path("messagesOmitted").asLong();
     var more = omitted == 0 ? "" : omitted + " earlier messages are not shown.\n";

@@ -1,10 +1,10 @@
 package dev.fermata.cli.workflows;
 
-import dev.fermata.cli.text.Table;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
+import dev.fermata.cli.text.Table;
 import dev.fermata.client.RefusedException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -17,21 +17,37 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "send",
-    description = "Sends a running workflow a message, and prints its reply. Fails if it is refused.",
+    description =
+        "Sends a running workflow a message, and prints its reply. Fails if it is refused.",
     footer = {"%nExample:", "  fermata send req-1 amend '{\"quantity\": 3}' --id change-1"})
 public final class SendCommand implements Callable<Integer> {
   private record Sent(String id, @Nullable JsonNode reply) {}
 
-  @Parameters(index = "0", paramLabel = "WORKFLOW", showDefaultValue = Visibility.NEVER, description = "The id of a running workflow.")
+  @Parameters(
+      index = "0",
+      paramLabel = "WORKFLOW",
+      showDefaultValue = Visibility.NEVER,
+      description = "The id of a running workflow.")
   private String workflow = "";
 
-  @Parameters(index = "1", paramLabel = "MAILBOX", showDefaultValue = Visibility.NEVER, description = "One of its program's mailboxes.")
+  @Parameters(
+      index = "1",
+      paramLabel = "MAILBOX",
+      showDefaultValue = Visibility.NEVER,
+      description = "One of its program's mailboxes.")
   private String mailbox = "";
 
-  @Parameters(index = "2", arity = "0..1", paramLabel = "BODY", description = "The message, as JSON.")
+  @Parameters(
+      index = "2",
+      arity = "0..1",
+      paramLabel = "BODY",
+      description = "The message, as JSON.")
   private JsonNode body = JsonNodeFactory.instance.objectNode();
 
-  @Option(names = "--wait", paramLabel = "DURATION", description = "How long to wait for the reply, up to a minute.")
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "How long to wait for the reply, up to a minute.")
   private Duration wait = Duration.ofSeconds(5);
 
   @Mixin private WorkflowId id = new WorkflowId();

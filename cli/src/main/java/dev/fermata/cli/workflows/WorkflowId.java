@@ -1,6 +1,5 @@
 package dev.fermata.cli.workflows;
 
-import dev.fermata.client.Status;
 import dev.fermata.client.UnknownOutcomeException;
 import java.util.UUID;
 import java.util.function.Function;

@@ -1,6 +1,5 @@
 package dev.fermata.core.frontend;
 
-import dev.fermata.core.tuple.Limits;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
@@ -10,6 +9,7 @@ import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.Send;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.workflow.Mail;
 import java.util.function.Consumer;
 

@@ -18,7 +18,8 @@ import java.util.Locale;
 /** The route by which clients speak to running workflows. */
 record MessageRoutes(MessageSender sender, BodyParser bodies) {
   List<Route> routes() {
-    return List.of(new Route(SUBMIT, PUT, "/v1/workflows/{id}/mailboxes/{mailbox}/{messageId}", this::send));
+    return List.of(
+        new Route(SUBMIT, PUT, "/v1/workflows/{id}/mailboxes/{mailbox}/{messageId}", this::send));
   }
 
   /** Writes the part of an inspection that shows the workflow's messages. */

@@ -300,7 +300,8 @@ final class Metrics implements Monitor {
   @Override
   public void message(String type, MessageEvent event) {
     Counter.builder("fermata.messages")
-        .description("Clients' messages that were recorded, answered, or turned away for lack of room")
+        .description(
+            "Clients' messages that were recorded, answered, or turned away for lack of room")
         .tag("type", type)
         .tag("event", event.name().toLowerCase(Locale.ROOT))
         .register(registry)

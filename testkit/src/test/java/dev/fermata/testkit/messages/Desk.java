@@ -46,7 +46,9 @@ final class Desk {
   static String opensAtTheBell(Flow flow, Text unused) {
     flow.receive(BELL);
     var ids = new ArrayList<String>();
-    for (var note = flow.receive(NOTES, PATIENCE); note.isPresent(); note = flow.receive(NOTES, PATIENCE)) {
+    for (var note = flow.receive(NOTES, PATIENCE);
+        note.isPresent();
+        note = flow.receive(NOTES, PATIENCE)) {
       ids.add(note.get().id());
     }
     return String.join(" ", ids);
@@ -115,7 +117,8 @@ final class Desk {
 
   @Workflow
   static String dropsTheListener(Flow flow, Text input) {
-    var listener = flow.spawn(branch -> branch.reply(branch.receive(NOTES), branch.call(GATE, input)));
+    var listener =
+        flow.spawn(branch -> branch.reply(branch.receive(NOTES), branch.call(GATE, input)));
     flow.receive(BELL);
     listener.cancel();
     return flow.receive(NOTES).id();
@@ -142,7 +145,8 @@ final class Desk {
     boolean isNew = flow.read(PRICES).text().equals("new");
     var mail = how.text().equals("deeds") ? MAIL : MAIL.question();
     flow.call(mail, new Text(isNew && how.text().equals("rewords") ? "cover?" : "insurance?"));
-    var first = isNew && how.text().equals("insists") ? flow.receive(NOTES).body().text() : listen(flow);
+    var first =
+        isNew && how.text().equals("insists") ? flow.receive(NOTES).body().text() : listen(flow);
     if (isNew && how.text().equals("complains")) {
       flow.call(MAIL, new Text("you said " + first));
     }

@@ -49,6 +49,7 @@ final class CallEntry {
 
   /** Null unless it is a prepare. */
   @Nullable PrepareFacts prepare;
+
   /** For a message: whether the present run has taken it. */
   boolean read;
 
@@ -140,6 +141,11 @@ final class CallEntry {
         var _ = label();
       }
     }
+  }
+
+  /** For a deed that has no delivery to keep its intent. */
+  void labelAs(Intent deed) {
+    label = Descriptions.label(deed);
   }
 
   CallFacts allFacts() {

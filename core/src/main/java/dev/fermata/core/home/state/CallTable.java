@@ -241,6 +241,7 @@ public final class CallTable {
               ? new AppendConverter(this, time).enterAgain(known, intent)
               : enter(intent, time);
       if (delivery == null) {
+        newDeed |= intent.getKind() == Intent.Kind.REPLY;
         continue;
       }
       newDeed |= !intent.getQuestion() && !intent.getReopen();

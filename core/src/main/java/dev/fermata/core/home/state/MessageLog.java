@@ -106,6 +106,7 @@ public record MessageLog(WorkflowState workflow) {
   static void reply(CallTable table, CallEntry entry, Intent reply) {
     var answer = Answer.newBuilder().setCall(entry.call).setBody(reply.getRequest());
     table.answers.put(entry, answer.setStatus(reply.getRefuses() ? Mail.REFUSED : 0).build());
+    entry.labelAs(reply);
     var message = table.find(reply.getReplyTo());
     if (message != null && message.reply.isEmpty()) {
       message.reply = entry.call;
