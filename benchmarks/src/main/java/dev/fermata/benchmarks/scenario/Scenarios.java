@@ -15,6 +15,7 @@ public final class Scenarios implements Iterable<String> {
               entry("trickle", new Trickle()),
               entry("long-history", new LongHistory()),
               entry("hot-item", new HotItem()),
+              entry("flash-sale", new FlashSale()),
               entry("hot-counter", new HotCounter()),
               entry("work-queue", new WorkQueue()),
               entry("lost-coordinator", new LostCoordinator()),
