@@ -19,6 +19,7 @@ import dev.fermata.verification.simulation.programs.Reports;
 import dev.fermata.verification.simulation.programs.Rooms;
 import dev.fermata.verification.simulation.programs.Rota;
 import dev.fermata.verification.simulation.programs.SideEffects;
+import dev.fermata.verification.simulation.programs.Trades;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.ClusterShape;
 import dev.fermata.verification.simulation.world.CoveragePoint;
@@ -54,6 +55,7 @@ public final class ClientLoad {
           Rooms.class,
           Rota.class);
   private static final ByteString IMPROVISATIONS = Program.pack(List.of(Improvisations.class));
+  private static final ByteString TRADES = Program.pack(List.of(Trades.class));
   private static final ByteString TRIALS = Program.pack(TRIAL_CLASSES);
 
   // These behave as those above, but one more class makes them other programs.
@@ -61,11 +63,13 @@ public final class ClientLoad {
       Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class, Marker.class));
   private static final ByteString NEXT_IMPROVISATIONS =
       Program.pack(List.of(Improvisations.class, Marker.class));
+  private static final ByteString NEXT_TRADES = Program.pack(List.of(Trades.class, Marker.class));
   private static final ByteString NEXT_TRIALS =
       Program.pack(Stream.concat(TRIAL_CLASSES.stream(), Stream.of(Marker.class)).toList());
 
   private static final Map<String, String> SERVICES =
-      Stream.of("supplier", "credit", "approver", "auditor", "oracle")
+      Stream.of(
+              "supplier", "credit", "approver", "auditor", "oracle", "issuer", "ledger", "daybook")
           .collect(Collectors.toMap(name -> name, name -> "http://" + name));
 
   private final World world;
@@ -105,7 +109,7 @@ public final class ClientLoad {
 
   /** Deploys the programs, and fills the space. */
   public void open() {
-    List.of(TIDEWELL, CLASSICS).forEach(this::deploy);
+    List.of(TIDEWELL, CLASSICS, TRADES).forEach(this::deploy);
     deploy(IMPROVISATIONS, Map.of("oracle", "http://oracle"));
     deploy(TRIALS, Map.of("oracle", "http://oracle"));
     repairs.open();
@@ -127,7 +131,8 @@ public final class ClientLoad {
         () -> deploy(TRIALS, Map.of("archive", "http://archive")));
     repairs.deployWithin(millis);
     for (var jar :
-        random.some(List.of(NEXT_TIDEWELL, NEXT_TRIALS, TIDEWELL, NEXT_IMPROVISATIONS))) {
+        random.some(
+            List.of(NEXT_TIDEWELL, NEXT_TRIALS, TIDEWELL, NEXT_IMPROVISATIONS, NEXT_TRADES))) {
       clients.later("a deploy", random.between(0, millis), () -> repairs.rollOut(jar));
     }
     for (var channel : inputs.someBusyChannels()) {
@@ -275,6 +280,9 @@ public final class ClientLoad {
   private void onEnded(Submission order, Event.Outcome outcome) {
     var submission = order.submission;
     repairs.onEnded(order);
+    if (submission.type().equals(Participants.TYPE)) {
+      services.participants.onEnded(order.id, outcome);
+    }
     if (isPurging()) {
       services.onReleased(order.id);
     }

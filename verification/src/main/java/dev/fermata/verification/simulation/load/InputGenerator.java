@@ -13,6 +13,7 @@ import dev.fermata.verification.simulation.programs.Reports;
 import dev.fermata.verification.simulation.programs.Rooms;
 import dev.fermata.verification.simulation.programs.Rota;
 import dev.fermata.verification.simulation.programs.SideEffects;
+import dev.fermata.verification.simulation.programs.Trades;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,6 +84,7 @@ final class InputGenerator {
                 one(this::restocking),
                 one(this::increment),
                 one(this::swap),
+                () -> List.of(trade(), increment()),
                 one(this::booking),
                 this::shiftAndItsJobs,
                 () ->
@@ -118,6 +120,9 @@ final class InputGenerator {
                         new Item("promise", new SideEffects.Promise(key(), random.chance(0.2)))))));
     if (random.chance(0.25)) {
       kinds.addAll(Collections.nCopies(kinds.size(), this::improvisationAndItsRewinds));
+    }
+    if (random.chance(0.15)) {
+      kinds.addAll(Collections.nCopies(kinds.size() / 3, one(this::trade)));
     }
     this.kinds = kinds;
   }
@@ -208,6 +213,14 @@ final class InputGenerator {
     int extraSteps = hasLongRuns && random.chance(0.15) ? random.between(200, 700) : 0;
     var counters = pair().subList(0, random.between(1, 2));
     return new Item("bump", new Counters.Increment(counters, extraSteps, random.chance(0.4)));
+  }
+
+  private Item trade() {
+    long timeoutMillis = random.chance(0.3) ? random.scale(5, 500) : 10_000;
+    return new Item(
+        Participants.TYPE,
+        new Trades.Trade(
+            key(), random.scale(1, 500), timeoutMillis, random.chance(0.7), random.chance(0.1)));
   }
 
   private Item swap() {

@@ -40,6 +40,7 @@ public final class Models {
     models.put("declare", new Declarations());
     models.put("doze", committed(Models::doze));
     models.put("plead", new Pleas());
+    models.put(Participants.TYPE, Participants::judge);
     models.put("promise", new Promises());
     models.put(Repairs.TYPE, committed(Models::apply));
     models.put("note", committed(Models::note));

@@ -149,7 +149,7 @@ final class Repairs {
   /** A key seems to expire within a run only if clocks have jumped by most of its lifetime. */
   private boolean isExpected(String reason) {
     return switch (reason) {
-      case "operator", "migrating" -> true;
+      case "operator", "migrating", "no-vote" -> true;
       case "restored" -> isRestored.getAsBoolean();
       case "key-expired" -> world.clockJumpsMillis() > Duration.ofHours(23).toMillis();
       default -> false;

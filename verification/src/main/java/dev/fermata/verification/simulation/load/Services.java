@@ -47,6 +47,7 @@ public final class Services {
 
   private final World world;
   private final SeededRandom random;
+  final Participants participants;
   private final double faultRate;
   private final double deferralRate;
   private final long slowestMillis;
@@ -75,6 +76,7 @@ public final class Services {
     this.faultRate = random.pick(List.of(0.0, 0.02, 0.08));
     this.deferralRate = random.pick(List.of(0.0, 0.3, 0.8));
     this.slowestMillis = random.scale(10, 4_000);
+    this.participants = new Participants(world, this::clients);
   }
 
   /** Deferred answers are posted the way that clients ask. */
@@ -91,6 +93,10 @@ public final class Services {
   }
 
   private void serve(CallTransport.Post post, BiConsumer<Long, CallTransport.Result> respond) {
+    if (Participants.serves(post)) {
+      participants.serve(post, respond);
+      return;
+    }
     long millis = random.scale(1, random.chance(0.7) ? 10 : slowestMillis);
     if (random.chance(faultRate)) {
       world.reach(CoveragePoint.UNSENT_CALL);
@@ -205,6 +211,7 @@ public final class Services {
 
   void onLoss() {
     keysAtLoss = Set.copyOf(keysSeen);
+    participants.onLoss();
   }
 
   void onReleased(String workflow) {
@@ -215,6 +222,7 @@ public final class Services {
   public void moveTo(Clients restored) {
     replyThrough(restored);
     resumed.clear();
+    participants.onRestore();
     if (keysAtLoss != null) {
       keysSeen.retainAll(keysAtLoss);
     }

@@ -16,6 +16,11 @@ public enum Check {
   HONEST_ANSWERS,
   /** A restored cluster has exactly the commits below its backup's position. */
   EXACT_BACKUP,
+  /**
+   * A prepare is confirmed if the run that committed has used it, and only then and thereafter. Any
+   * other is released.
+   */
+  ONE_ENDING,
   /** No task, stored value, message or queue is larger than its bound. */
   BOUNDS,
   /** Soon after a stall, latency is normal again and nothing is refused. */
