@@ -361,6 +361,7 @@
       <modules>
         <module>spring-boot-starter</module>
         <module>examples/spring-shop</module>
+        <module>examples/spring-ledger</module>
       </modules>
     </profile>
     <!-- Apart for the same reason: its tests download Helm. -->

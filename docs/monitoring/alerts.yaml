@@ -148,7 +148,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.service }} has refused {{ $value }} calls of workflows that have committed."
+          summary: "{{ $labels.service }} has refused {{ $value }} calls that follow a commit, or end a prepare."
           description: "See 'fermata calls --state failed', and then 'fermata resend' or 'fermata discard'."
 
       - alert: FermataAfterCommitCallsStuck

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param progress what it has published last, while it runs. {@link #progress(Class)} gives it a
  *     type
  * @param labels the values of each of its labels' names
+ * @param afterCommit null once all its after-commit calls, confirms and releases are delivered
  */
 public record Status(
     String id,
@@ -46,7 +47,8 @@ public record Status(
     @Nullable Paused paused,
     @Nullable Starving starving,
     @Nullable JsonNode progress,
-    @Omittable Map<String, List<String>> labels) {
+    @Omittable Map<String, List<String>> labels,
+    @Nullable AfterCommit afterCommit) {
 
   /** A status without labels has an empty map. */
   public Status {
@@ -60,6 +62,14 @@ public record Status(
    * @param detail a sentence for people
    */
   public record Paused(String reason, String detail) {}
+
+  /**
+   * The calls that follow from its end, and have not been delivered.
+   *
+   * @param pending those that are being tried
+   * @param failed those that wait for an operator
+   */
+  public record AfterCommit(int pending, int failed) {}
 
   /**
    * So many rewinds in a row have brought a running workflow no further, since this channel keeps

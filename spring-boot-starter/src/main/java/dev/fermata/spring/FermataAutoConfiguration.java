@@ -5,6 +5,7 @@ import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import java.nio.file.Path;
 import java.util.List;
+import javax.sql.DataSource;
 import org.slf4j.LoggerFactory;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -73,7 +74,17 @@ public final class FermataAutoConfiguration {
         throw new IllegalArgumentException(
             "fermata.services.path must be like /fermata, not '" + settings.path() + "'.");
       }
-      var servlet = new ServiceServlet(Operations.in(beans), settings);
+      var handlers = Operations.in(beans);
+      PreparedTransactions transactions = null;
+      if (handlers.values().stream().anyMatch(it -> it.step() == Operations.Step.PREPARE)) {
+        var source = beans.getBeanProvider(DataSource.class).getIfUnique();
+        if (source == null) {
+          throw new IllegalStateException(
+              "A @FermataParticipant needs spring-boot-starter-jdbc, and one primary DataSource.");
+        }
+        transactions = new PreparedTransactions(source, properties.participants());
+      }
+      var servlet = new ServiceServlet(handlers, settings, transactions);
       return new ServletRegistrationBean<>(servlet, settings.path() + "/*");
     }
   }

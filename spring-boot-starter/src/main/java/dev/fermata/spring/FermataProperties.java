@@ -19,6 +19,7 @@ import org.springframework.util.unit.DataSize;
  *     containers those addresses may lead to another cluster. Turn it on where the application
  *     shares the nodes' network. See journal/java-stack.md
  * @param services how the application's services are served
+ * @param participants how its {@link FermataParticipant} methods use the database
  */
 @ConfigurationProperties("fermata")
 public record FermataProperties(
@@ -27,7 +28,18 @@ public record FermataProperties(
     @Nullable String authority,
     @DefaultValue("60s") Duration timeout,
     boolean useAdvertisedAddresses,
-    @DefaultValue Services services) {
+    @DefaultValue Services services,
+    @DefaultValue Participants participants) {
+
+  /**
+   * The settings under {@code fermata.participants}.
+   *
+   * @param lockTimeout how long a prepare waits for its turn, and for each lock, before it gets 503
+   * @param maxConcurrent how many prepares may have a connection. Keep it below the size of the
+   *     pool, since they may be waiting for a confirm that needs one
+   */
+  public record Participants(
+      @DefaultValue("2s") Duration lockTimeout, @DefaultValue("5") int maxConcurrent) {}
 
   /**
    * The settings under {@code fermata.services}.

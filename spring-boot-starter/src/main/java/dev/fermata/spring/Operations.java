@@ -6,6 +6,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
+import java.lang.reflect.UndeclaredThrowableException;
+import java.sql.Connection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -22,23 +24,36 @@ import org.springframework.util.ClassUtils;
 final class Operations {
   private static final String NAME = "\\w[\\w.-]*";
 
+  /** What a request to a method's path asks for. */
+  enum Step {
+    CALL,
+    PREPARE,
+    CONFIRM,
+    RELEASE
+  }
+
   /**
    * One method.
    *
    * @param bean is asked at each call, so that beans are made in their usual order and scope
    */
-  record Handler(Supplier<Object> bean, Method method, Type request) {
+  record Handler(Supplier<Object> bean, Method method, Type request, Step step) {
     /** Calls it through the bean's proxy, if it has one. */
-    @Nullable Object invoke(Object body, ServiceCall call) throws InvocationTargetException {
+    @Nullable Object invoke(Object body, ServiceCall call, @Nullable Connection connection) {
       var target = bean.get();
       var invocable = AopUtils.selectInvocableMethod(method, target.getClass());
       var arguments =
-          Stream.of(method.getParameterTypes()).map(it -> it == ServiceCall.class ? call : body);
+          Stream.of(method.getParameterTypes())
+              .map(
+                  it ->
+                      it == ServiceCall.class ? call : it == Connection.class ? connection : body);
       try {
         invocable.setAccessible(true);
         return invocable.invoke(target, arguments.toArray());
       } catch (IllegalAccessException e) {
         throw new LinkageError("cannot call " + method, e);
+      } catch (InvocationTargetException e) {
+        throw new UndeclaredThrowableException(e.getTargetException());
       }
     }
   }
@@ -51,38 +66,63 @@ final class Operations {
     for (var bean : beans.getBeanNamesForAnnotation(FermataService.class)) {
       var service = Objects.requireNonNull(beans.findAnnotationOnBean(bean, FermataService.class));
       var type = ClassUtils.getUserClass(Objects.requireNonNull(beans.getType(bean)));
-      Map<Method, FermataOperation> methods =
-          MethodIntrospector.selectMethods(type, Operations::annotationOf);
-      require(!methods.isEmpty(), type.getName(), "has no method with @FermataOperation");
+      Map<Method, Map<String, Step>> methods =
+          MethodIntrospector.selectMethods(type, Operations::stepsOf);
+      require(
+          !methods.isEmpty(),
+          type.getName(),
+          "has no method with @FermataOperation or @FermataParticipant");
       methods.forEach(
-          (method, operation) -> {
+          (method, steps) -> {
             var where = type.getSimpleName() + "." + method.getName();
-            var name = operation.value().isEmpty() ? method.getName() : operation.value();
-            var path = "/" + service.name() + "/" + name;
-            require(
-                service.name().matches(NAME) && name.matches(NAME + "(/" + NAME + ")*"),
-                where,
-                "would be at '" + path + "'. Use letters, digits, '_', '-' and '.' in names");
-            var handler = new Handler(() -> beans.getBean(bean), method, check(method, where));
-            require(
-                handlers.put(path, handler) == null, where, "is the second operation at " + path);
+            for (var step : steps.entrySet()) {
+              var path = "/" + service.name() + "/" + step.getKey();
+              require(
+                  service.name().matches(NAME) && step.getKey().matches(NAME + "(/" + NAME + ")*"),
+                  where,
+                  "would be at '" + path + "'. Use letters, digits, '_', '-' and '.' in names");
+              var request = check(method, step.getValue(), where);
+              var handler =
+                  new Handler(() -> beans.getBean(bean), method, request, step.getValue());
+              require(
+                  handlers.put(path, handler) == null, where, "is the second operation at " + path);
+            }
           });
     }
     return handlers;
   }
 
-  private static @Nullable FermataOperation annotationOf(Method method) {
-    return AnnotatedElementUtils.findMergedAnnotation(method, FermataOperation.class);
+  /** By the names of their operations. Null if the method is none. */
+  private static @Nullable Map<String, Step> stepsOf(Method method) {
+    var operation = AnnotatedElementUtils.findMergedAnnotation(method, FermataOperation.class);
+    var participant = AnnotatedElementUtils.findMergedAnnotation(method, FermataParticipant.class);
+    if (participant == null) {
+      return operation == null ? null : Map.of(nameOf(method, operation.value()), Step.CALL);
+    }
+    require(
+        operation == null && method.getReturnType() == void.class,
+        method.getName(),
+        "is a participant, so it must return void, and be no @FermataOperation");
+    var name = nameOf(method, participant.value());
+    return Map.of(
+        name, Step.PREPARE, name + "/confirm", Step.CONFIRM, name + "/release", Step.RELEASE);
+  }
+
+  private static String nameOf(Method method, String given) {
+    return given.isEmpty() ? method.getName() : given;
   }
 
   /** Returns the type of its request. */
-  private static Type check(Method method, String where) {
+  private static Type check(Method method, Step step, String where) {
     require(
         (method.getModifiers() & (Modifier.PRIVATE | Modifier.STATIC | Modifier.FINAL)) == 0,
         where,
         "must not be private, static or final, since a proxy could not intercept it");
     var requests =
-        Stream.of(method.getParameters()).filter(it -> it.getType() != ServiceCall.class).toList();
+        Stream.of(method.getParameters())
+            .filter(it -> it.getType() != ServiceCall.class)
+            .filter(it -> step == Step.CALL || it.getType() != Connection.class)
+            .toList();
     require(
         requests.size() == 1 && requests.get(0).getType().isRecord(),
         where,

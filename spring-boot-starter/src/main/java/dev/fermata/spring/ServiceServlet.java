@@ -5,13 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.fermata.client.Homes;
 import dev.fermata.client.json.JsonValues;
 import dev.fermata.spring.Operations.Handler;
+import dev.fermata.spring.Operations.Step;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.UndeclaredThrowableException;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.core.annotation.AnnotatedElementUtils;
@@ -32,7 +34,14 @@ final class ServiceServlet extends HttpServlet {
   private final transient Secrets secrets;
   private final int maxRequestBytes;
 
-  ServiceServlet(Map<String, Handler> handlers, FermataProperties.Services settings) {
+  /** Null if no handler is a participant. */
+  private final transient @Nullable PreparedTransactions transactions;
+
+  ServiceServlet(
+      Map<String, Handler> handlers,
+      FermataProperties.Services settings,
+      @Nullable PreparedTransactions transactions) {
+    this.transactions = transactions;
     this.handlers = handlers;
     this.secrets = new Secrets(settings);
     this.maxRequestBytes =
@@ -99,6 +108,9 @@ final class ServiceServlet extends HttpServlet {
     if (bytes.length > maxRequestBytes) {
       throw new CallRefusedException(413, "This is over fermata.services.max-request-size.");
     }
+    if (handler.step() == Step.CONFIRM || handler.step() == Step.RELEASE) {
+      return bytes; // Only their headers count.
+    }
     try {
       return JsonValues.fromJson(JsonValues.parse(bytes), handler.request());
     } catch (IllegalArgumentException e) {
@@ -106,19 +118,32 @@ final class ServiceServlet extends HttpServlet {
     }
   }
 
-  private static byte[] invoke(Handler handler, Object body, ServiceCall call) {
+  private byte[] invoke(Handler handler, Object body, ServiceCall call) {
     var declared = handler.method().getGenericReturnType();
     try {
-      var answer = handler.invoke(body, call);
+      if (handler.step() != Step.CALL) {
+        participate(handler, body, call);
+        return "{}".getBytes(UTF_8);
+      }
+      var answer = handler.invoke(body, call, null);
       if (declared == void.class || call.isDeferred()) {
         return "{}".getBytes(UTF_8);
       }
       Objects.requireNonNull(answer, "The operation returned null.");
       return JsonValues.print(JsonValues.toJson(answer, declared));
-    } catch (InvocationTargetException e) {
-      throw refusalFor(e.getTargetException(), handler, call);
+    } catch (UndeclaredThrowableException e) {
+      throw refusalFor(e.getUndeclaredThrowable(), handler, call);
     } catch (RuntimeException e) {
       throw refusalFor(e, handler, call);
+    }
+  }
+
+  private void participate(Handler handler, Object body, ServiceCall call) {
+    var database = Objects.requireNonNull(transactions);
+    switch (handler.step()) {
+      case CONFIRM -> database.confirm(call);
+      case RELEASE -> database.release(call);
+      default -> database.prepare(call, connection -> handler.invoke(body, call, connection));
     }
   }
 

@@ -100,6 +100,12 @@ class StarterTest {
   }
 
   @FermataService(name = "bad")
+  static class WithoutADatabase {
+    @FermataParticipant
+    void run(Bill bill) {}
+  }
+
+  @FermataService(name = "bad")
   static class Overloaded {
     @FermataOperation
     void run(Bill bill) {}
@@ -176,6 +182,7 @@ class StarterTest {
     assertRefused("TakesAString.run must take one record", TakesAString.class, SECRETS);
     assertRefused("TakesAQuery.run has a record with @Http", TakesAQuery.class, SECRETS);
     assertRefused("second operation at /bad/run", Overloaded.class, SECRETS);
+    assertRefused("needs spring-boot-starter-jdbc", WithoutADatabase.class, SECRETS);
     assertRefused("Give the URL", Application.class, "fermata.urls=localhost:7100");
   }
 

@@ -166,7 +166,7 @@ public final class WorkflowText {
     var reason = status.path("reason");
     return status.path("state").asText()
         + (reason.isTextual() ? " (" + Table.text(reason) + ")" : "")
-        + (status.has("afterCommit")
+        + (status.hasNonNull("afterCommit")
             ? ", after-commit calls: %s pending, %s failed"
                 .formatted(status.at("/afterCommit/pending"), status.at("/afterCommit/failed"))
             : "")

@@ -44,7 +44,8 @@ class WorkflowTextTest {
             paused,
             null,
             null,
-            Map.of());
+            Map.of(),
+            null);
     return new ObjectMapper().valueToTree(status);
   }
 }

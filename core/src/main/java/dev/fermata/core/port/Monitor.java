@@ -80,6 +80,8 @@ public interface Monitor {
 
   default void attempted(String service, Attempted outcome) {}
 
+  default void prepareEnded(String service, boolean confirmed) {}
+
   /** A lane has refused a request of this class of work, for this cause. */
   default void refused(String work, String cause) {}
 

@@ -375,6 +375,11 @@ final class Metrics implements Monitor {
   }
 
   @Override
+  public void prepareEnded(String service, boolean confirmed) {
+    services.prepareEnded(service, confirmed);
+  }
+
+  @Override
   public void attempted(String service, Attempted outcome) {
     services.attempted(service, outcome);
   }

@@ -37,6 +37,14 @@ final class ServiceMetrics {
     metersOf(service).get(outcome.ordinal()).increment();
   }
 
+  void prepareEnded(String service, boolean confirmed) {
+    Counter.builder("fermata.prepares.ended")
+        .description("Prepares at outside services whose ending has been decided")
+        .tags("service", labelOf(service), "ending", confirmed ? "confirmed" : "released")
+        .register(registry)
+        .increment();
+  }
+
   void counted(Census census) {
     census.getServicesList().forEach(service -> metersOf(service.getService()));
   }

@@ -13,7 +13,11 @@ import java.util.List;
 final class Cards {
   record Charge(long cents) {}
 
+  record Yes() {}
+
   record Hold(String id) {}
+
+  record Order(String id, String how) {}
 
   static final Channel<Charge> PRICE = Channels.named("price", Charge.class).at("cello");
   static final Channel<Charge> SALES = Channels.named("sales", Charge.class).at("cello");
@@ -45,6 +49,13 @@ final class Cards {
     }
     flow.put(SALES, new Charge(cents));
     return hold;
+  }
+
+  @Workflow
+  public static void hold(Flow flow, Order order) {
+    flow.call(Operation.of("bank", "authorize", Yes.class).prepares("capture", "void"), order);
+    flow.sleep(Duration.ofMinutes(1));
+    flow.put(SALES, new Charge(1));
   }
 
   @Workflow

@@ -352,6 +352,11 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   @Override
+  public void prepareEnded(String service, boolean confirmed) {
+    monitor.prepareEnded(service, confirmed);
+  }
+
+  @Override
   public void succeeded(String name) {
     var service = service(name);
     noteRecovery(service);

@@ -67,6 +67,9 @@ public final class CallQueue {
 
     default void removed(String service, ByteString call) {}
 
+    /** A confirm or a release is recorded for an outside service. */
+    default void prepareEnded(String service, boolean confirmed) {}
+
     /** An attempt has got a 2xx. */
     default void succeeded(String service) {}
 

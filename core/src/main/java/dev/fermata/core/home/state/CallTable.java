@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.CallFacts;
+import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
@@ -264,6 +265,10 @@ public final class CallTable {
         intent == null ? null : enter(intent.toBuilder().setDetached(true).build(), time);
     if (delivery != null) {
       delivery.waitUntil(time);
+      if (delivery.isEnding()) {
+        queue.listener.prepareEnded(
+            delivery.intent().getService(), delivery.kind() == CallReport.Kind.CONFIRM);
+      }
     }
   }
 
