@@ -19,7 +19,7 @@ By reading: the triggers' controller is an ordinary client. Each run needs a rea
 
 Triggers are a `Party` of their own, and so a tenant of each lane. The controller has its own door, and its starts carry the party to their homes.
 
-That alone gave 11 runs of 25, for 4. Classes are served in strict order across tenants, so the clients' starts still used up each time slice before any read. A trigger's reads are now in the class of starts: 23 of 25, each about 2 s late.
+That alone gave 11 runs of 25, for 4. Classes are served in strict order across tenants, so the clients' starts still used up each time slice before any read. With a trigger's reads in the class of starts there were 23, but 16 after an unrelated change. Its runs and transactions now also resume in its own share (20), and its reads count as accepted work: 22, about 1.5 s late, but up to 9 s at the flood's onset.
 
 ## Test
 

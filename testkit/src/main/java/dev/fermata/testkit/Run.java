@@ -3,9 +3,8 @@ package dev.fermata.testkit;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.api.Operation;
-import dev.fermata.core.frontend.Intervention;
 import dev.fermata.api.Mailbox;
+import dev.fermata.api.Operation;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.inspect.WorkflowExport;

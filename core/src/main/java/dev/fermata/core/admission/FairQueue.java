@@ -95,6 +95,12 @@ final class FairQueue {
     return promised.hasTaskFromBefore(millis) || refusable.hasTaskFromBefore(millis);
   }
 
+  @Nullable Task oldest() {
+    var one = promised.first;
+    var other = refusable.first;
+    return one == null || (other != null && other.sinceMillis < one.sinceMillis) ? other : one;
+  }
+
   /** The caller must add a task to the flow, or occupy it. */
   Flow flow(int key) {
     var flow = flows.get(key);
@@ -122,7 +128,7 @@ final class FairQueue {
   /** Takes the next task of a flow that has less than {@code share} in progress. */
   @Nullable Task start(double share) {
     for (var flow = ready.poll(); flow != null; flow = ready.poll()) {
-      if (flow.inProgress >= share && flow.key != Flows.CLIENTS) {
+      if (flow.inProgress >= share * Flows.shares(flow.key)) {
         flow.isAtShare = true;
         atShare.add(flow);
         continue;

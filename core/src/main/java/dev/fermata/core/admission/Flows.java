@@ -23,10 +23,25 @@ public final class Flows {
   /** For clients' small starts, which are served in order of arrival, with no share. */
   public static final int CLIENTS = 3;
 
+  /**
+   * For the posted answers of all workflows that no worker is running. Their own flows are in the
+   * store, and reading them on arrival would load each workflow twice, once outside the scheduler.
+   */
+  public static final int SLEEPERS = 4;
+
   /** Parsing this much takes about one of the scheduler's time slices. */
   private static final int BYTES_OF_ONE_TASK = 32 << 10;
 
   private Flows() {}
+
+  /** How many flows' shares this one has. The sleepers' come to half of a lane's limit. */
+  static double shares(int flow) {
+    return switch (flow) {
+      case CLIENTS -> Double.POSITIVE_INFINITY;
+      case SLEEPERS -> 4;
+      default -> 1;
+    };
+  }
 
   /** How many ordinary tasks a request of this size counts as. */
   public static int cost(int bytes) {

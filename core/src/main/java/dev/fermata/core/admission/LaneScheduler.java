@@ -257,6 +257,17 @@ public final class LaneScheduler {
     return false;
   }
 
+  /** For how long the oldest answer has been waiting, or 0. */
+  public long answerDelayMillis() {
+    var oldest = clients.queue(Priority.ANSWER).oldest();
+    return oldest == null ? 0 : loop.millis() - oldest.sinceMillis;
+  }
+
+  /** Whether answers come faster than this lane records them. */
+  public boolean isBehindOnAnswers() {
+    return answerDelayMillis() > timings.answerQueueMillis;
+  }
+
   public int limit() {
     return (int) limit.value();
   }

@@ -10,7 +10,6 @@ import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
-import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,6 @@ final class ClientRequest<T> {
   private Runnable atEnd = () -> {};
   private Door.@Nullable Window place;
   private boolean over;
-  private Party party = Party.CLIENTS;
 
   ClientRequest(
       String workflow, long timeoutMillis, Router router, Loop loop, Consumer<Outcome<T>> then) {
@@ -52,20 +50,11 @@ final class ClientRequest<T> {
       pending =
           router.ask(
               Groups.ofShard(router.shardOf(workflow)),
-              Request.newBuilder()
-                  .setHome(request)
-                  .setParty(party)
-                  .setTimeoutMillis(timeoutMillis())
-                  .build(),
+              Request.newBuilder().setHome(request).setTimeoutMillis(timeoutMillis()).build(),
               request.getAwait().getWaitMillis(),
               response -> answered.accept(response.getHome()));
       pending.ifCutOff(this::giveUp);
     }
-  }
-
-  /** Has its home queue it in this party's share. */
-  void belongTo(Party owner) {
-    party = owner;
   }
 
   /** Runs the task once the archive has all that the workflow's home has applied by now. */

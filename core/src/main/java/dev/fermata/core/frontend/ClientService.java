@@ -118,7 +118,7 @@ public final class ClientService {
     private ClientRequest<Status> open(Start.Builder start, long timeoutMillis) {
       long leftMillis = Math.max(1, arrivedAtMillis + timeoutMillis - loop.millis());
       var request = new ClientRequest<>(id, leftMillis, router, loop, then);
-      request.belongTo(party);
+
       request.hold(window, Priority.START, start.getInput().size());
       return request;
     }
@@ -565,6 +565,7 @@ public final class ClientService {
         .setType(type)
         .setInput(input)
         .setEncoding(Encoder.VERSION)
+        .setParty(party)
         .setSecret(ByteString.copyFrom(secret))
         .setWallMillis(loop.wallMillis());
   }

@@ -37,7 +37,7 @@ final class ShardAdmission implements Server {
 
   private final LaneScheduler scheduler;
   private final Log<?, ?> log;
-  private final ToIntFunction<String> flowOfWorkflow;
+  private final ToIntFunction<HomeRequest> flowOfAnswers;
   private final Predicate<Start> findsNoRoom;
   private final Server leader;
   private boolean closed;
@@ -45,13 +45,13 @@ final class ShardAdmission implements Server {
   ShardAdmission(
       LaneScheduler scheduler,
       Log<?, ?> log,
-      ToIntFunction<String> flowOfWorkflow,
+      ToIntFunction<HomeRequest> flowOfAnswers,
       Predicate<Start> findsNoRoom,
       Server leader) {
     this.findsNoRoom = findsNoRoom;
     this.scheduler = scheduler;
     this.log = log;
-    this.flowOfWorkflow = flowOfWorkflow;
+    this.flowOfAnswers = flowOfAnswers;
     this.leader = leader;
   }
 
@@ -73,14 +73,16 @@ final class ShardAdmission implements Server {
   private void serve(HomeRequest home, Request request, Consumer<Response> reply) {
     switch (home.getKindCase()) {
       case INPUT, SEND -> {
-        var workflow =
-            home.hasSend() ? home.getSend().getWorkflow() : home.getInput().getWorkflow();
-        int flow = flowOfWorkflow.applyAsInt(workflow);
+        int flow = flowOfAnswers.applyAsInt(home);
         queueRefusable(Priority.ANSWER, flow, request, reply);
       }
       case START -> {
         int flow = Flows.isLarge(home.getStart().getInput().size()) ? Flows.LARGE : Flows.CLIENTS;
-        queueRefusable(Priority.START, flow, request, answer -> reply.accept(advising(answer)));
+        queueRefusable(
+            Priority.START,
+            flow,
+            request,
+            answer -> reply.accept(advising(home.getStart(), answer)));
       }
       case CHILD ->
           queue(
@@ -113,8 +115,8 @@ final class ShardAdmission implements Server {
   }
 
   /** Tells a start's {@link Door} if it should send fewer. */
-  private Response advising(Response answer) {
-    return scheduler.clients().hasEnoughStarts()
+  private Response advising(Start start, Response answer) {
+    return scheduler.tenant(start.getParty()).hasEnoughStarts()
         ? answer.toBuilder().setHome(answer.getHome().toBuilder().setHasEnoughStarts(true)).build()
         : answer;
   }
@@ -146,7 +148,7 @@ final class ShardAdmission implements Server {
       Priority priority, int flow, Request request, Consumer<Response> reply) {
     long timeoutMillis = request.getTimeoutMillis();
     scheduler
-        .tenant(request.getParty())
+        .tenant(request.getHome().getStart().getParty())
         .submit(
             priority,
             flow,

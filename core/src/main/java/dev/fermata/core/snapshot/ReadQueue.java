@@ -52,8 +52,8 @@ final class ReadQueue {
   ReadQueue(Loop loop, LaneScheduler scheduler, Party party, Reader reader) {
     this.loop = loop;
     this.tenant = scheduler.tenant(party);
-    // A trigger reads in order to start something, so it takes turns with the clients' starts.
-    this.priority = party == Party.TRIGGERS ? Priority.START : Priority.READ;
+    // A trigger has few reads open, and they are steps of work that the cluster has taken on.
+    this.priority = party == Party.TRIGGERS ? Priority.RESUME : Priority.READ;
     this.reader = reader;
   }
 

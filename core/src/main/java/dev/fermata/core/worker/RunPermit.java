@@ -5,6 +5,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ final class RunPermit {
   private boolean queuedAsLarge;
   private boolean countsAsLarge;
   private boolean closed;
+  private Party party = Party.CLIENTS;
 
   /** If a commit has started the workflow, the flow in which its siblings wait to be started. */
   private @Nullable Integer flowOfSiblings;
@@ -36,6 +38,8 @@ final class RunPermit {
   void startedBy(Start start) {
     if (start.hasPromisedAt()) {
       flowOfSiblings = Flows.ofChildren(start.getType());
+    } else if (start.getParty() != Party.CLIENTS) {
+      party = start.getParty();
     }
   }
 
@@ -101,7 +105,7 @@ final class RunPermit {
   private void submit(
       LaneScheduler scheduler, Priority priority, int flow, int bytes, Consumer<Permit> granted) {
     if (flowOfSiblings == null) {
-      scheduler.submit(priority, flow, bytes, granted);
+      scheduler.tenant(party).submit(priority, flow, bytes, granted);
     } else {
       scheduler.submitCausedBy(flowOfSiblings, priority, flow, bytes, granted);
     }

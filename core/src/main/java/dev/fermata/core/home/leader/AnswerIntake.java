@@ -144,7 +144,8 @@ final class AnswerIntake {
     if (workflow == null
         || likely.isEmpty()
         || Flows.isLarge(command.getSerializedSize())
-        || scheduler.mustWait(workflow)) {
+        || scheduler.mustWait(workflow)
+        || (command.hasInput() && scheduler.mayGather(workflow, likely.size()))) {
       homeLog.proposeBatched(command, reply);
       return;
     }

@@ -19,6 +19,9 @@ final class DeferredWorkflows {
   /** The queue of those that wait for room to run. The others are numbered by a shard. */
   static final int TO_RUN = -1;
 
+  /** The queue of those that gather more answers, so that they are loaded once for all. */
+  static final int GATHERING = -2;
+
   /** About what a workflow costs from when a new leader wakes it until it is deferred again. */
   private static final int ENTRY_BYTES = 1 << 10;
 
@@ -83,6 +86,10 @@ final class DeferredWorkflows {
   /** Whether so many wait on this node that a home with some of them should take no new work. */
   boolean isFull() {
     return !memory.isEmpty() && memory.isSpent();
+  }
+
+  boolean isHalfFull() {
+    return memory.isHalfSpent();
   }
 
   boolean isOverdrawn() {

@@ -95,10 +95,13 @@ public final class HomeLeader implements Home.Listener {
             loop,
             lane.memory(),
             () -> isAShardMissing(router),
+            lane::isBehindOnAnswers,
             coordinator::hasRoomAt,
             this::watchAgain);
     slices = new Slices(loop, lane, shard);
-    timers = new TimerQueue(home.workflows, homeLog, loop, slices, this::changed);
+    timers =
+        new TimerQueue(
+            home.workflows, homeLog, loop, slices, lane::answerDelayMillis, this::changed);
     watches =
         new Watches(
             shard,
@@ -231,9 +234,12 @@ public final class HomeLeader implements Home.Listener {
     }
   }
 
-  /** The flow in which a workflow's answers are queued. */
-  public int flowOf(String id) {
-    return Flows.of(id, home.workflows.flowOf(id));
+  /** The flow in which an input or a message is queued. */
+  public int flowOf(HomeRequest request) {
+    var id = request.hasSend() ? request.getSend().getWorkflow() : request.getInput().getWorkflow();
+    return request.getInput().getPosted() && !scheduler.isAssigned(id)
+        ? Flows.SLEEPERS
+        : Flows.of(id, home.workflows.flowOf(id));
   }
 
   /** Whether so much accepted work waits for memory that this start must be refused. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class TimerQueue implements LeaderTask {
   private final HomeLog homeLog;
   private final Loop loop;
   private final Slices slices;
+  private final LongSupplier answerDelayMillis;
   private final Consumer<WorkflowState> activate;
   private final Map<String, Due> byWorkflow = new HashMap<>();
 
@@ -62,11 +64,13 @@ final class TimerQueue implements LeaderTask {
       HomeLog homeLog,
       Loop loop,
       Slices slices,
+      LongSupplier answerDelayMillis,
       Consumer<WorkflowState> activate) {
     this.workflows = workflows;
     this.homeLog = homeLog;
     this.loop = loop;
     this.slices = slices;
+    this.answerDelayMillis = answerDelayMillis;
     this.activate = activate;
   }
 
@@ -175,14 +179,19 @@ final class TimerQueue implements LeaderTask {
     if (deadline < timerAt) {
       close();
       long sleep =
-          Math.clamp(deadline - homeLog.now(), 1, loop.timings().workflow().timerLookaheadMillis);
-      timerAt = Math.min(deadline, homeLog.now() + sleep);
+          Math.clamp(deadline - answeredUntil(), 1, loop.timings().workflow().timerLookaheadMillis);
+      timerAt = Math.min(deadline, answeredUntil() + sleep);
       timer = loop.after(sleep, this::fireDue);
     }
   }
 
+  /** All answers that came before this time are proposed. One that came in time is never late. */
+  private long answeredUntil() {
+    return homeLog.now() - answerDelayMillis.getAsLong();
+  }
+
   private void fireDue() {
-    long now = homeLog.now();
+    long now = answeredUntil();
     for (int fired = 0; fired < SLICE && expiring < SLICE && isDue(now); fired++) {
       var id = byDeadline.first().workflow();
       clear(id);

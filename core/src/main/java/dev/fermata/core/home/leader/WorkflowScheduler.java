@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import static dev.fermata.core.home.leader.DeferredWorkflows.GATHERING;
 import static dev.fermata.core.home.leader.DeferredWorkflows.TO_RUN;
 
 import com.google.protobuf.ByteString;
@@ -90,6 +91,7 @@ final class WorkflowScheduler implements LeaderTask {
   private final Map<String, Integer> types = new HashMap<>();
 
   private final BooleanSupplier isAShardMissing;
+  private final Gathering gathering;
   private final DeferredWorkflows deferred;
   private final MemoryBudget.Account memory;
   private final IntPredicate hasRoomToCommit;
@@ -117,10 +119,12 @@ final class WorkflowScheduler implements LeaderTask {
       Loop loop,
       MemoryBudget budget,
       BooleanSupplier isAShardMissing,
+      BooleanSupplier isBehindOnAnswers,
       IntPredicate hasRoomToCommit,
       Consumer<String> watchAgain) {
     this.watchAgain = watchAgain;
     this.isAShardMissing = isAShardMissing;
+    this.gathering = new Gathering(isBehindOnAnswers);
     this.deferred = new DeferredWorkflows(budget, this::count);
     this.memory = budget.open(MemoryBudget.Use.WOKEN_WORKFLOWS);
     this.entryMemory = budget.open(MemoryBudget.Use.ASSIGNED_WORKFLOWS);
@@ -160,6 +164,9 @@ final class WorkflowScheduler implements LeaderTask {
    */
   Runnable forwardEarly(WorkflowState workflow, List<Answer> answers) {
     var assignment = assign(workflow);
+    if (!assignment.woken && workflow.calls().hasUnseen()) {
+      sendWake(workflow, assignment, workflow.calls().unseen());
+    }
     assignment.earlyAnswers++;
     sendWake(workflow, assignment, answers);
     return () -> assignment.earlyAnswers--;
@@ -201,6 +208,17 @@ final class WorkflowScheduler implements LeaderTask {
       // Its worker would otherwise load it again at once, and come back here.
       tellToDrop(append.getWorker().getNode(), id);
     }
+  }
+
+  boolean isAssigned(String id) {
+    return assignments.containsKey(id);
+  }
+
+  /** Whether the workflow is better left asleep, even with so many more answers. */
+  boolean mayGather(WorkflowState workflow, int arriving) {
+    return gathering.pays(workflow, arriving)
+        && !isAssigned(workflow.id())
+        && !deferred.isHalfFull();
   }
 
   /** Whether waking the workflow needs memory that it cannot have yet. */
@@ -288,6 +306,10 @@ final class WorkflowScheduler implements LeaderTask {
       leaveOut(workflow.id(), readAgain);
     } else if (mustWait(workflow)) {
       deferRun(workflow, readAgain);
+    } else if (!readAgain && mayGather(workflow, 0)) {
+      defer(
+          new DeferredWorkflows.Entry(
+              workflow.id(), workflow.start().getType(), GATHERING, 0, false));
     } else {
       wake(workflow, readAgain);
     }
@@ -380,7 +402,11 @@ final class WorkflowScheduler implements LeaderTask {
 
   /** Each home may run one large workflow, whatever the others hold. */
   private boolean hasRoom(int queue) {
-    return queue == TO_RUN ? memory.isEmpty() || !memory.isSpent() : hasRoomToCommit.test(queue);
+    return switch (queue) {
+      case TO_RUN -> memory.isEmpty() || !memory.isSpent();
+      case GATHERING -> hasRoom(TO_RUN) && gathering.releasesOne();
+      default -> hasRoomToCommit.test(queue);
+    };
   }
 
   private void charge(Assignment assignment, long bytes) {
@@ -436,6 +462,7 @@ final class WorkflowScheduler implements LeaderTask {
   @Override
   public void tick() {
     workerPool.tick();
+    gathering.tick();
     inOutage = false;
     deferred.release(this::hasRoom, entry -> wakeIfNeeded(entry.workflow(), entry.readAgain()));
     readBytes = 0;

@@ -101,6 +101,11 @@ final class CallEntry {
         && !question;
   }
 
+  boolean hasServicesValue() {
+    return (kind == Intent.Kind.ONCE || kind == Intent.Kind.KEYED)
+        && answer().getKind() == Answer.Kind.VALUE;
+  }
+
   boolean isCancelled() {
     return answer != null && answer.getKind() == Answer.Kind.CANCELLED;
   }

@@ -112,6 +112,12 @@ public final class CallTable {
     return unseen;
   }
 
+  /** Whether over so many calls are open, and all that is unseen is services' values. */
+  public boolean isGathering(int arriving) {
+    return open.stream().filter(entry -> entry.delivery != null).count() > arriving
+        && answers.unseen().stream().allMatch(CallEntry::hasServicesValue);
+  }
+
   /** The earliest deadline of an open call, or 0. */
   public long deadline() {
     long earliest = 0;

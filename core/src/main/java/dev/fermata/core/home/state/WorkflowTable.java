@@ -19,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -83,7 +82,6 @@ public final class WorkflowTable {
   private long largeBytes;
   private LongSupplier maxLargeBytes = () -> Long.MAX_VALUE;
 
-  private final FlowCache flows = new FlowCache();
   private long saves;
 
   public WorkflowTable(Store store) {
@@ -157,13 +155,9 @@ public final class WorkflowTable {
     expected.clear();
   }
 
-  /** The flow that a workflow named when it last parked, or 0. It may be outdated. */
+  /** The flow that a workflow named when it last parked, or 0 if it is not in memory. */
   public int flowOf(String id) {
-    var cached = inMemory.containsKey(id) ? OptionalInt.empty() : flows.get(id);
-    if (cached.isPresent()) {
-      return cached.getAsInt();
-    }
-    var workflow = find(id);
+    var workflow = inMemory.get(id);
     return workflow == null ? 0 : workflow.flow();
   }
 
@@ -422,9 +416,6 @@ public final class WorkflowTable {
       }
       oldestFirst.remove();
       unweigh(workflow.id());
-      if (workflow.isOpen()) {
-        flows.put(workflow.id(), workflow.flow());
-      }
     }
   }
 

@@ -41,6 +41,11 @@ public final class AdmissionTimings extends TimingGroup {
   /** A home whose starts wait for longer than this asks the doors for fewer. */
   public final long startQueueMillis = vary(50);
 
+  /**
+   * While answers wait for longer than this, a workflow that expects more is not woken for each.
+   */
+  public final long answerQueueMillis = startQueueMillis;
+
   public AdmissionTimings(Variation variation) {
     super(variation);
   }

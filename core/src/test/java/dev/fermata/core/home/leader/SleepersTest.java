@@ -244,7 +244,13 @@ class SleepersTest {
   private final class Leader implements HomeLog {
     final Slices slices = new Slices(rig.loop, rig.scheduler, 0);
     final TimerQueue timers =
-        new TimerQueue(home.workflows, this, rig.loop, slices, add(activated));
+        new TimerQueue(
+            home.workflows,
+            this,
+            rig.loop,
+            slices,
+            rig.scheduler::answerDelayMillis,
+            add(activated));
     final Watches watches =
         new Watches(0, ++term, home.workflows, rig.router, rig.loop, slices, add(woken));
     final Loop.Timer ticker = rig.loop.every(100, this::tick);
