@@ -259,11 +259,7 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   /** Whether any compaction of it is running; false once it is closed. */
   boolean isCompacting() {
-    try {
-      return call(() -> db.getLongProperty("rocksdb.num-running-compactions")) > 0;
-    } catch (Disk.UnreadableException _) {
-      return false;
-    }
+    return property("num-running-compactions") > 0;
   }
 
   boolean hasSnapshots() {
@@ -318,20 +314,22 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   /** Its size on disk; 0 once it is closed. */
   long bytes() {
-    try {
-      return call(
-          () ->
-              db.getLongProperty("rocksdb.live-sst-files-size")
-                  + db.getLongProperty("rocksdb.live-blob-file-size"));
-    } catch (Disk.UnreadableException _) {
-      return 0;
-    }
+    return property("live-sst-files-size") + property("live-blob-file-size");
   }
 
   /** The size of its memtables, which a flush will put on disk; 0 once it is closed. */
   long unflushedBytes() {
+    return property("cur-size-all-mem-tables");
+  }
+
+  /** The files that are each a sorted run, and so are all searched by a lookup. */
+  long newestFiles() {
+    return property("num-files-at-level0");
+  }
+
+  private long property(String name) {
     try {
-      return call(() -> db.getLongProperty("rocksdb.cur-size-all-mem-tables"));
+      return Long.parseLong(call(() -> db.getProperty("rocksdb." + name)));
     } catch (Disk.UnreadableException _) {
       return 0;
     }

@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import dev.fermata.node.transport.Descriptors;
 import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
@@ -33,6 +34,9 @@ final class Tuning implements AutoCloseable {
 
   /** The share of the blob files, oldest first, whose live values a usual compaction moves. */
   static final double REWRITTEN_BLOB_FILES = 0.25;
+
+  /** A compaction is due once a database has this many sorted runs. */
+  static final int MERGED_RUNS = 6;
 
   private static final long MB = 1 << 20;
 
@@ -69,14 +73,16 @@ final class Tuning implements AutoCloseable {
         .setWriteBufferSize(32 * MB)
         // There is one such database for each replica, so an idle one must be small.
         .setArenaBlockSize(MB / 4)
-        .setMaxOpenFiles(128)
+        // A lookup in a file that is not open takes a hundred times as long.
+        .setMaxOpenFiles(Descriptors.forOneState())
+        .setTargetFileSizeBase(256 * MB)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMemtablePrefixBloomSizeRatio(0.01)
         .setMemtableWholeKeyFiltering(true)
         // New keys land all over the key space, so levels would be rewritten whole again and
         // again.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setLevel0FileNumCompactionTrigger(6)
+        .setLevel0FileNumCompactionTrigger(MERGED_RUNS)
         // Large values are written once and seldom read. Kept apart from the keys, they are not
         // copied by every compaction. The record of a usual running workflow stays below the
         // size, since it is soon overwritten, and space in a blob file is freed only much later.
@@ -110,9 +116,8 @@ final class Tuning implements AutoCloseable {
           .setCreateIfMissing(true)
           .setMaxWriteBufferNumber(3)
           .setAllowConcurrentMemtableWrite(false)
-          // One flush and one compaction at a time, for the whole node, or they come in storms.
-          .setMaxBackgroundJobs(2)
-          .setMaxOpenFiles(512)
+          // One flush for the whole node, and three compactions: see CompactionThreads.
+          .setMaxBackgroundJobs(4)
           .setMaxFileOpeningThreads(1)
           .setTableCacheNumshardbits(2)
           .setManifestPreallocationSize(64 << 10)
@@ -140,6 +145,7 @@ final class Tuning implements AutoCloseable {
         // megabyte.
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setPartitionFilters(true)
+        .setMetadataBlockSize(32 << 10)
         .setPinTopLevelIndexAndFilter(true)
         .setPinL0FilterAndIndexBlocksInCache(true);
   }

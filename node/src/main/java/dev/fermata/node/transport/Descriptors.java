@@ -12,6 +12,11 @@ public final class Descriptors {
     return Math.clamp(all() * 2 / 5 / lanes, 16, 100_000);
   }
 
+  /** Returns the limit for one replica's open files. A few dozen are enough for 10 GB. */
+  public static int forOneState() {
+    return Math.clamp(all() / 50, 128, 8_192);
+  }
+
   /** Returns the limit for connections at the peer port that have not been admitted yet. */
   static int forHandshakes() {
     return Math.clamp(all() / 20, 64, 1_024);
