@@ -30,8 +30,6 @@ public final class ArchiveRestore extends Restore {
   /** A standby that is far behind still tells of its progress. */
   private static final int CUTS_AT_ONCE = 32;
 
-  private static final int SHARDS_AT_ONCE = 32;
-
   private final Archive archive;
   private final ArchiveReader reader;
   private ArchiveCut goal;
@@ -184,7 +182,7 @@ public final class ArchiveRestore extends Restore {
   }
 
   private void onEveryShard(IntConsumer work) {
-    var threads = Executors.newFixedThreadPool(SHARDS_AT_ONCE, Thread.ofVirtual().factory());
+    var threads = Executors.newFixedThreadPool(Steps.SHARDS_AT_ONCE, Thread.ofVirtual().factory());
     try (threads) {
       Steps.await(
           CompletableFuture.allOf(

@@ -28,6 +28,13 @@ import java.util.stream.IntStream;
  * that position, and then fetches the images in pieces.
  */
 public final class Backup {
+  /** A shard was split in the moment of the cut. */
+  static final class Resharded extends IllegalStateException {
+    Resharded() {
+      super("The cluster was resharded just then.");
+    }
+  }
+
   /** A node drops an image that nobody has asked for in a minute. */
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(5);
 
@@ -91,8 +98,7 @@ public final class Backup {
     onEveryShard(shard -> open(shard, number));
     var manifest = describe();
     if (manifest.getShards() != shards) {
-      throw new IllegalStateException(
-          "The cluster was resharded just then. Take the backup again.");
+      throw new Resharded();
     }
     var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition()).build();
     onEveryShard(shard -> steps.take(on(shard).setSeal(seal.toBuilder().setImage(imageOf(shard)))));

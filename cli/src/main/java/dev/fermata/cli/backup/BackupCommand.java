@@ -58,6 +58,9 @@ public final class BackupCommand implements Callable<Integer> {
           var manifest = Backup.take(client, file, meter);
           Output.tell("Read %s.", meter);
           return manifest;
+        } catch (Backup.Resharded _) {
+          tries = 0; // The same split may have spoilt the try before.
+          Output.tell("A shard was split just then. Starting again.");
         } catch (RefusedException e) {
           if (e.status() != CONFLICT || tries == TRIES) {
             throw e;

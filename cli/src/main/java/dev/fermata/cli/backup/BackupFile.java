@@ -4,17 +4,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,19 +25,15 @@ import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 
 /**
  * A backup's file: a line that names the format, the manifest, and the shards' pieces, each shard's
  * in order. The whole is a gzip file, whose checksums cover it. Each piece is a member of its own,
- * so that many are compressed at once.
+ * so that many are compressed or inflated at once.
  */
 public final class BackupFile {
   private static final byte[] FORMAT = "Fermata backup 1\n".getBytes(US_ASCII);
-  private static final int BUFFER_BYTES = 1 << 16;
 
   private BackupFile() {}
 
@@ -50,8 +46,17 @@ public final class BackupFile {
     if (!Files.isRegularFile(file)) {
       throw new IOException("There is no file " + file + ".");
     }
-    try (var raw = Files.newInputStream(file);
-        var in = new GZIPInputStream(raw, BUFFER_BYTES)) {
+    try (var raw = Files.newInputStream(file)) {
+      return read(file, raw, reader);
+    } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
+      throw new IOException(file + " is not a whole backup: " + e.getMessage(), e);
+    }
+  }
+
+  private static Manifest read(Path file, InputStream raw, Consumer<Piece> reader)
+      throws IOException {
+    try {
+      var in = new SequenceInputStream(new GzipMembers(raw));
       var manifest =
           Arrays.equals(in.readNBytes(FORMAT.length), FORMAT)
               ? Manifest.parseDelimitedFrom(in)
@@ -66,8 +71,8 @@ public final class BackupFile {
       }
       readPieces(in, manifest.getShards(), reader);
       return manifest;
-    } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
-      throw new IOException(file + " is not a whole backup: " + e.getMessage(), e);
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
     }
   }
 
@@ -95,10 +100,6 @@ public final class BackupFile {
   static final class Writer implements AutoCloseable {
     private static final int MAX_PENDING = 16;
 
-    private interface Content {
-      void writeTo(OutputStream out) throws IOException;
-    }
-
     private final Path file;
     private final Path draft;
     private final FileChannel channel;
@@ -117,26 +118,16 @@ public final class BackupFile {
       add(manifestOrPiece::writeDelimitedTo);
     }
 
-    private synchronized void add(Content content) {
+    private synchronized void add(GzipMembers.Content content) {
       if (written.isCompletedExceptionally()) {
         Steps.await(written);
       }
       room.acquireUninterruptibly();
       written =
           written
-              .thenCombine(Steps.begin(() -> compress(content)), (_, member) -> member)
+              .thenCombine(Steps.begin(() -> GzipMembers.compress(content)), (_, member) -> member)
               .thenAccept(this::write)
               .whenComplete((_, _) -> room.release());
-    }
-
-    private static ByteBuffer compress(Content content) {
-      var member = new ByteArrayOutputStream();
-      try (var out = new QuickGzip(member)) {
-        content.writeTo(out);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      return ByteBuffer.wrap(member.toByteArray());
     }
 
     private void write(ByteBuffer member) {
@@ -167,16 +158,6 @@ public final class BackupFile {
 
     private Path folder() {
       return file.resolveSibling("");
-    }
-  }
-
-  /**
-   * Uses the fastest level, since the shards must keep old files until the backup has read them.
-   */
-  private static final class QuickGzip extends GZIPOutputStream {
-    QuickGzip(OutputStream out) throws IOException {
-      super(out, BUFFER_BYTES);
-      def.setLevel(Deflater.BEST_SPEED);
     }
   }
 }

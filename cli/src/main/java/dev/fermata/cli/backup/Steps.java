@@ -13,8 +13,10 @@ import java.util.function.Supplier;
 
 /** Sends the requests of a backup or a restore through a client, and runs them concurrently. */
 record Steps(Client client) {
-  /** The most pieces in flight, so that each has a good share of a slow link. */
+  /** The most pieces in flight on a link that may be slow, so that each has a good share. */
   static final int PIECES_AT_ONCE = 4;
+
+  static final int SHARDS_AT_ONCE = 32;
 
   /**
    * Any piece may wait behind all the others on one connection. This is enough for the largest at
