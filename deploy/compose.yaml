@@ -44,7 +44,7 @@ services:
   init:
     image: fermata
     profiles: [init]
-    command: init --cluster http://n1:7100 --peers n1:7101,n2:7101,n3:7101 --shards 8
+    command: init --cluster http://n1:7100 --peers n1:7101,n2:7101,n3:7101
 
 volumes:
   n1:

@@ -196,6 +196,11 @@ public final class Admin {
     return found(Map.of("peers", peers, "shards", shards, "replicas", replicas));
   }
 
+  /** Founds a cluster that adds shards by itself as it grows. */
+  public String found(List<String> peers, int replicas) {
+    return found(Map.of("peers", peers, "replicas", replicas));
+  }
+
   /** Founds a cluster that serves nobody until it has been loaded from the backup of this name. */
   public String foundFrom(String origin, List<String> peers, int shards, int replicas) {
     return found(Map.of("peers", peers, "shards", shards, "replicas", replicas, "origin", origin));
@@ -305,11 +310,33 @@ public final class Admin {
     return requests.ask("GET", "/v1/admin/archive", null, TO_ANSWER, JsonNode.class);
   }
 
-  /** Has the cluster raise its number of shards, and says how many serve so far. */
+  /** Has the cluster raise its number of shards and keep it there. Says how many serve so far. */
   public int reshard(int shards) {
-    var body = Map.of("shards", shards);
-    var answer = requests.ask("PUT", "/v1/admin/shards", body, TO_ANSWER, JsonNode.class);
+    return reshard(Map.of("shards", shards));
+  }
+
+  private int reshard(Map<String, ?> body) {
+    var answer = requests.change("PUT", "/v1/admin/shards", body, TO_ANSWER, JsonNode.class);
     return answer.path("serving").asInt();
+  }
+
+  /**
+   * Has the cluster add shards by itself, and says how many serve so far.
+   *
+   * @param shardMebibytes the size on disk above which the median shard is too large
+   * @param after for how long more shards must have been needed
+   */
+  public int reshardAutomatically(long shardMebibytes, Duration after, int maxShards) {
+    return reshard(
+        Map.of(
+            "auto",
+            true,
+            "shardMebibytes",
+            shardMebibytes,
+            "afterSeconds",
+            after.toSeconds(),
+            "maxShards",
+            maxShards));
   }
 
   /**

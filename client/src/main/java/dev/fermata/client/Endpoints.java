@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * waits for a probe or for the map of homes.
  */
 final class Endpoints {
-  /** The map costs the cluster a question to every node, and an old one costs only a hop. */
+  /** An old map costs only a hop. */
   private static final Duration BETWEEN_MAPS = Duration.ofSeconds(5);
 
-  private static final Request MAP = Request.get("/v1/cluster", Duration.ofSeconds(5));
+  private static final Request MAP = Request.get("/v1/map", Duration.ofSeconds(5));
 
   /** More than a cluster has nodes. It bounds the addresses that come and go over the years. */
   private static final int MAX_ADVERTISED = 4_096;

@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Which node leads each workflow's home shard, as of one answer to {@code GET /v1/cluster}. Asking
- * that node saves the hop from another node and back. Any node answers any request, so a map that
- * is out of date costs only that hop. {@link Client} keeps such a map by itself; this class is
- * public for programs that bring their own HTTP client.
+ * Which node leads each workflow's home shard, as of one answer to {@code GET /v1/map}. Asking that
+ * node saves the hop from another node and back. Any node answers any request, so a map that is out
+ * of date costs only that hop. {@link Client} keeps such a map by itself; this class is public for
+ * programs that bring their own HTTP client.
  */
 public final class Homes {
   /** The map that knows no home. */
@@ -33,7 +33,7 @@ public final class Homes {
     this.shards = shards;
   }
 
-  /** Reads the answer to {@code GET /v1/cluster}. Any other JSON gives {@link #UNKNOWN}. */
+  /** Reads the answer to {@code GET /v1/map}. Any other JSON gives {@link #UNKNOWN}. */
   public static Homes of(JsonNode cluster) {
     var urls = new HashMap<String, String>();
     cluster.path("nodes").forEach(n -> urls.put(n.path("id").asText(), n.path("http").asText()));

@@ -41,7 +41,7 @@ class ClientTest {
           exchange.sendResponseHeaders(ready ? 200 : 503, -1);
           exchange.close();
         });
-    server.createContext("/v1/cluster", HttpExchange::close);
+    server.createContext("/v1/map", HttpExchange::close);
     server.createContext(
         "/",
         exchange -> {

@@ -166,6 +166,11 @@ public final class Replicas implements Logs {
   }
 
   @Override
+  public long spareBytes() {
+    return host.disk.spareBytes();
+  }
+
+  @Override
   public long syncMillis() {
     return host.writer.syncMillis();
   }

@@ -3,6 +3,7 @@ package dev.fermata.cli.cluster;
 import dev.fermata.cli.options.ClusterUrls;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -32,8 +33,11 @@ public final class InitCommand implements Runnable {
       description = "The peer addresses of the first nodes. Others can join later.")
   private List<String> peers = new ArrayList<>();
 
-  @Option(names = "--shards", description = "How many to begin with. 'reshard' adds more.")
-  private int shards = 8;
+  @Option(
+      names = "--shards",
+      description =
+          "A number that stays until 'reshard' raises it. Default: 8, and more as the cluster grows.")
+  private @Nullable Integer shards;
 
   @Option(names = "--replicas", description = "Replicas of each shard: 1, 3 or 5.")
   private int replicas = 3;
@@ -41,7 +45,9 @@ public final class InitCommand implements Runnable {
   @Override
   public void run() {
     try (var client = cluster.connect()) {
-      System.out.println("Created cluster " + client.admin().found(peers, shards, replicas) + ".");
+      var admin = client.admin();
+      var id = shards == null ? admin.found(peers, replicas) : admin.found(peers, shards, replicas);
+      System.out.println("Created cluster " + id + ".");
     }
   }
 }

@@ -25,8 +25,11 @@ public final class UpCommand implements Runnable {
   @Option(names = "--nodes", description = "Default: 3, or one for each of several hosts.")
   private @Nullable Integer nodes;
 
-  @Option(names = "--shards", description = "How many to begin with. 'reshard' adds more.")
-  private int shards = 8;
+  @Option(
+      names = "--shards",
+      description =
+          "A number that stays until 'reshard' raises it. Default: 8, and more as the cluster grows.")
+  private @Nullable Integer shards;
 
   @Option(names = "--replicas", description = "1, 3 or 5. Default: 3, or 1 on a single node.")
   private @Nullable Integer replicas;

@@ -42,7 +42,8 @@ public final class ClusterText {
   /** Says how far a resharding has come and what it waits for, or nothing if none is under way. */
   public static String resharding(JsonNode cluster) {
     int serving = cluster.path("shards").size();
-    int pending = cluster.path("pendingShards").asInt();
+    int target = cluster.path("autoSplit").path("target").asInt();
+    int pending = Math.max(cluster.path("pendingShards").asInt(), target - serving);
     var full = names(cluster.path("splitLacksRoomOn"));
     var wait =
         full.isEmpty() ? "" : " The next split waits for more room on the disks of " + full + ".";

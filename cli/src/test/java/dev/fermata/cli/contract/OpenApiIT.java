@@ -48,7 +48,10 @@ class OpenApiIT {
   @Test
   void everyOperationAnswersAsDescribed() throws IOException {
     liveAndDie();
+    ask(200, "PUT /v1/admin/shards", "", "{'auto': true, 'maxShards': 2}");
+    ask(400, "PUT /v1/admin/shards", "", "{'auto': true, 'shards': 4}");
     ask(200, "GET /v1/cluster", "");
+    ask(200, "GET /v1/map", "");
     ask(200, "GET /v1/activity", "");
     ask(200, "GET /v1/calls", "?state=failed");
     ask(404, "POST /v1/admin/calls/{id}", "described");

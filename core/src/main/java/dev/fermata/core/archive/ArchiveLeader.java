@@ -143,6 +143,10 @@ public final class ArchiveLeader {
       if (mark.getWallMillis() == 0) {
         mark.setWallMillis(known.hasRule() ? known.getWallMillis() : loop.wallMillis());
       }
+      if (!request.hasPrevious()
+          && known.getFirstImage().getSettingsSince() == mark.getSettingsSince()) {
+        mark.setFirstImage(known.getFirstImage());
+      }
       // The rest of the mark's entry is applied first.
       host.log(mark.build(), () -> loop.soon(() -> onMarked(request, reply)));
     }

@@ -8,20 +8,13 @@ import dev.fermata.core.schema.Piece;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Copies a frozen shard into the archive, a few pieces at a time, however often writes fail. */
+/** Copies a frozen shard into the archive. */
 final class ImageUpload {
-  private static final int PIECES_AT_ONCE = 2;
-
-  private final ArchiveAccess access;
   private final Loop loop;
-  private final String url;
   private final FrozenShard source;
-  private final ArchivedImage.Builder image;
-  private String lastFailure = "";
-  private int writing;
+  private final PieceWriter writer;
   private boolean reading;
   private boolean read;
-  private boolean cancelled;
 
   ImageUpload(
       ArchiveAccess access,
@@ -29,41 +22,40 @@ final class ImageUpload {
       String url,
       FrozenShard source,
       ArchivedImage.Builder image) {
-    this.access = access;
     this.loop = loop;
-    this.url = url;
     this.source = source;
-    this.image = image;
+    this.writer = new PieceWriter(access, loop, url, image, this::readNext);
     readNext();
   }
 
   /** Null until every piece is in the archive. */
   @Nullable ArchivedImage image() {
-    return read && writing == 0 && !cancelled ? image.build() : null;
+    return read && writer.isIdle() && !isCancelled() ? writer.image() : null;
   }
 
   long index() {
-    return image.getIndex();
+    return writer.image().getIndex();
   }
 
   boolean isCancelled() {
-    return cancelled;
+    return writer.isCancelled();
   }
 
   String progress() {
-    var copied = "it is writing its image, and has read %d MiB".formatted(image.getBytes() >> 20);
-    return lastFailure.isEmpty() ? copied : copied + ". " + lastFailure;
+    var copied =
+        "it is writing its image, and has read %d MiB".formatted(writer.image().getBytes() >> 20);
+    return writer.lastFailure().isEmpty() ? copied : copied + ". " + writer.lastFailure();
   }
 
   void cancel() {
-    if (!cancelled && !reading && !read) {
+    if (!isCancelled() && !reading && !read) {
       source.close();
     }
-    cancelled = true;
+    writer.cancel();
   }
 
   private void readNext() {
-    if (!cancelled && !reading && !read && writing < PIECES_AT_ONCE) {
+    if (!isCancelled() && !reading && !read && writer.hasRoom()) {
       reading = true;
       loop.offload(this::nextPiece, this::onRead);
     }
@@ -80,34 +72,10 @@ final class ImageUpload {
   private void onRead(Optional<Piece> piece) {
     reading = false;
     read = source.isRead();
-    cancelled |= piece.isEmpty();
-    if (read || cancelled) {
+    piece.ifPresentOrElse(writer::write, writer::cancel);
+    if (read || isCancelled()) {
       source.close();
     }
-    if (piece.isPresent()) {
-      writing++;
-      write(Archive.nameOfPiece(image.getName(), image.getPieces()), piece.get());
-      image.setPieces(image.getPieces() + 1);
-      image.setBytes(image.getBytes() + piece.get().getSerializedSize());
-      readNext();
-    }
-  }
-
-  private void write(String name, Piece piece) {
-    if (cancelled) {
-      return;
-    }
-    access.use(
-        url,
-        archive -> archive.write(name, piece),
-        _ -> {
-          lastFailure = "";
-          writing--;
-          readNext();
-        },
-        why -> {
-          lastFailure = why;
-          loop.after(loop.timings().shard().archiveRetryMillis, () -> write(name, piece));
-        });
+    readNext();
   }
 }

@@ -86,7 +86,7 @@ final class LogShipper {
             || image.getWallMillis() < cut.getKeepFromWallMillis()
             || cut.getPrevious().getReplayBytes()
                 > Math.max(MIN_REPLAY_BYTES, 2 * image.getBytes());
-    if (due && upload == null) {
+    if (due && upload == null && imageFromSplit(cut) == null) {
       var next =
           ArchivedImage.newBuilder()
               .setName(Archive.nameOfImage(shard, cut.getNumber(), loop.random().nextLong()))
@@ -96,6 +96,17 @@ final class LogShipper {
               .setWallMillis(cut.getWallMillis());
       upload = new ImageUpload(access, loop, url, host.freeze(), next);
     }
+  }
+
+  /** The image that its parent has left for a new shard, unless the log does not continue it. */
+  private @Nullable ArchivedImage imageFromSplit(OpenCut cut) {
+    var first = host.mark().getFirstImage();
+    return first.hasImage()
+            && first.getSettingsSince() == cut.getMark().getSettingsSince()
+            && !cut.hasPrevious()
+            && cut.getNumber() != brokenCut
+        ? first.getImage().toBuilder().setFirstCut(cut.getNumber()).build()
+        : null;
   }
 
   /** Retention deletes by these numbers, so they must not fall from one cut's image to the next. */
@@ -110,7 +121,8 @@ final class LogShipper {
       List<ByteString> tail,
       Consumer<ShardCut> then,
       Consumer<String> failed) {
-    var fresh = upload == null || upload.index() > index ? null : upload.image();
+    var fresh =
+        upload == null ? imageFromSplit(cut) : upload.index() > index ? null : upload.image();
     if (fresh != null && isSuperseded(fresh, cut.getPrevious().getImage())) {
       fresh = null;
     }

@@ -136,6 +136,9 @@ public final class Backups {
   /** All that a backup takes from the view. */
   public static Manifest.Builder manifest(View view) {
     var manifest = Manifest.newBuilder();
+    if (view.hasAutoSplit()) {
+      manifest.setAutoSplit(view.getAutoSplit());
+    }
     if (view.getCounterOffset() != 0) {
       manifest.setOffset(RestoredPositions.offset(view));
     }
@@ -235,6 +238,9 @@ public final class Backups {
             .putAllServiceLimits(manifest.getServiceLimitsMap())
             .putAllServiceRates(manifest.getServiceRatesMap())
             .putAllServiceUsers(manifest.getServiceUsersMap());
+    if (manifest.hasAutoSplit()) {
+      restored.setAutoSplit(manifest.getAutoSplit());
+    }
     if (manifest.hasOffset()) {
       restored.setBackupOffset(manifest.getOffset());
     }

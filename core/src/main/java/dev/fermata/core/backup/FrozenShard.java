@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The image of a shard's store at one moment. One thread at a time reads it, piece by piece. */
 public final class FrozenShard {
   public static final int PIECE_BYTES = 1 << 20;
-  private static final int BYTES_OF_AN_ENTRY = 96;
+  public static final int BYTES_OF_AN_ENTRY = 96;
 
   /** Earlier keys are local to the shard, such as its clock and its restore progress. */
   static final byte[] FIRST = {0x10};
@@ -37,7 +37,7 @@ public final class FrozenShard {
 
   /** A piece with the next entries, if there are any. */
   public Piece.Builder nextPiece() {
-    var piece = Piece.newBuilder().setTime(time);
+    var piece = Piece.newBuilder().setTime(time).setVerbatim(true);
     if (unread != null) {
       read(unread, piece);
     }

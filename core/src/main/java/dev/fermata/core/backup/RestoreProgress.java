@@ -50,7 +50,11 @@ public final class RestoreProgress {
         store.put(CLEAR_FROM, FrozenShard.FIRST);
       }
       for (var entry : piece.getEntriesList()) {
-        put(entry, written);
+        if (entry.getDeleted()) {
+          store.delete(entry.getKey().toByteArray());
+        } else {
+          put(entry, piece.getVerbatim() ? (_, _) -> {} : written);
+        }
       }
       shard.accept(piece);
       long loaded = piece.getLast() ? ALL : piece.getNumber() + 1;

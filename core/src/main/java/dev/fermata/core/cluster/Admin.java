@@ -67,14 +67,16 @@ public final class Admin {
 
   /**
    * Bootstraps a cluster. Given an origin, the cluster serves nothing until that backup is loaded.
+   *
+   * @param shards null to leave their number to the cluster
    */
   public void bootstrap(
       List<String> peers,
-      int shards,
+      @Nullable Integer shards,
       int replicas,
       @Nullable Origin origin,
       Consumer<Outcome<String>> then) {
-    if (shards < 1 || shards > ShardMap.MAX_SHARDS) {
+    if (shards != null && (shards < 1 || shards > ShardMap.MAX_SHARDS)) {
       then.accept(invalid("a cluster has 1 to " + ShardMap.MAX_SHARDS + " shards"));
     } else if (replicas != 1 && replicas != 3 && replicas != 5) {
       then.accept(invalid("a shard has 1, 3 or 5 replicas"));
@@ -222,6 +224,10 @@ public final class Admin {
     ReplicaSurvey.ofCluster(jobs, then);
   }
 
+  public ClusterMap map() {
+    return ClusterMap.of(jobs.nodeState);
+  }
+
   /** Starts or cancels the draining of a node, and returns how many replicas the node still has. */
   public void drain(String node, boolean draining, Consumer<Outcome<Integer>> then) {
     drain(node, draining, Stamps.NONE, then);
@@ -261,12 +267,16 @@ public final class Admin {
             Why.CONFLICT, node + " is not draining, so it must not be stopped for good.");
   }
 
-  /** Raises the cluster's number of shards, and returns how many shards serve so far. */
+  /** Raises the number of shards and fixes it there. Returns how many shards serve so far. */
   public void reshard(int shards, Consumer<Outcome<Integer>> then) {
+    reshard(ControlRequest.newBuilder().setReshard(shards), Stamps.NONE, then);
+  }
+
+  /** The same for a request that has either a number of shards or a policy for it. */
+  public void reshard(
+      ControlRequest.Builder request, Stamp stamp, Consumer<Outcome<Integer>> then) {
     askControl(
-        ControlRequest.newBuilder().setReshard(shards),
-        view -> new Outcome.Done<>(Groups.shardCount(view)),
-        then);
+        Stamps.on(request, stamp), view -> new Outcome.Done<>(Groups.shardCount(view)), then);
   }
 
   /** Replaces the zones in which leaders and workflows are kept, and returns those in force. */

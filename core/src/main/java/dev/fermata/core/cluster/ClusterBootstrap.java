@@ -2,6 +2,7 @@ package dev.fermata.core.cluster;
 
 import static java.util.Comparator.comparing;
 
+import dev.fermata.core.control.AutoSplitter;
 import dev.fermata.core.control.InitialView;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
@@ -40,6 +41,7 @@ final class ClusterBootstrap {
   private final AdminJobs jobs;
   private final List<String> addresses;
   private final int shards;
+  private final boolean splitsByItself;
   private final int replicas;
   private final @Nullable Origin origin;
   private final AdminJobs.Job<Outcome<String>> job;
@@ -52,13 +54,14 @@ final class ClusterBootstrap {
   ClusterBootstrap(
       AdminJobs jobs,
       List<String> addresses,
-      int shards,
+      @Nullable Integer shards,
       int replicas,
       @Nullable Origin origin,
       Consumer<Outcome<String>> then) {
     this.jobs = jobs;
     this.addresses = addresses.stream().distinct().toList();
-    this.shards = shards;
+    this.shards = shards == null ? AutoSplitter.INITIAL_SHARDS : shards;
+    this.splitsByItself = shards == null;
     this.replicas = replicas;
     this.origin = origin;
     this.clusterView = jobs.nodeState.view();
@@ -125,6 +128,10 @@ final class ClusterBootstrap {
     } else {
       long cluster = jobs.loop.random().nextLong();
       initialView = InitialView.of(HexFormat.of().toHexDigits(cluster), nodes, shards, replicas);
+      if (splitsByItself) {
+        var policy = AutoSplitter.forFounders(AutoSplitter.DEFAULT, nodes);
+        initialView = initialView.toBuilder().setAutoSplit(policy).build();
+      }
       if (origin != null) {
         var offset = RestoredPositions.newOffset(origin.getPosition(), jobs.loop.random());
         initialView =

@@ -19,6 +19,7 @@ import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Command;
@@ -62,6 +63,7 @@ public final class LocalReplicas {
   private final Map<Integer, LocalReplica> localReplicas = new TreeMap<>();
   private final Map<Integer, Integer> leaderlessTicks = new TreeMap<>();
   private final Map<Integer, LoneVoterCheck> loneVoterChecks = new TreeMap<>();
+  private long measureAtMillis = Long.MIN_VALUE;
 
   /** The bootstrap version of each replica that this process has created and not yet opened. */
   private final Map<Integer, Long> createdVersions = new TreeMap<>();
@@ -279,6 +281,7 @@ public final class LocalReplicas {
     if (localReplica != null) {
       LOG.info("Group {} has moved away; deleting what this node has of it", group);
       leaderlessTicks.remove(group);
+      nodeState.diskUse.forget(group);
       router.replicaClosed(group);
       localReplica.log().retire();
     }
@@ -297,6 +300,11 @@ public final class LocalReplicas {
         (group, it) -> nodeState.noteRoom(group, it.log().lacksRoom(), loop.millis()));
     loneVoterChecks.values().removeIf(LoneVoterCheck::hasEnded);
     localReplicas.forEach(this::checkIfHeld);
+    if (nodeState.view().hasAutoSplit() && loop.millis() >= measureAtMillis) {
+      measureAtMillis = loop.millis() + ControlTimings.MEASURE_DISK_MILLIS;
+      localReplicas.forEach((group, it) -> nodeState.diskUse.measure(group, it.log()));
+      nodeState.diskUse.noteSpare(logs.spareBytes());
+    }
   }
 
   private void checkIfHeld(int group, LocalReplica localReplica) {

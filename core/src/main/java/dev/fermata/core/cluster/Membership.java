@@ -184,6 +184,7 @@ public final class Membership {
             .setWasMember(nodeState.wasMember())
             .setStart(nodeState.self().getStart())
             .setVersion(nodeState.view().getVersion());
+    nodeState.diskUse.addTo(heartbeat);
     ControlRequests.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), answered);
   }
 
@@ -196,6 +197,7 @@ public final class Membership {
     heartbeatInFlight = false;
     silentTicks = 0;
     nodeState.setInTouch(true);
+    nodeState.setActingLeaders(response.getActingLeadersMap());
     offer(response.getView());
     nodeState.renewViewLease(sentAtMillis);
     sendHeartbeat();

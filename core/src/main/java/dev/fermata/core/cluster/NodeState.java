@@ -66,6 +66,8 @@ public final class NodeState {
   private volatile boolean inTouch;
   private volatile boolean viewCurrent;
   private volatile boolean stopping;
+  final DiskUse diskUse = new DiskUse();
+  private volatile Map<Integer, String> actingLeaders = Map.of();
   private volatile boolean warming;
   private volatile Survey survey = new Survey(false, 0, 0);
 
@@ -319,6 +321,15 @@ public final class NodeState {
         .values()
         .removeIf(at -> nowMillis - at > ControlTimings.AVOID_FULL_DISK_MILLIS);
     return List.copyOf(lackedRoomAtMillis.keySet());
+  }
+
+  void setActingLeaders(Map<Integer, String> byGroup) {
+    actingLeaders = byGroup;
+  }
+
+  /** Who leads a group, as far as the last heartbeat has told, or "". */
+  String presumedLeader(View view, int group) {
+    return actingLeaders.getOrDefault(group, view.getGroups(group).getPreferredLeader());
   }
 
   boolean isStopping() {

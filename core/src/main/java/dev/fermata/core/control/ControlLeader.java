@@ -28,12 +28,14 @@ final class ControlLeader implements Server {
   private final Log<ControlCommand, View> log;
   private final HeartbeatTable heartbeats;
   private final OutlierDetector outliers;
+  private final AutoSplitter splitter;
   private final Loop loop;
   private final ShardLoads loads = new ShardLoads();
   private final Loop.Timer ticker;
   private final Map<String, PermitDesk> permitDesks = new HashMap<>();
   private final long electedAtMillis;
   private View view;
+  private Map<Integer, String> actingLeaders = Map.of();
   private List<OpenRequest> edits = new ArrayList<>();
   private long tickedAtMillis;
   private long judgedAtMillis;
@@ -46,6 +48,7 @@ final class ControlLeader implements Server {
     this.view = view;
     this.heartbeats = new HeartbeatTable(view, rebuildAfterMillis, loop.timings().control());
     this.outliers = new OutlierDetector(view, loop.timings());
+    this.splitter = new AutoSplitter(heartbeats);
     this.loop = loop;
     this.electedAtMillis = loop.millis();
     this.tickedAtMillis = loop.millis();
@@ -77,6 +80,7 @@ final class ControlLeader implements Server {
           RESTORED_SHARDS,
           ARCHIVE,
           RESHARD,
+          AUTO_SPLIT,
           SERVING_SHARDS,
           SPLIT_SHARD -> {
         edits.add(new OpenRequest(request, reply));
@@ -128,7 +132,12 @@ final class ControlLeader implements Server {
                   .formatted(duplicate.getId(), duplicate.getPeer())));
       return;
     }
-    Runnable answer = () -> reply.accept(viewUnless(heartbeat.getVersion()));
+    Runnable answer =
+        () ->
+            reply.accept(
+                viewUnless(heartbeat.getVersion()).toBuilder()
+                    .putAllActingLeaders(actingLeaders)
+                    .build());
     if (heartbeat.getSaving()) {
       heartbeats.noteMeasurements(heartbeat);
       answer.run();
@@ -163,8 +172,19 @@ final class ControlLeader implements Server {
       heartbeats.starts().forEach(outliers::onProcess);
       planIsDue |= outliers.judge(heartbeats.measurements(), view);
       weightsAreDue |= loads.observe(heartbeats.requestRates(view.getGroupsCount()));
-      planIsDue |= weightsAreDue;
+      planIsDue |= weightsAreDue || isSplitterDue();
+      actingLeaders = heartbeats.leaders();
+      for (int group = 0; group < view.getGroupsCount(); group++) {
+        actingLeaders.remove(group, view.getGroups(group).getPreferredLeader());
+      }
     }
+  }
+
+  /** Tries its step on a draft that is thrown away, which costs far less than a whole plan. */
+  private boolean isSplitterDue() {
+    var draft = new ViewBuilder(view);
+    splitter.enterInto(draft, loop.millis());
+    return draft.isChanged();
   }
 
   private void revise() {
@@ -183,6 +203,7 @@ final class ControlLeader implements Server {
     Resharding.replaceEndedProcesses(draft, heartbeats.starts());
     var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
     edits = new ArrayList<>();
+    splitter.enterInto(draft, loop.millis());
     var planner = new RebalancePlanner(draft, heartbeats);
     if (heartbeats.expectsMoreNodes()) {
       planner.repair();
@@ -242,7 +263,7 @@ final class ControlLeader implements Server {
           case DEPLOY -> draft.deploy(request.getDeploy());
           case WRITE_MODE -> draft.setWriteMode(request.getWriteMode());
           case PREFER_ZONES -> draft.preferZones(request.getPreferZones().getNamesList());
-          case RESHARD -> Resharding.begin(draft, request.getReshard(), heartbeats.starts());
+          case RESHARD, AUTO_SPLIT -> Resharding.choose(draft, request, heartbeats.starts());
           case ARCHIVE -> draft.setArchive(request.getArchive());
           case RESTORED_SHARDS ->
               Resharding.growRestore(draft, request.getRestoredShards(), heartbeats.starts());

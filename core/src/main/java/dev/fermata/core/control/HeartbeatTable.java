@@ -1,5 +1,7 @@
 package dev.fermata.core.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.schema.Heartbeat;
 import dev.fermata.core.schema.Measurement;
@@ -10,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,8 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     @Nullable Runnable answer;
     List<Measurement> measurements = List.of();
     Map<Integer, Integer> requestRates = Map.of();
+    Map<Integer, Long> stateBytes = Map.of();
+    long spareBytes;
     long start;
     long version;
     long silentTicks;
@@ -102,6 +108,8 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     entry.wasMember = heartbeat.getWasMember();
     entry.version = heartbeat.getVersion();
     entry.requestRates = heartbeat.getRequestRatesMap();
+    entry.stateBytes = heartbeat.getStateBytesMap();
+    entry.spareBytes = heartbeat.getSpareBytes();
     entry.silentTicks = 0;
     entry.answer = answer;
     noteMeasurements(heartbeat);
@@ -147,6 +155,40 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     }
     rates.keySet().removeIf(group -> group < 0 || group >= groups);
     return rates;
+  }
+
+  /** By group, a node that is up and has last said that it leads. */
+  Map<Integer, String> leaders() {
+    var leaders = new TreeMap<Integer, String>();
+    entries.forEach(
+        (id, entry) -> {
+          if (entry.isUp()) {
+            entry
+                .requestRates
+                .keySet()
+                .forEach(group -> leaders.merge(group, id, this::heardLater));
+          }
+        });
+    return leaders;
+  }
+
+  private String heardLater(String one, String other) {
+    return requireNonNull(entries.get(one)).silentTicks
+            <= requireNonNull(entries.get(other)).silentTicks
+        ? one
+        : other;
+  }
+
+  /** Empty unless the node has said that this replica is sound. */
+  OptionalLong stateBytes(String node, int group) {
+    var entry = entries.get(node);
+    var bytes = entry == null ? null : entry.stateBytes.get(group);
+    return bytes == null ? OptionalLong.empty() : OptionalLong.of(bytes);
+  }
+
+  long spareBytes(String node) {
+    var entry = entries.get(node);
+    return entry == null ? 0 : entry.spareBytes;
   }
 
   void answerAll() {

@@ -1,6 +1,7 @@
 package dev.fermata.core.control;
 
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.GroupInfo;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,6 +41,16 @@ final class Resharding {
       return obstacle;
     }
     return addShards(draft, shards, starts);
+  }
+
+  /** Carries out an operator's choice of a number or a policy. Returns a refusal, or null. */
+  static @Nullable String choose(
+      ViewBuilder draft, ControlRequest request, Map<String, Long> starts) {
+    var refusal = request.hasReshard() ? begin(draft, request.getReshard(), starts) : null;
+    if (refusal == null) {
+      draft.setAutoSplit(request.hasAutoSplit() ? request.getAutoSplit() : null);
+    }
+    return refusal;
   }
 
   /** Adds shards to a standby. They need no split, since their archive brings their keys. */

@@ -101,6 +101,9 @@ public final class Stamps {
     if (request.hasDrain()) {
       return List.of("drain " + request.getDrain().getNode());
     }
+    if (request.hasReshard() || request.hasAutoSplit()) {
+      return List.of("shards");
+    }
     if (request.hasArchive()) {
       return List.of("archive");
     }

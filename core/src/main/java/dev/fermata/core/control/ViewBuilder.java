@@ -8,6 +8,7 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ArchiveSettings;
+import dev.fermata.core.schema.AutoSplit;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Created;
 import dev.fermata.core.schema.Deploy;
@@ -251,6 +252,9 @@ final class ViewBuilder {
       if (restored.hasPosition()) {
         next.getOriginBuilder().setPosition(restored.getPosition());
       }
+      if (restored.hasAutoSplit()) {
+        setAutoSplit(AutoSplitter.forFounders(restored.getAutoSplit(), List.copyOf(nodes())));
+      }
       if (restored.hasBackupOffset()) {
         next.setBackupOffset(restored.getBackupOffset());
       }
@@ -383,6 +387,15 @@ final class ViewBuilder {
     var group = reportedGroup(Groups.ofShard(shard));
     if (group.getReplicasCount() == 1 && splitIndex > group.getArrivalIndex()) {
       next.setGroups(Groups.ofShard(shard), group.toBuilder().setArrivalIndex(splitIndex));
+    }
+  }
+
+  /** With null, the number of shards stays as it is. */
+  void setAutoSplit(@Nullable AutoSplit policy) {
+    if (policy == null) {
+      next.clearAutoSplit();
+    } else {
+      next.setAutoSplit(policy);
     }
   }
 

@@ -73,6 +73,11 @@ public interface Logs {
     done.run();
   }
 
+  /** The room on the disk that copies may take. */
+  default long spareBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** How long the log has lately taken to sync, or -1 if it has not been written. */
   default long syncMillis() {
     return -1;

@@ -26,6 +26,11 @@ public record ShardMap(int initial, int count) {
     return shard < count ? shard : shard - modulus;
   }
 
+  /** The next higher number of shards at which all are equal in size. */
+  public int nextEvenCount() {
+    return 2 * modulusBelow(count);
+  }
+
   /** The shard from which a shard that was added later takes its keys. */
   public int parentOf(int shard) {
     return shard - modulusBelow(shard);

@@ -2,12 +2,15 @@ package dev.fermata.core.shard;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
+import dev.fermata.core.archive.SplitImageUpload;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.CopiedEntries;
 import dev.fermata.core.schema.CopiedEntry;
 import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.CopyStep;
+import dev.fermata.core.schema.Ownership;
 import dev.fermata.core.schema.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +54,9 @@ final class CopySource {
   private final Runnable oneStepBehind;
   private final Runnable caughtUp;
   private final int usualStepBytes;
+  private final long archiveSettingsSince;
+  private final CopiedEntry ownershipOfChild;
+  private final @Nullable SplitImageUpload upload;
   private final NavigableSet<byte[]> dirty = new TreeSet<>(Arrays::compareUnsigned);
   private byte[] cursor = CopyTarget.FIRST_KEY;
   private int stepBytes;
@@ -61,6 +67,7 @@ final class CopySource {
   private long bytes;
   private boolean busy;
   private boolean lastStepTookAll;
+  private boolean ending;
   private boolean closed;
   private final List<PendingRequest> sending = new ArrayList<>();
 
@@ -69,19 +76,34 @@ final class CopySource {
    * written during the last step, and also {@code caughtUp} if that is nothing. A busy shard
    * catches up only if it stops its writes.
    */
-  CopySource(Shard shard, int child, long copy, Runnable oneStepBehind, Runnable caughtUp) {
+  CopySource(Shard shard, Ownership child, long copy, Runnable oneStepBehind, Runnable caughtUp) {
     this.oneStepBehind = oneStepBehind;
     this.shard = shard;
-    this.child = child;
+    this.child = child.getShard();
     this.copy = copy;
     this.caughtUp = caughtUp;
     this.usualStepBytes = Math.max(MIN_STEP_BYTES, shard.scheduler.budgets().sliceBytes());
     this.stepBytes = usualStepBytes;
+    ownershipOfChild = OwnedKeys.entryAfterSplit(child);
+    var view = shard.router.view();
+    archiveSettingsSince = view.getArchive().getSince();
+    upload =
+        view.getArchive().getState() == ArchiveSettings.State.RUNNING
+            ? new SplitImageUpload(
+                this.child,
+                view,
+                shard.settings.stores().apply(shard.loop),
+                shard.loop,
+                this::resume)
+            : null;
   }
 
   void start() {
     shard.store.observer = this::written;
     busy = true;
+    if (upload != null) {
+      upload.add(List.of(ownershipOfChild)); // The image is of the shard once it is activated.
+    }
     // A quarter more, since the copy passes through a log, and is not compacted yet.
     long size = shard.log.stateBytes();
     send(CopyStep.newBuilder().setClear(true).setBytes(size + size / 4));
@@ -97,14 +119,31 @@ final class CopySource {
     }
   }
 
+  /** Like {@link #resume}, once the shard has stopped. The archive too must then catch up. */
+  void sendLastWrites() {
+    ending = true;
+    resume();
+  }
+
+  /** The shard serves again. */
+  void postponeEnd() {
+    ending = false;
+  }
+
+  /** Whether the archive has been started, stopped or changed since the copy began. */
+  boolean isOutdated() {
+    return shard.router.view().getArchive().getSince() != archiveSettingsSince;
+  }
+
+  /** Adds to the shard's half of the split what the new shard is activated with. */
+  Ownership.Builder describeIn(Ownership.Builder half) {
+    half.setCopied(CopyProgress.newBuilder().setCopy(copy).setSteps(steps));
+    return upload == null ? half : half.setImageOfChild(upload.image());
+  }
+
   /** Whether the copy was abandoned, or refused by the new shard. */
   boolean isClosed() {
     return closed;
-  }
-
-  /** What the new shard has once it has applied all that was sent. */
-  CopyProgress progress() {
-    return CopyProgress.newBuilder().setCopy(copy).setSteps(steps).build();
   }
 
   long bytes() {
@@ -118,6 +157,9 @@ final class CopySource {
       dirty.clear();
     }
     sending.forEach(PendingRequest::cancel);
+    if (upload != null) {
+      upload.cancel();
+    }
   }
 
   private void written(byte[] key) {
@@ -136,6 +178,10 @@ final class CopySource {
 
   /** Sends a step that has grown as several of the usual size, side by side. */
   private void sendInPieces(List<CopiedEntry> entries) {
+    if (upload != null) {
+      upload.add(
+          entries.stream().filter(it -> !it.getKey().equals(ownershipOfChild.getKey())).toList());
+    }
     var pieces = new ArrayList<CopyStep>();
     var piece = CopiedEntries.newBuilder();
     long pieceBytes = 0;
@@ -192,12 +238,21 @@ final class CopySource {
     if (closed) {
       return;
     }
+    if (upload != null && !upload.hasRoom()) {
+      busy = false;
+      return;
+    }
     if (lastStepTookAll) {
       oneStepBehind.run();
     }
     if (isScanned() && dirty.isEmpty()) {
       busy = false;
-      caughtUp.run();
+      if (upload != null && ending) {
+        upload.flush();
+      }
+      if (upload == null || upload.isWritten()) {
+        caughtUp.run();
+      }
       return;
     }
     if (++filled % STEPS_IN_A_ROUND == 0) {

@@ -65,7 +65,16 @@ final class NewShardLeader implements Server {
       return;
     }
     if (step.hasActivate()) {
-      proposeInOrder(step, reply);
+      // Only copy steps can follow this index before the activation, and a restore ignores them.
+      var placed = step.toBuilder();
+      if (step.getArchive().getFirstImage().hasImage()) {
+        placed
+            .getArchiveBuilder()
+            .getFirstImageBuilder()
+            .getImageBuilder()
+            .setIndex(shard.log.appliedIndex() + 1);
+      }
+      proposeInOrder(placed.build(), reply);
     } else if (step.getSequence() > 0 || areVotersReady()) {
       proposeIfThereIsRoom(step, reply);
     } else if (pollsLeft > 0) {

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.CopiedEntry;
 import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.Ownership;
+import dev.fermata.core.schema.SplitImage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,17 @@ final class OwnedKeys {
   /** What the new shard of its last split had loaded by then. */
   CopyProgress copied() {
     return ownership == null ? CopyProgress.getDefaultInstance() : ownership.getCopied();
+  }
+
+  /** The archive's image of the new shard of its last split, or the default instance. */
+  SplitImage imageOfChild() {
+    return ownership == null ? SplitImage.getDefaultInstance() : ownership.getImageOfChild();
+  }
+
+  /** What {@link #split} stores. */
+  static CopiedEntry entryAfterSplit(Ownership half) {
+    var value = half.toBuilder().setSweepFrom(SplitCleaner.FIRST_KEY).build().toByteString();
+    return CopiedEntry.newBuilder().setKey(ByteString.copyFrom(KEY)).setValue(value).build();
   }
 
   boolean owns(String keyOrId) {

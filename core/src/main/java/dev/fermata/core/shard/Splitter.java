@@ -175,6 +175,9 @@ final class Splitter implements Server {
           child());
       phase = Phase.SERVING;
       retryAt = shard.loop.millis() + shard.loop.timings().shard().splitRetryMillis;
+    } else if (phase == Phase.COPYING && copy != null && copy.isOutdated()) {
+      closeCopy();
+      phase = Phase.SERVING;
     } else if (phase == Phase.COPYING && copy != null) {
       copy.resume();
     }
@@ -190,7 +193,9 @@ final class Splitter implements Server {
       target = next;
       phase = Phase.COPYING;
       LOG.info("shard {}: copying itself to shard {}, in order to split", shard.number, child());
-      copy = new CopySource(shard, child(), ++number, this::beginPause, this::onCaughtUp);
+      copy =
+          new CopySource(
+              shard, ownership(child()).build(), ++number, this::beginPause, this::onCaughtUp);
       copy.start();
     }
   }
@@ -255,13 +260,16 @@ final class Splitter implements Server {
     long left = pausedAt + maxPauseMillis() - shard.loop.millis();
     pauseLimit = shard.loop.after(Math.max(1, left), this::postpone);
     shard.save();
-    copy.resume();
+    copy.sendLastWrites();
   }
 
   private void postpone() {
     LOG.info("shard {}: its split is postponed, since it took too long at {}", shard.number, phase);
     phase = Phase.COPYING;
     postponements++;
+    if (copy != null) {
+      copy.postponeEnd();
+    }
     lateCommitsAreOver = shard.openCommitsAreOver();
     retryAt = shard.loop.millis() + shard.loop.timings().shard().splitRetryMillis;
     if (leader == null) {
@@ -279,7 +287,7 @@ final class Splitter implements Server {
     postponements = 0;
     pauseLimit.cancel();
     long bytes = Objects.requireNonNull(copy).bytes();
-    var half = ownership(shard.number).setCopied(copy.progress());
+    var half = copy.describeIn(ownership(shard.number));
     closeCopy();
     propose(
         SplitCommand.newBuilder().setSplit(half).build(),
@@ -317,7 +325,10 @@ final class Splitter implements Server {
   private void activateChild() {
     var half = ownership(child()).setCopied(shard.owned.copied());
     var step = CopyStep.newBuilder().setActivate(half).setShardTime(shard.clock.applied());
-    step.setArchive(shard.archiveMark.get().toBuilder().clearKeepAbove());
+    step.setArchive(
+        shard.archiveMark.get().toBuilder()
+            .clearKeepAbove()
+            .setFirstImage(shard.owned.imageOfChild()));
     var request = Request.newBuilder().setCopy(step).build();
     pending = shard.router.ask(Groups.ofShard(child()), request, _ -> report());
   }

@@ -12,11 +12,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.AutoSplitter;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.AutoSplit;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.CallRate;
+import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.node.calls.Target;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The routes for operators and health probes. */
 final class AdminRoutes {
@@ -41,13 +45,14 @@ final class AdminRoutes {
   List<Route> routes(Stamping stamping) {
     return List.of(
         new Route(READ, GET, "/v1/cluster", this::cluster),
+        new Route(READ, GET, "/v1/map", it -> it.answer(200, Documents.map(admin.map()))),
         new Route(ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
         new Route(ANYONE, GET, "/health/ready", this::ready),
         new Route(ADMIN, POST, "/v1/admin/founding", this::bootstrap),
         new Route(
             ADMIN, POST, "/v1/admin/programs", Admin.MAX_JAR_BYTES, stamping.of(this::deploy)),
         new Route(ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
-        new Route(ADMIN, PUT, "/v1/admin/shards", this::reshard),
+        new Route(ADMIN, PUT, "/v1/admin/shards", stamping.of(this::reshard)),
         new Route(ADMIN, PUT, "/v1/admin/preferred-zones", stamping.of(this::preferZones)),
         new Route(ADMIN, GET, "/v1/admin/drains/{node}", this::drainProgress),
         new Route(
@@ -103,7 +108,7 @@ final class AdminRoutes {
         form.items("peers").stream().map(peer -> Address.parse(JsonBody.text("peers", peer)));
     admin.bootstrap(
         peers.map(Address::toString).toList(),
-        form.count("shards", 8, ShardMap.MAX_SHARDS),
+        form.has("shards") ? form.count("shards", 1, ShardMap.MAX_SHARDS) : null,
         form.count("replicas", 3, MAX_REPLICAS),
         form.has("origin") ? Backups.parse(form.text("origin")) : null,
         answering(exchange, id -> json -> json.writeStringField("id", id)));
@@ -186,11 +191,35 @@ final class AdminRoutes {
         answering(exchange, now -> json -> json.writeBooleanField("readOnly", now)));
   }
 
-  private void reshard(Exchange exchange) {
-    var form = JsonBody.ofBody(exchange.body(), List.of("shards"));
+  private void reshard(Exchange exchange, Stamp stamp) {
+    var settings = List.of("shardMebibytes", "afterSeconds", "maxShards");
+    var form =
+        JsonBody.ofBody(
+            exchange.body(),
+            Stream.concat(Stream.of("shards", "auto"), settings.stream()).toList());
+    var request = ControlRequest.newBuilder();
+    if (form.flag("auto") && !form.has("shards")) {
+      request.setAutoSplit(autoSplitIn(form));
+    } else if (form.has("shards") && !form.flag("auto") && settings.stream().noneMatch(form::has)) {
+      request.setReshard(form.count("shards", 1, ShardMap.MAX_SHARDS));
+    } else {
+      throw new IllegalArgumentException(
+          "Give either 'shards' alone, or 'auto': true and any of its settings.");
+    }
     admin.reshard(
-        form.count("shards", 1, ShardMap.MAX_SHARDS),
+        request,
+        stamp,
         answering(exchange, serving -> json -> json.writeNumberField("serving", serving)));
+  }
+
+  private static AutoSplit.Builder autoSplitIn(JsonBody form) {
+    var usual = AutoSplitter.DEFAULT;
+    long mebibytes = form.count("shardMebibytes", (int) (usual.getShardBytes() >> 20), 1 << 20);
+    long seconds = form.count("afterSeconds", (int) (usual.getAfterMillis() / 1000), 1_000_000);
+    return AutoSplit.newBuilder()
+        .setShardBytes(mebibytes << 20)
+        .setAfterMillis(seconds * 1000)
+        .setMaxShards(form.count("maxShards", usual.getMaxShards(), ShardMap.MAX_SHARDS));
   }
 
   private void preferZones(Exchange exchange, Stamp stamp) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
+import dev.fermata.core.cluster.ClusterMap;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.feed.ChangeFeed;
@@ -14,6 +15,7 @@ import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SelfReport;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.View;
 import dev.fermata.core.snapshot.Snapshots.Reading;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Labels;
@@ -235,6 +237,35 @@ final class Documents {
     json.writeEndObject();
   }
 
+  /** The part of {@link #cluster} by which clients choose a node. */
+  static ByteString map(ClusterMap map) {
+    var view = map.view();
+    return object(
+        json -> {
+          json.writeArrayFieldStart("nodes");
+          for (var node : view.getNodesList()) {
+            json.writeStartObject();
+            json.writeStringField("id", node.getId());
+            json.writeStringField("http", node.getHttp());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+          json.writeNumberField("initialShards", initialShards(view));
+          json.writeArrayFieldStart("shards");
+          for (int shard = 0; shard < map.leaders().size(); shard++) {
+            json.writeStartObject();
+            json.writeStringField("leader", orNull(map.leaders().get(shard)));
+            writeTexts(json, "replicas", view.getGroups(Groups.ofShard(shard)).getReplicasList());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+        });
+  }
+
+  private static int initialShards(View view) {
+    return Views.isBootstrapped(view) ? ShardMap.of(view).initial() : 0;
+  }
+
   static ByteString cluster(ClusterOverview overview) {
     var view = overview.view();
     return object(
@@ -261,8 +292,16 @@ final class Documents {
             json.writeEndObject();
           }
           json.writeEndArray();
-          int initialShards = Views.isBootstrapped(view) ? ShardMap.of(view).initial() : 0;
-          json.writeNumberField("initialShards", initialShards);
+          json.writeNumberField("initialShards", initialShards(view));
+          if (view.hasAutoSplit()) {
+            var policy = view.getAutoSplit();
+            json.writeObjectFieldStart("autoSplit");
+            json.writeNumberField("shardMebibytes", policy.getShardBytes() >> 20);
+            json.writeNumberField("afterSeconds", policy.getAfterMillis() / 1000);
+            json.writeNumberField("maxShards", policy.getMaxShards());
+            json.writeNumberField("target", Math.max(policy.getTarget(), Groups.shardCount(view)));
+            json.writeEndObject();
+          }
           json.writeNumberField("pendingShards", view.getPendingShards());
           writeTexts(json, "splitLacksRoomOn", overview.splitLacksRoomOn());
           json.writeArrayFieldStart("shards");

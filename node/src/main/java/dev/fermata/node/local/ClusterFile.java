@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code cluster.json}.
  *
  * @param id null until the cluster has been bootstrapped, which happens only once
+ * @param shards null if their number is left to the cluster
  * @param format that of the build which made the commands; 0 in a file of an earlier release
  */
-record ClusterFile(int format, @Nullable String id, int shards, int replicas, List<Member> nodes) {
+record ClusterFile(
+    int format, @Nullable String id, @Nullable Integer shards, int replicas, List<Member> nodes) {
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 

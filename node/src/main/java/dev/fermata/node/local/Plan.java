@@ -2,6 +2,7 @@ package dev.fermata.node.local;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster to create in a folder that has none. Begin with {@link #of}.
@@ -14,7 +15,7 @@ import java.util.List;
 public record Plan(
     Path dir,
     int nodes,
-    int shards,
+    @Nullable Integer shards,
     int replicas,
     int port,
     List<String> hosts,
@@ -80,7 +81,9 @@ public record Plan(
   }
 
   void check() {
-    require(nodes >= 1 && shards >= 1, "A cluster needs at least one node and one shard.");
+    require(
+        nodes >= 1 && (shards == null || shards >= 1),
+        "A cluster needs at least one node and one shard.");
     require(List.of(1, 3, 5).contains(replicas), "A shard has 1, 3 or 5 replicas.");
     require(
         replicas <= nodes,

@@ -9,6 +9,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
@@ -73,7 +74,8 @@ final class Probe {
     }
     var peers = clusterFile.nodes().stream().map(Member::peer).toList();
     var order =
-        Map.of("peers", peers, "shards", clusterFile.shards(), "replicas", clusterFile.replicas());
+        new HashMap<>(Map.<String, Object>of("peers", peers, "replicas", clusterFile.replicas()));
+    order.computeIfAbsent("shards", _ -> clusterFile.shards());
     var response = ask(first, "/v1/admin/founding", order);
     if (response.status() != 200) {
       throw new IllegalStateException("Cannot bootstrap the cluster. " + detail(first, response));

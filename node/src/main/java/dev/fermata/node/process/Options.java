@@ -21,14 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.TypeConversionException;
 
 /** A node's command-line options. */
 final class Options {
@@ -409,19 +405,5 @@ final class Options {
         .withBudgets(Budgets.DEFAULT.withHeapBytes(Runtime.getRuntime().maxMemory()))
         .withRebuildAfterMillis(rebuildAfter.toMillis())
         .withShard(new Shard.Settings(homes).withChanges(changes.build()));
-  }
-
-  /** Parses a size in bytes, with an optional suffix K, M, G or T for powers of 1,024. */
-  static final class Sizes implements ITypeConverter<Long> {
-    @Override
-    public Long convert(String text) {
-      var size = Pattern.compile("(?i)(\\d{1,18})(?:([KMGT])i?)?B?").matcher(text);
-      if (!size.matches()) {
-        throw new TypeConversionException("'" + text + "' is not a size, such as 500M or 20G.");
-      }
-      int power =
-          size.group(2) == null ? 0 : "KMGT".indexOf(size.group(2).toUpperCase(Locale.ROOT)) + 1;
-      return Math.multiplyExact(Long.parseLong(size.group(1)), 1L << (10 * power));
-    }
   }
 }

@@ -500,6 +500,37 @@ paths:
               schema: { $ref: '#/components/schemas/Cluster' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/map:
+    get:
+      operationId: map
+      summary: Where to send requests
+      description: >-
+        The node answers from memory, where `/v1/cluster` asks every replica. So clients may poll
+        this. It can be a few seconds old, which costs a request only a hop.
+      responses:
+        '200':
+          description: The shards are in the order of their numbers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes, initialShards, shards]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      properties: { id: { type: string }, http: { type: string } }
+                  initialShards: { type: integer }
+                  shards:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        leader: { type: [string, 'null'] }
+                        replicas: { type: array, items: { type: string } }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/stamps:
     post:
       operationId: newStamp
@@ -529,7 +560,11 @@ paths:
               required: [peers]
               properties:
                 peers: { type: array, items: { type: string, examples: ['10.0.0.1:7101'] } }
-                shards: { type: integer, minimum: 1, maximum: 1024, default: 8 }
+                shards:
+                  type: integer
+                  minimum: 1
+                  maximum: 1024
+                  description: Without it there are 8, and the cluster adds more as it grows.
                 replicas: { type: integer, minimum: 1, maximum: 5, default: 3 }
                 origin:
                   type: string
@@ -738,17 +773,22 @@ paths:
   /v1/admin/shards:
     put:
       operationId: reshard
-      summary: Begin to raise the number of shards
+      summary: Begin to raise the number of shards, or leave it to the cluster
       description: The cluster goes on by itself. `/v1/cluster` lists the shards that serve so far.
+      parameters: [{ $ref: '#/components/parameters/Stamp' }]
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [shards]
+              description: Either `shards` alone, which then stays, or `auto` and any of the rest.
               properties:
                 shards: { type: integer, minimum: 1, maximum: 1024 }
+                auto: { type: boolean }
+                shardMebibytes: { type: integer, minimum: 1, description: By default 10240. }
+                afterSeconds: { type: integer, minimum: 1, description: By default 300. }
+                maxShards: { type: integer, minimum: 1, maximum: 1024 }
       responses:
         '200':
           description: How many shards serve so far.
@@ -1360,6 +1400,14 @@ components:
         readOnly: { type: boolean }
         preferredZones: { type: array, items: { type: string } }
         pendingShards: { type: integer, description: How many shards a resharding has yet to add. }
+        autoSplit:
+          type: object
+          description: Absent while the number of shards is fixed.
+          properties:
+            shardMebibytes: { type: integer }
+            afterSeconds: { type: integer }
+            maxShards: { type: integer }
+            target: { type: integer, description: The number of shards that it has decided on. }
         splitLacksRoomOn:
           type: array
           items: { type: string }

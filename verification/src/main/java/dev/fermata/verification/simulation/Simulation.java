@@ -1,6 +1,9 @@
 package dev.fermata.verification.simulation;
 
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.AutoSplit;
+import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.verification.checker.Checker;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long TIMEOUT_MILLIS = 180_000;
   private static final int MIN_COMMITS = 15;
+  private static final int MAX_POLLS_FOR_SPLITS = 60;
   private static final int RESHARD_POLL_MILLIS = 500;
   private static final int WAITS_SHOWN = 8;
 
@@ -172,12 +176,35 @@ public final class Simulation {
       archive.useWithin(millis);
     }
     if (fleet.shape.reshards()) {
-      clients.later("the resharding", random.between(0, millis / 2), () -> reshard(clients));
+      clients.later(
+          "the resharding",
+          random.between(0, millis / 2),
+          millis % 2 == 0 ? () -> reshard(clients) : () -> splitByItself(MAX_POLLS_FOR_SPLITS));
     }
     if (fleet.shape.becomesReadOnly()) {
       readOnly.beginAfter(random.between(0, millis));
     }
     injectFaults(injector, millis);
+  }
+
+  /** Any shard is too large. An operator does the rest if the cluster is never sound enough. */
+  private void splitByItself(int pollsLeft) {
+    int shards = fleet.shape.finalShards();
+    var policy = AutoSplit.newBuilder().setShardBytes(1).setMaxShards(shards);
+    clients.<Integer>retryUntilKnown(
+        "the policy for splits",
+        (lane, then) ->
+            lane.admin()
+                .reshard(ControlRequest.newBuilder().setAutoSplit(policy), Stamps.NONE, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Integer>(var serving) && serving == shards) {
+            world.reach(CoveragePoint.SPLIT_BY_ITSELF);
+          } else if (pollsLeft == 0) {
+            reshard(clients);
+          } else {
+            clients.later("the splits", RESHARD_POLL_MILLIS, () -> splitByItself(pollsLeft - 1));
+          }
+        });
   }
 
   /** Asks until it is done. It is refused while too few nodes are up. */

@@ -32,6 +32,15 @@ public final class ControlTimings extends TimingGroup {
   /** How long a node is avoided, once a replica that it had no room for has gone elsewhere. */
   public static final long AVOID_FULL_DISK_MILLIS = 600_000;
 
+  /** By default, how long more shards must be needed before the cluster adds them by itself. */
+  public static final long SPLIT_AFTER_MILLIS = 300_000;
+
+  /** The rest between two such splits, in which an operator can make the cluster read-only. */
+  public static final long BETWEEN_SPLITS_MILLIS = 20_000;
+
+  /** How often a node measures its replicas and its disk for those decisions. */
+  public static final long MEASURE_DISK_MILLIS = 1_000;
+
   /** When a request for a position is sent again, with a fresh view. */
   public final long positionResendMillis = vary(200);
 

@@ -33,6 +33,7 @@ final class ControlRules {
         Rules.checkShard(request.getPermits().getShard(), shards);
         require(request.getPermits().getInFlight() >= 0, "a number of calls is negative");
       }
+      case AUTO_SPLIT -> require(request.getAutoSplit().getTarget() == 0, "a policy has a target");
       case HEARTBEAT -> check(request.getHeartbeat().getNode());
       default -> {}
     }

@@ -42,7 +42,7 @@ public final class AnyNode implements AutoCloseable {
   private static final int SENDERS_AT_A_TIME = 32;
 
   private static final long MILLIS_BETWEEN_LAYOUTS = 5000;
-  private static final Request LAYOUT = Request.get("/v1/cluster");
+  private static final Request LAYOUT = Request.get("/v1/map");
   private static final int MAX_INTERRUPTED = 1_000_000;
   private static final long PROBE_MILLIS = 250;
 
@@ -247,10 +247,6 @@ public final class AnyNode implements AutoCloseable {
     }
 
     private Link bestLink(Request request) {
-      // As in the Java client, one node is asked for the layout, since it must connect to all.
-      if (request.equals(LAYOUT)) {
-        return links.stream().filter(Link::isReady).findFirst().orElseGet(this::nextLink);
-      }
       var workflow = request.workflow();
       for (var url : workflow == null ? List.<String>of() : homes.replicaUrls(workflow)) {
         var link = linksByUrl.get(url);

@@ -67,6 +67,7 @@ public enum CoveragePoint {
   TOKEN_REDEEMED,
   VOTER_DROPPED,
   RESHARDED,
+  SPLIT_BY_ITSELF,
   /** A consumer, an expiry and a schedule have done all their work. */
   TRIGGERS_DONE,
   RESHARDED_BACKUP,
