@@ -10,6 +10,7 @@ import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.triggers.TriggerState.Run;
@@ -52,15 +53,14 @@ public final class Triggers {
    * Refuses a client's transaction that would change the tuples in which triggers are stored. It
    * could otherwise define or delete a trigger without being an administrator, or stop them all.
    */
-  public static void checkLeftAlone(Json transaction) {
-    if (!(transaction instanceof Json.Fields)) {
-      return;
-    }
-    var verbs = JsonObject.of(transaction).fields();
+  public static void checkLeftAlone(JsonText transaction) {
     for (var verb : List.of("put", "take")) {
-      if (verbs.get(verb) instanceof Json.Items(var operations)) {
-        for (var operation : operations) {
-          if (operation.at(List.of("channel")) instanceof Json.Text(var name)) {
+      int operations = transaction.field(JsonText.ROOT, verb);
+      if (transaction.kind(operations) == JsonText.Kind.ARRAY) {
+        for (int op = operations + 1;
+            op < transaction.after(operations);
+            op = transaction.after(op)) {
+          if (transaction.tree(transaction.field(op, "channel")) instanceof Json.Text(var name)) {
             Limits.checkWritable(name);
           }
         }

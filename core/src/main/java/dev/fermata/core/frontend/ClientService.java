@@ -33,6 +33,7 @@ import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
@@ -270,8 +271,8 @@ public final class ClientService {
   /** A transaction's input, and the outlines that were sent with it. */
   public record TransactionBody(ByteString input, List<TakeOutline> outlines) {
     /** Throws an {@link IllegalArgumentException} if the outlines are malformed. */
-    public static TransactionBody of(Json json) {
-      return new TransactionBody(TakeOutlines.without(json).withScale(), TakeOutlines.of(json));
+    public static TransactionBody of(JsonText json) {
+      return new TransactionBody(TakeOutlines.without(json), TakeOutlines.of(json));
     }
   }
 

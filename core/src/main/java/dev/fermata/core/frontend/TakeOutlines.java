@@ -1,15 +1,16 @@
 package dev.fermata.core.frontend;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.TakeOutline;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Outlines;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,26 +33,30 @@ final class TakeOutlines {
 
   private TakeOutlines() {}
 
-  static Json without(Json body) {
-    if (body instanceof Json.Fields(var fields) && fields.containsKey(FIELD)) {
-      var rest = new TreeMap<>(fields);
-      rest.remove(FIELD);
-      return new Json.Fields(rest);
-    }
-    return body;
+  static ByteString without(JsonText body) {
+    return areIn(body) ? body.withScaleExcept(JsonText.ROOT, FIELD) : body.withScale(JsonText.ROOT);
+  }
+
+  private static boolean areIn(JsonText body) {
+    return body.field(JsonText.ROOT, FIELD) != JsonText.ABSENT;
   }
 
   /** Throws an {@link IllegalArgumentException} if they are malformed or too large. */
-  static List<TakeOutline> of(Json body) {
+  static List<TakeOutline> of(JsonText body) {
+    if (!areIn(body)) {
+      return List.of();
+    }
+    int takes = body.field(JsonText.ROOT, "take");
+    int takeCount = body.kind(takes) == JsonText.Kind.ARRAY ? body.size(takes) : 0;
     var all = new ArrayList<TakeOutline>();
     var described = new HashSet<Integer>();
     int bytes = 0;
     long copiedBytes = 0;
-    for (var json : items(body, FIELD)) {
+    for (var json : asList(FIELD, body.tree(body.field(JsonText.ROOT, FIELD)))) {
       var each = TakeOutline.newBuilder();
       for (var take : items(json, "takes")) {
         int index = index(take);
-        require(index < items(body, "take").size() && described.add(index));
+        require(index < takeCount && described.add(index));
         each.addTakes(index);
       }
       items(json, "types").forEach(type -> each.getOutlineBuilder().addTypes(type(type)));
@@ -94,7 +99,11 @@ final class TakeOutlines {
   }
 
   private static List<Json> items(Json object, String name) {
-    return switch (object.at(List.of(name))) {
+    return asList(name, object.at(List.of(name)));
+  }
+
+  private static List<Json> asList(String name, @Nullable Json value) {
+    return switch (value) {
       case null -> List.of();
       case Json.Items(var items) -> items;
       default -> throw new IllegalArgumentException("\"" + name + "\" must be an array.");

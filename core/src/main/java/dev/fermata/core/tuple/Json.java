@@ -3,7 +3,6 @@ package dev.fermata.core.tuple;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +59,8 @@ public sealed interface Json {
   }
 
   /** Reads these fields of a stored tuple, and builds nothing for the others. */
-  static Json parseOnly(ByteString tuple, Set<String> names) {
-    var json = JsonText.of(tuple);
+  static Json parseOnly(ByteString tuple, List<String> names) {
+    var json = JsonScanner.scanUntil(tuple, names);
     var fields = new TreeMap<String, Json>();
     for (var name : names) {
       int value = json.field(JsonText.ROOT, name);

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CodingErrorAction;
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * Finds the tokens of a {@link JsonText} by the grammar of RFC 8259, and refuses whatever has no
@@ -78,6 +79,20 @@ final class JsonScanner {
     return scanner.json;
   }
 
+  /** Scans a stored tuple, which has been checked, only until it has passed these fields. */
+  static JsonText scanUntil(ByteString tuple, List<String> names) {
+    var scanner = new JsonScanner(tuple.toStringUtf8(), true);
+    var json = scanner.json;
+    scanner.require(scanner.skipsToken('{'));
+    int object = json.add(Kind.OBJECT, false, 0);
+    for (int left = names.size(); left > 0 && !scanner.skipsToken('}'); ) {
+      var _ = scanner.skips(',');
+      left -= json.isAmong(scanner.field(1), names) ? 1 : 0;
+    }
+    json.close(object);
+    return json;
+  }
+
   private static String withInvalidBytes(ByteString bytes) {
     var decoder =
         UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith(HALF_A_PAIR);
@@ -107,9 +122,7 @@ final class JsonScanner {
     boolean ascending = true;
     for (int last = JsonText.ABSENT; !skipsToken('}'); ) {
       require(last == JsonText.ABSENT || skips(','));
-      int name = string();
-      require(skipsToken(':'));
-      value(depth);
+      int name = field(depth);
       if (json.flaw(name) != null) {
         flaw(name + 1, Limits.HALF_A_CHARACTER);
       }
@@ -120,6 +133,14 @@ final class JsonScanner {
     if (!ascending) {
       findRepeatedFields(object);
     }
+  }
+
+  /** Returns the token of its name. */
+  private int field(int depth) {
+    int name = string();
+    require(skipsToken(':'));
+    value(depth);
+    return name;
   }
 
   private void findRepeatedFields(int object) {

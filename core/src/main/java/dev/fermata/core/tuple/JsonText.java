@@ -93,14 +93,27 @@ public final class JsonText {
     return size;
   }
 
-  /** The value of an object's field, or {@link #ABSENT}. */
+  /** The value of a field, or {@link #ABSENT}, also if this is no object. */
   public int field(int object, String name) {
+    if (kind(object) != Kind.OBJECT) {
+      return ABSENT;
+    }
     for (int field = object + 1; field < place(object); field = after(field + 1)) {
       if (spells(field, name)) {
         return field + 1;
       }
     }
     return ABSENT;
+  }
+
+  /** The name of a field that an object has beyond these, if there is one. */
+  public @Nullable String fieldBesides(int object, List<String> known) {
+    for (int field = object + 1; field < place(object); field = after(field + 1)) {
+      if (!isAmong(field, known)) {
+        return string(field);
+      }
+    }
+    return null;
   }
 
   /** An object's fields, in the order of their names. */
@@ -193,17 +206,28 @@ public final class JsonText {
     return out.bytes();
   }
 
+  /** The same for an object, less one of its fields. */
+  public ByteString withScaleExcept(int object, String name) {
+    var fields = fields(object);
+    fields.removeIf(field -> spells(field, name));
+    var out = new JsonWriter();
+    write(fields, out);
+    return out.bytes();
+  }
+
+  private void write(List<Integer> fields, JsonWriter out) {
+    out.beginObject();
+    for (int field : fields) {
+      write(field, out);
+      out.colon();
+      write(field + 1, out);
+    }
+    out.endObject();
+  }
+
   private void write(int value, JsonWriter out) {
     switch (kind(value)) {
-      case OBJECT -> {
-        out.beginObject();
-        for (int field : fields(value)) {
-          write(field, out);
-          out.colon();
-          write(field + 1, out);
-        }
-        out.endObject();
-      }
+      case OBJECT -> write(fields(value), out);
       case ARRAY -> {
         out.beginArray();
         for (int item = value + 1; item < place(value); item = after(item)) {
@@ -235,6 +259,15 @@ public final class JsonText {
         return a - b;
       }
     }
+  }
+
+  boolean isAmong(int string, List<String> names) {
+    for (int i = 0; i < names.size(); i++) {
+      if (spells(string, names.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean spells(int string, String wanted) {

@@ -90,7 +90,8 @@ public final class Patterns {
       }
       names.add(condition.getPath(0));
     }
-    return tuple -> conditions.test(Json.parseOnly(tuple, names));
+    var distinct = List.copyOf(names);
+    return tuple -> conditions.test(Json.parseOnly(tuple, distinct));
   }
 
   /** Throws an {@link IllegalArgumentException} if a condition is malformed. */

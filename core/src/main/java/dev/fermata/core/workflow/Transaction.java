@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.TakeOutline;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Outlines;
 import dev.fermata.core.tuple.Patterns;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -29,6 +29,10 @@ import java.util.function.Consumer;
  */
 record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
   static final String NO_MATCH = "no-match";
+  private static final List<String> VERBS = List.of("take", "put", "read", "absent");
+  private static final List<String> OF_A_WANT =
+      List.of("channel", "key", "match", "count", "exactly");
+  private static final List<String> OF_A_PUT = List.of("channel", "key", "tuple", "count");
   private static final Json ANY_TUPLE = new Json.Fields(Collections.emptySortedMap());
 
   /** A hash map would take quadratic time over tuples that were chosen to have equal hashes. */
@@ -39,12 +43,13 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
 
   /** Throws an {@link IllegalArgumentException} that says what is wrong, and where. */
   static Transaction parse(ByteString input) {
-    var body = fields(Json.parse(input), "take", "put", "read", "absent");
+    var body = Part.of(JsonText.of(input), JsonText.ROOT, VERBS);
     var transaction = new Transaction(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    forEach(body, "take", op -> transaction.takes.add(want(Want.Verb.TAKE, op)));
-    forEach(body, "read", op -> transaction.takes.add(want(Want.Verb.READ, op)));
-    forEach(body, "absent", op -> transaction.absent.add(want(Want.Verb.COUNT, op).whetherAny()));
-    forEach(body, "put", op -> transaction.puts.add(put(op)));
+    body.forEach("take", OF_A_WANT, op -> transaction.takes.add(want(Want.Verb.TAKE, op)));
+    body.forEach("read", OF_A_WANT, op -> transaction.takes.add(want(Want.Verb.READ, op)));
+    body.forEach(
+        "absent", OF_A_WANT, op -> transaction.absent.add(want(Want.Verb.COUNT, op).whetherAny()));
+    body.forEach("put", OF_A_PUT, op -> transaction.puts.add(put(op)));
     long mostCopies = transaction.puts.stream().mapToLong(Delta::getChange).max().orElse(1);
     if (transaction.puts.size() > Limits.MAX_COPIES / mostCopies) {
       checkSumsOfEqualPuts(body);
@@ -53,11 +58,11 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
   }
 
   /** Sorts all puts, so it is skipped when their counts are too small to exceed the limit. */
-  private static void checkSumsOfEqualPuts(Map<String, Json> body) {
+  private static void checkSumsOfEqualPuts(Part body) {
     var sums = new TreeMap<Delta, Long>(BY_TUPLE);
-    forEach(
-        body,
+    body.forEach(
         "put",
+        OF_A_PUT,
         op -> {
           var put = put(op);
           Limits.copies(sums.merge(put, put.getChange(), Long::sum));
@@ -131,20 +136,18 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
     };
   }
 
-  private static Want want(Want.Verb verb, Json json) {
-    var op = fields(json, "channel", "key", "match", "count", "exactly");
-    var exactly = op.get("exactly");
-    if (exactly != null && op.containsKey("match")) {
+  private static Want want(Want.Verb verb, Part op) {
+    if (op.has("exactly") && op.has("match")) {
       throw new IllegalArgumentException("Give \"match\" or \"exactly\", but not both.");
     }
-    if (verb == Want.Verb.COUNT && op.containsKey("count")) {
+    if (verb == Want.Verb.COUNT && op.has("count")) {
       throw new IllegalArgumentException("What is absent has no count.");
     }
     var pattern =
-        exactly == null
-            ? Patterns.ofMatch(channel(op), op.getOrDefault("match", ANY_TUPLE))
-            : Patterns.exactly(channel(op), Limits.tuple(exactly));
-    return new Want(1, verb, pattern, true, count(op));
+        op.has("exactly")
+            ? Patterns.exactly(op.channel(), op.tuple("exactly"))
+            : Patterns.ofMatch(op.channel(), op.has("match") ? op.tree("match") : ANY_TUPLE);
+    return new Want(1, verb, pattern, true, op.count());
   }
 
   /**
@@ -169,57 +172,74 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
         .anyMatch(it -> it.takes() && it.channel().getName().startsWith(Limits.TRIGGER_CHANNELS));
   }
 
-  private static Delta put(Json json) {
-    var op = fields(json, "channel", "key", "tuple", "count");
+  private static Delta put(Part op) {
     return Delta.newBuilder()
-        .setChannel(channel(op))
-        .setTuple(Limits.tuple(op.getOrDefault("tuple", Json.Literal.NULL)))
-        .setChange(count(op))
+        .setChannel(op.channel())
+        .setTuple(op.tuple("tuple"))
+        .setChange(op.count())
         .build();
   }
 
-  private static void forEach(Map<String, Json> body, String name, Consumer<Json> action) {
-    if (!(body.getOrDefault(name, new Json.Items(List.of())) instanceof Json.Items(var ops))) {
-      throw new IllegalArgumentException("\"" + name + "\" must be an array.");
+  /** An object of the input: the whole of it, or one operation. */
+  private record Part(JsonText json, int object) {
+    static Part of(JsonText json, int value, List<String> known) {
+      if (json.kind(value) != JsonText.Kind.OBJECT) {
+        throw new IllegalArgumentException("Expected an object with the fields " + known + ".");
+      }
+      var unknown = json.fieldBesides(value, known);
+      if (unknown != null) {
+        throw new IllegalArgumentException("\"" + unknown + "\" is not one of " + known + ".");
+      }
+      return new Part(json, value);
     }
-    for (int i = 0; i < ops.size(); i++) {
-      try {
-        action.accept(ops.get(i));
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(name + "[" + i + "]: " + e.getMessage(), e);
+
+    boolean has(String name) {
+      return json.field(object, name) != JsonText.ABSENT;
+    }
+
+    Json tree(String name) {
+      return json.tree(json.field(object, name));
+    }
+
+    ByteString tuple(String name) {
+      return Limits.tuple(json.withScale(json.field(object, name)));
+    }
+
+    void forEach(String name, List<String> known, Consumer<Part> action) {
+      int ops = json.field(object, name);
+      if (ops == JsonText.ABSENT) {
+        return;
+      }
+      if (json.kind(ops) != JsonText.Kind.ARRAY) {
+        throw new IllegalArgumentException("\"" + name + "\" must be an array.");
+      }
+      for (int i = 0, op = ops + 1; op < json.after(ops); i++, op = json.after(op)) {
+        try {
+          action.accept(of(json, op, known));
+        } catch (IllegalArgumentException e) {
+          throw new IllegalArgumentException(name + "[" + i + "]: " + e.getMessage(), e);
+        }
       }
     }
-  }
 
-  private static Map<String, Json> fields(Json json, String... known) {
-    if (!(json instanceof Json.Fields(var fields))) {
-      throw new IllegalArgumentException(
-          "Expected an object with the fields " + List.of(known) + ".");
-    }
-    for (var name : fields.keySet()) {
-      if (!List.of(known).contains(name)) {
-        throw new IllegalArgumentException(
-            "\"" + name + "\" is not one of " + List.of(known) + ".");
+    ChannelId channel() {
+      if (tree("channel") instanceof Json.Text(var name)
+          && tree("key") instanceof Json.Text(var key)) {
+        return Limits.channel(name, key);
       }
+      throw new IllegalArgumentException("\"channel\" and \"key\" must both be strings.");
     }
-    return fields;
-  }
 
-  private static ChannelId channel(Map<String, Json> op) {
-    if (op.get("channel") instanceof Json.Text(var name)
-        && op.get("key") instanceof Json.Text(var key)) {
-      return Limits.channel(name, key);
+    long count() {
+      if (!has("count")) {
+        return 1;
+      }
+      if (tree("count") instanceof Json.Decimal(var count)
+          && count.stripTrailingZeros().scale() <= 0
+          && count.abs().compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0) {
+        return Limits.copies(count.longValue());
+      }
+      throw new IllegalArgumentException("A count must be a whole number from 1 to 2^53.");
     }
-    throw new IllegalArgumentException("\"channel\" and \"key\" must both be strings.");
-  }
-
-  private static long count(Map<String, Json> op) {
-    if (op.getOrDefault("count", new Json.Decimal(BigDecimal.ONE))
-            instanceof Json.Decimal(var count)
-        && count.stripTrailingZeros().scale() <= 0
-        && count.abs().compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0) {
-      return Limits.copies(count.longValue());
-    }
-    throw new IllegalArgumentException("A count must be a whole number from 1 to 2^53.");
   }
 }

@@ -115,7 +115,7 @@ final class ClientRoutes {
   }
 
   private static ClientService.TransactionBody transaction(ByteString body) {
-    var json = Json.parse(body);
+    var json = JsonText.of(body);
     Triggers.checkLeftAlone(json);
     return ClientService.TransactionBody.of(json);
   }

@@ -20,12 +20,10 @@ final class JsonBody {
     if (json.kind(object) != JsonText.Kind.OBJECT) {
       throw new IllegalArgumentException(what + " must be a JSON object with the fields " + known);
     }
-    for (int field : json.fields(object)) {
-      var name = json.string(field);
-      if (!known.contains(name)) {
-        throw new IllegalArgumentException(
-            "%s has the field '%.100s', but may only have %s".formatted(what, name, known));
-      }
+    var unknown = json.fieldBesides(object, known);
+    if (unknown != null) {
+      throw new IllegalArgumentException(
+          "%s has the field '%.100s', but may only have %s".formatted(what, unknown, known));
     }
     this.json = json;
     this.object = object;
