@@ -73,11 +73,12 @@ public class Width {
     }
     if ("million".matches(only) || only.startsWith("million")) {
       once("million: put", () -> IntStream.range(0, 1_000).parallel().forEach(Width::putOrders));
-      for (int round = 0; round < 3; round++) {
+      for (int round = 0; round < 2; round++) {
         int month = round;
         once("million: a month", () -> check(pages("{\"channel\":\"sales\",\"match\":{\"month\":" + month + "}}") == BY_MONTH[month]));
         once("million: all", () -> check(pages("{\"channel\":\"sales\"}") == 1_000_000));
-        once("million: the feed", Width::followFeed);
+        once("million: the feed", () -> followFeed(10_000));
+        once("million: the feed, in pages of 1,000", () -> followFeed(1_000));
       }
     }
     System.exit(0);
@@ -137,10 +138,10 @@ public class Width {
     return rows;
   }
 
-  static void followFeed() {
+  static void followFeed(int limit) {
     int rows = 0;
     for (var after = ""; rows < 1_000_000; ) {
-      var page = ask("GET", "/v1/changes?channel=sales&limit=10000" + after, null);
+      var page = ask("GET", "/v1/changes?channel=sales&limit=" + limit + after, null);
       rows += rows(page);
       after = "&after=" + next(page);
     }

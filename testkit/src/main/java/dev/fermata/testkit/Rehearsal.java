@@ -54,7 +54,7 @@ final class Rehearsal {
     var execution = Execution.resume(program, history);
     while (true) {
       switch (execution.run(history.getStart().getWallMillis())) {
-        case Pause.Reading(var find) -> execution.found(space.find(find));
+        case Pause.Reading reading -> execution.found(space.find(reading.find()));
         case Pause.Yielded _, Pause.Preempted _ -> {}
         case Pause.Waiting _, Pause.Rewinding _, Pause.Returned _, Pause.Aborted _ -> {
           return execution;
@@ -83,7 +83,7 @@ final class Rehearsal {
   private Optional<String> run(Execution execution) {
     for (int waits = 0; waits < MAX_WAITS; ) {
       switch (execution.run(wallMillis)) {
-        case Pause.Reading(var find) -> execution.found(space.find(find));
+        case Pause.Reading reading -> execution.found(space.find(reading.find()));
         case Pause.Preempted _ -> {}
         case Pause.Rewinding(long event) -> {
           return Optional.ofNullable(execution.rewind(event)).flatMap(this::run);

@@ -95,7 +95,7 @@ final class RemoteExecution implements ExecutionHandle {
     }
     fresh = false;
     return switch (response.getOutcomeCase()) {
-      case READING -> new Pause.Reading(response.getReading());
+      case READING -> new Pause.Reading(List.of(response.getReading()));
       case YIELDED -> new Pause.Yielded();
       case PREEMPTED -> new Pause.Preempted();
       case REWINDING -> new Pause.Rewinding(response.getRewinding());

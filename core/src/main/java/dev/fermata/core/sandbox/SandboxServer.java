@@ -160,10 +160,10 @@ public final class SandboxServer {
       running.endSlice();
     }
     switch (running.run(request.getWallMillis(), () -> !builtIn && guard.shouldYield())) {
-      case Pause.Reading(var find) -> {
+      case Pause.Reading reading -> {
         // If this process is then killed, the worker still knows where the reads began.
         var claims = running.firstClaims(1);
-        return response.setReading(find).addAllClaims(grounded(running, claims));
+        return response.setReading(reading.find()).addAllClaims(grounded(running, claims));
       }
       case Pause.Yielded _ -> response.setYielded(true).setTurnOver(turnOver);
       case Pause.Waiting(var blockedOn) -> {

@@ -254,7 +254,7 @@ final class Run {
     }
     switch (pause) {
       case Pause.Preempted() -> yieldLane();
-      case Pause.Reading(var find) -> read(execution, find, betweenOtherWork);
+      case Pause.Reading(var finds) -> read(execution, finds, betweenOtherWork);
       case Pause.Yielded() -> {
         markYielded();
         checkAndAppend(execution, false, Append.newBuilder());
@@ -286,7 +286,8 @@ final class Run {
     worker.schedule(this);
   }
 
-  private void read(ExecutionHandle execution, Find find, boolean betweenOtherWork) {
+  private void read(ExecutionHandle execution, List<Find> finds, boolean betweenOtherWork) {
+    var find = finds.getFirst();
     if (find.hasSnapshot()) {
       permit.release(); // An old snapshot may take long to read.
       Runnable tooOld = () -> verify(execution, () -> giveUp(Endings.SNAPSHOT_TOO_OLD));
@@ -306,7 +307,7 @@ final class Run {
     retrial.readElsewhere();
     var speculative = spaceReads.guess(find);
     if (speculative == null) {
-      spaceReads.ask(find, then(found -> give(execution, found)));
+      spaceReads.ask(finds, then(pages -> pages.forEach(page -> give(execution, page))));
     } else {
       give(execution, speculative);
       proceed(execution, betweenOtherWork);

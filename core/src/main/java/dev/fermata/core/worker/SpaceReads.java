@@ -8,8 +8,11 @@ import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.SpaceResponse;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +21,18 @@ import org.jspecify.annotations.Nullable;
  * speculative}.
  */
 final class SpaceReads {
-  private static final int MAX_SPECULATIVE_READS = 8;
+  /** Bounds how far a program runs on guesses alone, as one that reads until it finds nothing. */
+  private static final int MAX_SPECULATIVE_READS = 256;
 
   private final Router router;
   private final SpeculativeReads speculativeReads;
-  private final List<Pattern> guessed = new ArrayList<>(2);
+  private final Set<Pattern> guessed = HashSet.newHashSet(2);
 
   /** The patterns of speculative reads that no check has confirmed or refuted yet. */
   private final List<Pattern> unproven = new ArrayList<>(2);
 
-  private @Nullable PendingRequest pending;
+  private final List<PendingRequest> pending = new ArrayList<>(0);
+  private int unanswered;
 
   SpaceReads(Router router, SpeculativeReads speculativeReads) {
     this.router = router;
@@ -52,17 +57,25 @@ final class SpaceReads {
     return speculative;
   }
 
-  void ask(Find find, Consumer<Found> then) {
-    pending =
-        router.askSpace(
-            shardOf(find),
-            SpaceRequest.newBuilder().setFind(find),
-            0,
-            response -> {
-              pending = null;
-              speculativeReads.learn(find, response.getFound());
-              then.accept(response.getFound());
-            });
+  /** Asks for all the pages at once, and gives them in the same order. */
+  void ask(List<Find> finds, Consumer<List<Found>> then) {
+    var pages = new Found[finds.size()];
+    unanswered = pages.length;
+    for (int i = 0; i < pages.length; i++) {
+      int index = i;
+      var find = finds.get(i);
+      Consumer<SpaceResponse> answered =
+          response -> {
+            pages[index] = response.getFound();
+            speculativeReads.learn(find, pages[index]);
+            if (--unanswered == 0) {
+              pending.clear();
+              then.accept(List.of(pages));
+            }
+          };
+      pending.add(
+          router.askSpace(shardOf(find), SpaceRequest.newBuilder().setFind(find), 0, answered));
+    }
   }
 
   boolean hasUncheckedSpeculation() {
@@ -85,9 +98,7 @@ final class SpaceReads {
   }
 
   void stop() {
-    if (pending != null) {
-      pending.cancel();
-    }
+    pending.forEach(PendingRequest::cancel);
   }
 
   private int shardOf(Find find) {

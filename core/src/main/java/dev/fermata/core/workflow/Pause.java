@@ -8,8 +8,15 @@ import java.util.List;
 
 /** Why an execution stopped running. */
 public sealed interface Pause {
-  /** The workflow needs this page of the space, and does nothing else until it has it. */
-  record Reading(Find find) implements Pause {}
+  /**
+   * The workflow needs these pages of the space, and does nothing else until it has them. It may be
+   * given any number of them, in order, and then asks for the rest.
+   */
+  record Reading(List<Find> finds) implements Pause {
+    public Find find() {
+      return finds.getFirst();
+    }
+  }
 
   /** The slice is used up. The workflow can continue once its progress is drained. */
   record Yielded() implements Pause {}

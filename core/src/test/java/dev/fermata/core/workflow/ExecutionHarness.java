@@ -94,7 +94,8 @@ final class ExecutionHarness {
   Pause settle() {
     while (true) {
       var pause = execution.run(wallMillis);
-      if (pause instanceof Pause.Reading(var find)) {
+      if (pause instanceof Pause.Reading reading) {
+        var find = reading.find();
         execution.found(space.find(find));
         continue;
       }

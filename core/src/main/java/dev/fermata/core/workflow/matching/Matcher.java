@@ -7,6 +7,7 @@ import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,10 +126,37 @@ final class Matcher {
         byChannel.computeIfAbsent(wants.get(i).channel(), _ -> new ArrayList<>()).add(i);
       }
     }
-    for (var competitors : byChannel.values()) {
-      if (!(competitors.size() == 1 ? pick(competitors.getFirst()) : assignAmong(competitors))) {
-        return false;
+    return allHold(
+        byChannel.values(),
+        rivals -> rivals.size() == 1 ? pick(rivals.getFirst()) : assignAmong(rivals));
+  }
+
+  private interface Part<T> {
+    boolean holds(T part) throws PageWanted;
+  }
+
+  /**
+   * Tests the parts in order. Once one lacks a page, as many more as have held ask for theirs. So n
+   * parts take log n tries, and a match that fails has read at most twice what it needed.
+   */
+  private static <T> boolean allHold(Collection<T> parts, Part<T> test) throws PageWanted {
+    PageWanted wanted = null;
+    int credit = 0;
+    for (var part : parts) {
+      if (wanted != null && credit-- == 0) {
+        break;
       }
+      try {
+        if (!test.holds(part) && wanted == null) {
+          return false;
+        }
+        credit += wanted == null ? 1 : 0;
+      } catch (PageWanted e) {
+        wanted = e;
+      }
+    }
+    if (wanted != null) {
+      throw wanted;
     }
     return true;
   }
@@ -153,12 +181,15 @@ final class Matcher {
     // A want with enough candidates for all rivals can never be short, so that many suffice.
     long together = copiesFor(competitors);
     var candidates = new LinkedHashMap<Integer, Candidates>();
-    for (int index : competitors) {
-      var among = gather(index, together);
-      if (among.total() < wants.get(index).copies()) {
-        return tooFew(index, wants.get(index).copies(), among);
-      }
-      candidates.put(index, among);
+    Part<Integer> hasEnough =
+        index -> {
+          var among = gather(index, together);
+          candidates.put(index, among);
+          long copies = wants.get(index).copies();
+          return among.total() >= copies || tooFew(index, copies, among);
+        };
+    if (!allHold(competitors, hasEnough)) {
+      return false;
     }
     var assignment = new CopyAssignment();
     for (var rival : candidates.entrySet()) {

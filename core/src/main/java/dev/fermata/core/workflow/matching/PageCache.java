@@ -9,10 +9,12 @@ import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -34,7 +36,9 @@ public final class PageCache {
   /** The same for a read-only workflow, whose only budget is that for all it matches. */
   private static final int MAX_READ_ONLY_BYTES = 136 << 20;
 
-  /** A match cannot be decided without the page that {@link #wanted} now asks for. */
+  private static final int MAX_PAGES_AT_ONCE = 32;
+
+  /** A match cannot be decided without the pages that {@link #wanted} now asks for. */
   public static final class PageWanted extends Exception {
     private static final long serialVersionUID = 1;
 
@@ -77,7 +81,10 @@ public final class PageCache {
   private Map<Pattern, Cursor> cursors = new HashMap<>();
   private Map<Pattern, Long> totals = new HashMap<>();
   private final Map<Search, Census> censuses = new HashMap<>(0);
-  private @Nullable Request request;
+
+  /** In the order of their answers. Two for one pattern would add the same rows twice. */
+  private final SequencedMap<Pattern, Request> requests = new LinkedHashMap<>(2);
+
   private long bytes;
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
 
@@ -118,19 +125,33 @@ public final class PageCache {
     return pagesAt;
   }
 
-  public @Nullable Find wanted() {
-    return request == null ? null : request.find();
+  public boolean wantsAPage() {
+    return !requests.isEmpty();
+  }
+
+  /** The next pages to give to {@link #found}, in order. None depends on another. */
+  public List<Find> wanted() {
+    var finds = new Find[Math.min(requests.size(), MAX_PAGES_AT_ONCE)];
+    var next = requests.values().iterator();
+    Arrays.setAll(finds, _ -> next.next().find());
+    return List.of(finds);
   }
 
   public void found(Found found) {
-    if (request != null) {
+    if (wantsAPage()) {
       if (found.hasSnapshot()) {
         pagesAt = found.getSnapshot();
       }
-      request.then().accept(found);
-      request = null;
+      requests.pollFirstEntry().getValue().then().accept(found);
       bytes += found.getSerializedSize();
     }
+    if (isFull()) {
+      requests.clear();
+    }
+  }
+
+  private boolean isFull() {
+    return bytes > (readOnly ? MAX_READ_ONLY_BYTES : MAX_BYTES);
   }
 
   /** Says which tuples a take of a pattern is to try before those that a shard offers it. */
@@ -302,7 +323,7 @@ public final class PageCache {
   }
 
   private PageWanted ask(Find find, Consumer<Found> then) {
-    if (bytes > (readOnly ? MAX_READ_ONLY_BYTES : MAX_BYTES)) {
+    if (isFull()) {
       if (!holdsEarlierPages) {
         throw new IllegalArgumentException(
             "A match on %s covers more tuples than a workflow can hold. Use a narrower pattern."
@@ -311,7 +332,11 @@ public final class PageCache {
       forget(); // The limit is for one match, so this one begins again with all the room.
     }
     var at = pagesAt == null ? Position.getDefaultInstance() : pagesAt;
-    request = new Request(readOnly ? find.toBuilder().setSnapshot(at).build() : find, then);
+    // The first page of a snapshot comes alone, since it gives the others their position.
+    if (!readOnly || pagesAt != null || requests.isEmpty()) {
+      var placed = readOnly ? find.toBuilder().setSnapshot(at).build() : find;
+      requests.putIfAbsent(find.getPattern(), new Request(placed, then));
+    }
     return new PageWanted();
   }
 }

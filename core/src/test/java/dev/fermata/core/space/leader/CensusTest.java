@@ -139,7 +139,7 @@ class CensusTest {
         channels.apply(finding, wants, new Root(0), 0);
         return new Counted(finding, channels.claims().all());
       } catch (PageWanted _) {
-        var find = channels.pageCache().wanted();
+        var find = channels.pageCache().wanted().getFirst();
         var request = SpaceRequest.newBuilder().setFind(find);
         channels
             .pageCache()

@@ -25,7 +25,7 @@ class PagedCountTest {
         assertThat(channels.match(wants, Fit.ANY, Withheld.NOTHING).getCount()).isEqualTo(2);
         return;
       } catch (PageWanted _) {
-        var find = channels.pageCache().wanted();
+        var find = channels.pageCache().wanted().getFirst();
         var page = find.getAfter().isEmpty() ? first : second;
         assertThat(find.getCountOnly()).as("a request beside the pages").isFalse();
         channels.pageCache().found(page.setTotal(find.getReader().isEmpty() ? 0 : 2).build());

@@ -53,7 +53,8 @@ class PurchaseCostTest {
   private static void buy(Execution purchase) {
     for (Pause pause; !((pause = purchase.run(0)) instanceof Pause.Returned); ) {
       switch (pause) {
-        case Pause.Reading(var find) -> {
+        case Pause.Reading reading -> {
+          var find = reading.find();
           var plenty = Row.newBuilder().setTuple(find.getPattern().getExact()).setCount(1_000);
           purchase.found(Found.newBuilder().addRows(plenty).build());
         }
