@@ -125,9 +125,9 @@ class HotChannelTest {
     stock(5);
     heat(check(Messages.atLeast(1, UNITS)));
 
-    assertThat(answersTo(check(Messages.atLeast(5, UNITS)), check(Messages.atLeast(6, UNITS))))
+    assertThat(answersTo(check(Messages.atLeast(6, UNITS)), check(Messages.atLeast(5, UNITS))))
         .extracting(it -> it.getChecked().getStaleCount())
-        .containsExactly(0, 1);
+        .containsExactly(1, 0);
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.classics.probes.Conflicts;
 import dev.fermata.examples.classics.probes.Histories;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A run's clients: workflows in bursts, cancels at awkward times, and readers at every node. */
@@ -146,7 +148,7 @@ public final class ClientLoad {
     for (int left = random.between(40, 100); left > 0; ) {
       int at = random.between(0, millis);
       for (int burst = random.between(1, largestBurst); burst > 0; burst--, left--) {
-        clients.later("a workflow", at + random.between(0, 5), () -> arrive(inputs.next()));
+        clients.later("a workflow", at + random.between(0, 5), this::arrive);
       }
       clients.later("a read", at + random.between(0, 60), this::look);
       clients.later("a read", random.between(0, millis), this::look);
@@ -157,11 +159,13 @@ public final class ClientLoad {
     }
   }
 
-  /** Makes one channel hot, so that its requests are combined. */
+  /** Makes one channel ever hotter, so that its requests are combined. */
   private void rush(int at) {
     for (int i = 0; i < WORKFLOWS_IN_A_RUSH; i++) {
       clients.later(
-          "a rush", at + random.between(0, RUSH_MILLIS), () -> arrive(List.of(inputs.inRush())));
+          "a rush",
+          at + RUSH_MILLIS - random.scale(RUSH_MILLIS / 20, RUSH_MILLIS),
+          this::arriveInRush);
     }
   }
 
@@ -231,7 +235,19 @@ public final class ClientLoad {
         _ -> {});
   }
 
-  private void arrive(List<InputGenerator.Item> items) {
+  /** Only the prepares of one home are combined, so all of a rush have the same. */
+  private void arriveInRush() {
+    var shards = ShardMap.of(fleet.view());
+    var ids = IntStream.iterate(0, n -> n + 1).mapToObj(n -> "w" + orders.size() + "r" + n);
+    var id = ids.filter(it -> shards.shardOf(it) == 0).findFirst().orElseThrow();
+    var order = place(id, inputs.inRush());
+    if (random.chance(cancelRate)) {
+      clients.later("a cancel", random.scale(2, 500), order::cancel);
+    }
+  }
+
+  private void arrive() {
+    var items = inputs.next();
     var order = place(items.getFirst());
     repairs.perhapsIntervene(order);
     if (random.chance(cancelRate)) {

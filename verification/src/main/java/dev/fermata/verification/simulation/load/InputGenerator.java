@@ -196,10 +196,19 @@ final class InputGenerator {
             random.pick(List.of(0, 2, 5))));
   }
 
-  /** Purchases of the first item alone, which may run out meanwhile, and a few restockings. */
+  /**
+   * Purchases and quick sales of the first item, which may run out meanwhile, and a few
+   * restockings.
+   */
   Item inRush() {
     if (random.chance(0.1)) {
       return putting(List.of(new Put("stock", keys.getFirst(), UNIT, 10)));
+    }
+    if (random.chance(0.6)) {
+      var take = new Take("stock", keys.getFirst(), UNIT, 1);
+      return new Item(
+          Event.Submission.TRANSACTION,
+          Map.of("take", List.of(take), "put", List.of(new Put("escrow", key(), UNIT, 5))));
     }
     var line = new Purchase.Line(keys.getFirst(), random.between(1, 3), 5);
     return new Item(Purchase.TYPE, Purchase.of(key(), List.of(line), Purchase.suppliers(1, 0)));

@@ -40,10 +40,7 @@ final class PathDetector {
     when(command.hasApplyPuts(), CoveragePoint.COMMIT_SLICE);
     when(command.hasPrepare() && verdict == Verdict.GRANTED, CoveragePoint.HOLD);
     when(
-        command.getPrepare().getMembersCount() > 0,
-        verdict == Verdict.GRANTED
-            ? CoveragePoint.COMBINED_HOLD
-            : CoveragePoint.REFUSED_COMBINATION);
+        command.getPrepare().getMembersCount() > 0 && verdict == Verdict.GRANTED, CoveragePoint.COMBINED_HOLD);
     when(
         command.hasPrepare() && verdict == Verdict.SETTLED, CoveragePoint.PREPARE_AFTER_SETTLEMENT);
   }
