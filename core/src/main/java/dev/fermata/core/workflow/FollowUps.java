@@ -23,7 +23,17 @@ final class FollowUps {
   /**
    * @param place where among the answers it was noted
    */
-  record Open(Lateness lateness, int place) {}
+  record Open(FollowUp followUp, int place) {
+    Lateness lateness() {
+      return followUp.getLateness();
+    }
+
+    /** Whether the branch's last call has left since. A reply may as well be to that. */
+    boolean isOlderThanLastCallOf(Branch branch, KnownCalls calls) {
+      return !followUp.getOlderCallsList().contains(branch.lastCall)
+          && calls.endsAfter(branch.lastCall, place);
+    }
+  }
 
   private record Memo(ByteString key, FollowUp followUp) {}
 
@@ -86,7 +96,7 @@ final class FollowUps {
   List<Open> open(Pattern pattern) {
     return load(pattern).stream()
         .filter(it -> isOpen(pattern, it.followUp()))
-        .map(it -> new Open(it.followUp().getLateness(), calls.placeOf(it.key())))
+        .map(it -> new Open(it.followUp(), calls.placeOf(it.key())))
         .toList();
   }
 
@@ -99,7 +109,7 @@ final class FollowUps {
     var before = Stored.parse(PinnedFollowUps.parser(), pinned.getBody().toByteArray());
     return before.getFollowUpsList().stream()
         .filter(it -> isOpen(pattern, it))
-        .map(it -> new Open(it.getLateness(), calls.placeOf(keyOfPins(message))))
+        .map(it -> new Open(it, calls.placeOf(keyOfPins(message))))
         .toList();
   }
 
@@ -137,6 +147,8 @@ final class FollowUps {
         return;
       }
     }
+    var followed = timeouts.of(pattern).all().stream().map(Timeout::call);
+    fresh.addAllOlderCalls(followed.filter(calls.openNumbers()::contains).distinct().toList());
     for (var memo : memos) {
       var old = memo.followUp();
       if (!isOpen(pattern, old) || old.getLateness().getWaivers() < lateness.getWaivers()) {

@@ -43,7 +43,7 @@ record LateMessages(KnownCalls calls, TimeoutLog timeouts, FollowUps followUps, 
             && wait.wants().stream().anyMatch(it -> it.channel().equals(pattern.getChannel()))
             && (wait.timer() == null
                 || !missed.areFewerThan(open.lateness())
-                || calls.endsAfter(branch.lastCall, open.place()))) {
+                || open.isOlderThanLastCallOf(branch, calls))) {
           return branch;
         }
       }

@@ -389,7 +389,7 @@ final class LateTuples {
         // After a newer call it may as well be the reply to that, so passing over is a guess too.
         boolean canPassOver =
             timeoutsAreToCome(followUp.lateness(), missed)
-                && !calls.endsAfter(branch.lastCall, followUp.place());
+                && !followUp.isOlderThanLastCallOf(branch, calls);
         if (canPassOver || followUp.lateness().getWaivers() == waivers) {
           may = true;
           lacksProof |= !canPassOver;

@@ -72,6 +72,14 @@ class ReplyDuringARewindTest {
   }
 
   @Test
+  void aCallThatIsStillOpenIsNoNewerForThat() {
+    cluster.stub(Survey.LOOKUP, Text.class);
+    var run = replied("asksInABranchFirst", new Asking(false));
+
+    assertThat(run.result(String.class)).isEqualTo("none yes");
+  }
+
+  @Test
   void aQuestionThatNoWaitFollowsKeepsNothingFromTheNextRun() {
     var lookup = cluster.stub(Survey.LOOKUP, Text.class);
     cluster.put(Survey.REPLIES, new Text("a"));

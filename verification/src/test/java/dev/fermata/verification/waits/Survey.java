@@ -79,6 +79,16 @@ final class Survey {
   }
 
   @Workflow
+  static String asksInABranchFirst(Flow flow, Asking unused) {
+    flow.read(PRICES);
+    flow.call(MAIL, new Text("hello"));
+    var slow = flow.fork(branch -> branch.call(LOOKUP, new Text("insurance?")));
+    var replies = listen(flow) + " " + ask(flow, MAIL.question(), "confirm?");
+    slow.cancel();
+    return replies;
+  }
+
+  @Workflow
   static String weighsABatch(Flow flow, Asking unused) {
     var batch = flow.take(REPLIES).text() + flow.take(REPLIES, PATIENCE).map(Text::text).orElse("");
     flow.call(LOOKUP, new Text(batch));
