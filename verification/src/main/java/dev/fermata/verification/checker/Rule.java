@@ -22,6 +22,8 @@ public enum Rule {
    * that commits has made them all, in an order that really happened.
    */
   ONE_RUN,
+  /** The run that commits has taken a prefix of its messages, each once, as their senders were told. */
+  MESSAGES,
   /** A timer lasts its whole length after all that led to it, however often it was rewound. */
   NEVER_EARLY,
   /** No retry comes sooner than {@code Retry-After} allows. */

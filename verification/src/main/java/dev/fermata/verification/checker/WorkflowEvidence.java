@@ -1,5 +1,6 @@
 package dev.fermata.verification.checker;
 
+import dev.fermata.verification.history.Event.Message;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.verification.history.Event.Call;
 import dev.fermata.verification.history.Event.Handling;
@@ -27,6 +28,7 @@ public final class WorkflowEvidence {
   private final List<Call> calls;
   private final List<Reply> replies;
   private final List<Waiver> waivers;
+  private final List<Message> messages;
   private final Faults faults;
   private final List<Violation> violations = new ArrayList<>();
   private long readyAt;
@@ -38,6 +40,7 @@ public final class WorkflowEvidence {
     this.calls = story.calls();
     this.replies = story.replies();
     this.waivers = story.waivers();
+    this.messages = story.messages();
     this.faults = faults;
     this.readyAt = submission.beganAt();
   }
@@ -61,6 +64,11 @@ public final class WorkflowEvidence {
   /** The requests that services saw, in order of arrival. */
   public List<Call> calls() {
     return calls;
+  }
+
+  /** What the senders of messages were told, in order of time. */
+  public List<Message> messages() {
+    return messages;
   }
 
   /** How often an operator had set out to waive its deeds by this time. */

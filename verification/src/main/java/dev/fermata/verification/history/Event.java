@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.ChangePage.class),
   @JsonSubTypes.Type(Event.Call.class),
   @JsonSubTypes.Type(Event.Reply.class),
+  @JsonSubTypes.Type(Event.Message.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.LostMajority.class),
   @JsonSubTypes.Type(Event.Placement.class),
@@ -134,6 +135,31 @@ public sealed interface Event {
   /** A deferred answer was posted, until the cluster recorded it or said that it was too late. */
   record Reply(String workflow, String key, String ref, long sentAt, long endedAt, boolean recorded)
       implements OfWorkflow {}
+
+  /**
+   * A client learned how its message stands.
+   *
+   * @param sentAt when it first set out to send it
+   * @param answer the text of the reply or the refusal, or empty
+   */
+  record Message(String workflow, String id, long sentAt, long seenAt, Fate fate, String answer)
+      implements OfWorkflow {
+    public enum Fate {
+      RECORDED,
+      ANSWERED,
+      /** The workflow had read it, and has ended. */
+      UNANSWERED,
+      UNREAD,
+      /** It came after the end, and was not recorded. */
+      TOO_LATE,
+      /** The workflow's journal is purged. */
+      FORGOTTEN;
+
+      public boolean isFinal() {
+        return this != RECORDED && this != FORGOTTEN;
+      }
+    }
+  }
 
   /** Something was done to the cluster, and undone at {@code endedAt}. */
   record Fault(Kind kind, String description, long beganAt, long endedAt) implements Event {

@@ -61,6 +61,10 @@ public final class WorkflowHistory {
     return all(Event.Waiver.class, Event.Waiver::beganAt);
   }
 
+  public List<Event.Message> messages() {
+    return all(Event.Message.class, Event.Message::seenAt);
+  }
+
   public List<Reply> replies() {
     return all(Reply.class, Reply::sentAt);
   }

@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation.load;
 
+import dev.fermata.verification.simulation.programs.Correspondence;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.port.timing.ShardTimings;
@@ -56,7 +57,8 @@ public final class ClientLoad {
           Reports.class,
           Rooms.class,
           Rota.class);
-  private static final ByteString IMPROVISATIONS = Program.pack(List.of(Improvisations.class));
+  private static final ByteString IMPROVISATIONS =
+      Program.pack(List.of(Improvisations.class, Correspondence.class));
   private static final ByteString TRADES = Program.pack(List.of(Trades.class));
   private static final ByteString TRIALS = Program.pack(TRIAL_CLASSES);
 
@@ -64,7 +66,7 @@ public final class ClientLoad {
   private static final ByteString NEXT_TIDEWELL =
       Program.pack(List.of(dev.fermata.examples.tidewell.Purchase.class, Marker.class));
   private static final ByteString NEXT_IMPROVISATIONS =
-      Program.pack(List.of(Improvisations.class, Marker.class));
+      Program.pack(List.of(Improvisations.class, Correspondence.class, Marker.class));
   private static final ByteString NEXT_TRADES = Program.pack(List.of(Trades.class, Marker.class));
   private static final ByteString NEXT_TRIALS =
       Program.pack(Stream.concat(TRIAL_CLASSES.stream(), Stream.of(Marker.class)).toList());
@@ -81,6 +83,7 @@ public final class ClientLoad {
   private final SeededRandom random;
   private final InputGenerator inputs;
   private final Repairs repairs;
+  private final Correspondents correspondents;
   private final double cancelRate;
   private final Map<String, Integer> limits;
   private final List<Submission> orders = new ArrayList<>();
@@ -106,6 +109,7 @@ public final class ClientLoad {
     this.limits = random.chance(0.3) ? new TreeMap<>(Map.of("supplier", 6, "oracle", 6)) : Map.of();
     this.cancelRate = random.pick(List.of(0.0, 0.05, 0.2));
     this.repairs = new Repairs(world, clients, services, () -> fleet.view().hasOrigin());
+    this.correspondents = new Correspondents(world, clients, random);
     services.replyThrough(clients);
   }
 
@@ -205,6 +209,7 @@ public final class ClientLoad {
     // The backup may predate this address.
     moved.deploy(TRIALS, Map.of("archive", "http://archive"));
     services.repeatReplies();
+    correspondents.askAgain(newClients, services.lostAt());
     feedReaders.forEach(it -> it.resumeIn(newClients, restored.view().getOrigin().getPosition()));
     return moved;
   }
@@ -250,6 +255,9 @@ public final class ClientLoad {
     var items = inputs.next();
     var order = place(items.getFirst());
     repairs.perhapsIntervene(order);
+    if (order.submission.type().equals(CorrespondenceModel.TYPE)) {
+      correspondents.writeTo(order);
+    }
     if (random.chance(cancelRate)) {
       clients.later("a cancel", random.scale(2, 500), order::cancel);
     }

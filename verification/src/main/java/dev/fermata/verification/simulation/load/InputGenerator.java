@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation.load;
 
+import dev.fermata.verification.simulation.programs.Correspondence;
 import dev.fermata.examples.classics.probes.Conflicts;
 import dev.fermata.examples.classics.probes.Waiting;
 import dev.fermata.verification.driver.Purchase;
@@ -110,6 +111,7 @@ final class InputGenerator {
                 one(this::transfer),
                 one(this::transaction),
                 this::improvisationAndItsRewinds,
+                this::correspondenceAndItsRewinds,
                 () -> List.of(declaration(), transfer(), transaction()),
                 one(() -> new Item("inspect", new Accounts.Inspection(keys))),
                 one(() -> new Item("plead", new SideEffects.Plea(random.scale(5, 1_000)))),
@@ -123,6 +125,9 @@ final class InputGenerator {
     }
     if (random.chance(0.15)) {
       kinds.addAll(Collections.nCopies(kinds.size() / 3, one(this::trade)));
+    }
+    if (random.chance(0.2)) {
+      kinds.addAll(Collections.nCopies(kinds.size() / 2, this::correspondenceAndItsRewinds));
     }
     this.kinds = kinds;
   }
@@ -256,9 +261,7 @@ final class InputGenerator {
     var score = Composer.compose(random, jobs++);
     var items = new ArrayList<>(List.of(new Item(ImprovisationModel.TYPE, score)));
     for (int i = random.between(0, 2); i > 0; i--) {
-      var key = random.pick(Improvisations.KEYS);
-      int present = random.between(0, (1 << Improvisations.ITEMS) - 1);
-      items.add(new Item("recue", (Dated) now -> new Improvisations.Cue(key, present, now)));
+      items.add(recue(random.pick(Improvisations.KEYS)));
     }
     for (int i = random.between(score.waits() / 2, score.waits()); i > 0; i--) {
       Dated put =
@@ -268,6 +271,19 @@ final class InputGenerator {
       items.add(new Item(Event.Submission.TRANSACTION, put));
     }
     return items;
+  }
+
+  private List<Item> correspondenceAndItsRewinds() {
+    var cue = random.pick(Improvisations.KEYS);
+    var habit =
+        new Correspondence.Habit(
+            cue, random.between(1, 4), random.scale(20, 1_000), random.chance(0.4), random.chance(0.2));
+    return List.of(new Item(CorrespondenceModel.TYPE, habit), recue(cue));
+  }
+
+  private Item recue(String key) {
+    int present = random.between(0, (1 << Improvisations.ITEMS) - 1);
+    return new Item("recue", (Dated) now -> new Improvisations.Cue(key, present, now));
   }
 
   Item report(long pauseMillis) {
@@ -302,6 +318,7 @@ final class InputGenerator {
             "work",
             "receive",
             "plead",
+            CorrespondenceModel.TYPE,
             "summarize",
             ImprovisationModel.TYPE)
         .contains(type);

@@ -30,6 +30,7 @@ public final class Models {
     var models = new TreeMap<String, Model>();
     models.put("bump", new Increments());
     models.put(ImprovisationModel.TYPE, new ImprovisationModel());
+    models.put(CorrespondenceModel.TYPE, new CorrespondenceModel());
     models.put("recue", committed(ImprovisationModel::recue));
     models.put("swap", Models::swap);
     models.put("lodge", committed(Models::lodge));

@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation.load;
 
+import dev.fermata.verification.simulation.programs.Correspondence;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.Intervention;
@@ -105,7 +106,7 @@ final class Repairs {
       for (int times = random.between(0, 3); times > 0; times--) {
         clients.later("a migration", random.scale(2, 4_000), () -> migrate(order));
       }
-    } else if (order.submission.type().equals(ImprovisationModel.TYPE) && random.chance(0.6)) {
+    } else if (List.of(ImprovisationModel.TYPE, CorrespondenceModel.TYPE).contains(order.submission.type()) && random.chance(0.6)) {
       movable.add(order);
     } else if (random.chance(interventionRate)) {
       // A migration resumes a workflow, so one that is to be paused is never migrated.
@@ -170,6 +171,10 @@ final class Repairs {
   private boolean mayConflict(Submission order) {
     return switch (order.submission.type()) {
       case TYPE -> mayBeReworded;
+      case CorrespondenceModel.TYPE -> {
+        var habit = Json.parse(order.submission.input(), Correspondence.Habit.class);
+        yield habit.quotes() || habit.reminds();
+      }
       case ImprovisationModel.TYPE ->
           !Json.parse(order.submission.input(), Improvisations.Score.class).tame();
       default -> false;

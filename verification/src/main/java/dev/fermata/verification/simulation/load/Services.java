@@ -67,6 +67,8 @@ public final class Services {
   /** If the old cluster counts as lost earlier than it ends: the keys that had arrived by then. */
   private @Nullable Set<String> keysAtLoss;
 
+  private long lostAt;
+
   private long forgottenBefore;
   private long refs;
 
@@ -209,7 +211,13 @@ public final class Services {
     resumed.add(workflow);
   }
 
+  /** When the cluster was lost, for a promotion, or else 0. */
+  long lostAt() {
+    return lostAt;
+  }
+
   void onLoss() {
+    lostAt = world.micros();
     keysAtLoss = Set.copyOf(keysSeen);
     participants.onLoss();
   }

@@ -37,6 +37,7 @@ final class Submission {
   private Consumer<Paused> paused = _ -> {};
   private boolean hasEnded;
   private boolean startIsOpen;
+  private int holders;
   private long cancelledAt = -1;
 
   /** Its client has let go of it, so its outcome may be gone and its id may name another. */
@@ -97,9 +98,18 @@ final class Submission {
     return cancelledAt < 0 ? OptionalLong.empty() : OptionalLong.of(cancelledAt);
   }
 
+  /** Keeps its outcome from being purged until {@link #letGo}, for another client's sake. */
+  void hold() {
+    holders++;
+  }
+
+  void letGo() {
+    holders--;
+  }
+
   /** Lets the outcome be purged, as soon as no start can come again. */
   void release(Runnable then) {
-    if (startIsOpen || purges.mayHaveStragglers(id)) {
+    if (startIsOpen || holders > 0 || purges.mayHaveStragglers(id)) {
       clients.later("the last start of " + id, POLL_MILLIS, () -> release(then));
     } else {
       released = true;
