@@ -22,7 +22,9 @@ public enum Rule {
    * that commits has made them all, in an order that really happened.
    */
   ONE_RUN,
-  /** The run that commits has taken a prefix of its messages, each once, as their senders were told. */
+  /**
+   * The run that commits has taken a prefix of its messages, each once, as their senders were told.
+   */
   MESSAGES,
   /** A timer lasts its whole length after all that led to it, however often it was rewound. */
   NEVER_EARLY,

@@ -1,9 +1,9 @@
 package dev.fermata.verification.checker;
 
-import dev.fermata.verification.history.Event.Message;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.verification.history.Event.Call;
 import dev.fermata.verification.history.Event.Handling;
+import dev.fermata.verification.history.Event.Message;
 import dev.fermata.verification.history.Event.Outcome;
 import dev.fermata.verification.history.Event.Reply;
 import dev.fermata.verification.history.Event.Submission;

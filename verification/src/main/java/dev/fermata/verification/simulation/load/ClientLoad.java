@@ -1,6 +1,5 @@
 package dev.fermata.verification.simulation.load;
 
-import dev.fermata.verification.simulation.programs.Correspondence;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.port.timing.ShardTimings;
@@ -13,6 +12,7 @@ import dev.fermata.examples.classics.probes.Waiting;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.history.Json;
 import dev.fermata.verification.simulation.programs.Accounts;
+import dev.fermata.verification.simulation.programs.Correspondence;
 import dev.fermata.verification.simulation.programs.Counters;
 import dev.fermata.verification.simulation.programs.Improvisations;
 import dev.fermata.verification.simulation.programs.Marker;

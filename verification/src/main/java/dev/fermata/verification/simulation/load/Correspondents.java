@@ -64,7 +64,9 @@ final class Correspondents {
           outcome -> {
             if (!(outcome instanceof Outcome.Done<MessageStatus>(var status)
                 && status.getReply().equals(it.reply()))) {
-              world.fail(Check.EXACT_BACKUP, "the archive lacks the reply of %s to %s: %s"
+              world.fail(
+                  Check.EXACT_BACKUP,
+                  "the archive lacks the reply of %s to %s: %s"
                       .formatted(it.letter().to().id, it.letter().id(), outcome));
             }
           });

@@ -1,11 +1,11 @@
 package dev.fermata.verification.simulation.load;
 
-import dev.fermata.verification.simulation.programs.Correspondence;
 import dev.fermata.examples.classics.probes.Conflicts;
 import dev.fermata.examples.classics.probes.Waiting;
 import dev.fermata.verification.driver.Purchase;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.programs.Accounts;
+import dev.fermata.verification.simulation.programs.Correspondence;
 import dev.fermata.verification.simulation.programs.Counters;
 import dev.fermata.verification.simulation.programs.Improvisations;
 import dev.fermata.verification.simulation.programs.Permits;
@@ -277,7 +277,11 @@ final class InputGenerator {
     var cue = random.pick(Improvisations.KEYS);
     var habit =
         new Correspondence.Habit(
-            cue, random.between(1, 4), random.scale(20, 1_000), random.chance(0.4), random.chance(0.2));
+            cue,
+            random.between(1, 4),
+            random.scale(20, 1_000),
+            random.chance(0.4),
+            random.chance(0.2));
     return List.of(new Item(CorrespondenceModel.TYPE, habit), recue(cue));
   }
 

@@ -1,6 +1,5 @@
 package dev.fermata.verification.simulation.load;
 
-import dev.fermata.verification.simulation.programs.Correspondence;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.Intervention;
@@ -15,6 +14,7 @@ import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.history.Json;
+import dev.fermata.verification.simulation.programs.Correspondence;
 import dev.fermata.verification.simulation.programs.Improvisations;
 import dev.fermata.verification.simulation.programs.Permits;
 import dev.fermata.verification.simulation.programs.PermitsV1;
@@ -106,7 +106,9 @@ final class Repairs {
       for (int times = random.between(0, 3); times > 0; times--) {
         clients.later("a migration", random.scale(2, 4_000), () -> migrate(order));
       }
-    } else if (List.of(ImprovisationModel.TYPE, CorrespondenceModel.TYPE).contains(order.submission.type()) && random.chance(0.6)) {
+    } else if (List.of(ImprovisationModel.TYPE, CorrespondenceModel.TYPE)
+            .contains(order.submission.type())
+        && random.chance(0.6)) {
       movable.add(order);
     } else if (random.chance(interventionRate)) {
       // A migration resumes a workflow, so one that is to be paused is never migrated.

@@ -19,7 +19,8 @@ public final class Correspondence {
    * @param reminds whether it tells a service of each silence but the last
    * @param quotes whether its replies name the cue, so that a rewind leads to a conflict
    */
-  public record Habit(String cue, int silences, long patienceMillis, boolean reminds, boolean quotes) {}
+  public record Habit(
+      String cue, int silences, long patienceMillis, boolean reminds, boolean quotes) {}
 
   public enum Wish {
     REPLY,
@@ -39,7 +40,8 @@ public final class Correspondence {
 
   public record Diary(Cue cue, List<Taken> letters) {}
 
-  public static final Mailbox<Letter, Answer> LETTERS = Mailbox.of("letters", Letter.class, Answer.class);
+  public static final Mailbox<Letter, Answer> LETTERS =
+      Mailbox.of("letters", Letter.class, Answer.class);
 
   /** The subject of a reminder, before its number. */
   public static final String SILENCE = "silence ";
@@ -71,7 +73,11 @@ public final class Correspondence {
         }
       } else if (next.get().has(LETTERS.next())) {
         var letter = next.get().get(LETTERS.next());
-        var text = letter.id() + " is number " + letters.size() + (habit.quotes() ? " at " + cue.madeAt() : "");
+        var text =
+            letter.id()
+                + " is number "
+                + letters.size()
+                + (habit.quotes() ? " at " + cue.madeAt() : "");
         letters.add(new Taken(letter.id(), answer(flow, letter, text), silences));
       } else {
         choice = LETTERS.next();

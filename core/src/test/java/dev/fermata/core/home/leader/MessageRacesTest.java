@@ -1,0 +1,163 @@
+package dev.fermata.core.home.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.home.state.Answers;
+import dev.fermata.core.home.state.MessageLog;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.MessageStatus;
+import dev.fermata.core.schema.MessageStatus.State;
+import dev.fermata.core.schema.Send;
+import dev.fermata.core.workflow.Mail;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a home's log makes of a message that meets another command, or a limit. */
+class MessageRacesTest {
+  private static final ByteString OLD = ByteString.copyFromUtf8("old");
+  private static final ByteString NEW = ByteString.copyFromUtf8("new");
+
+  private final MeasuredHome replica = new MeasuredHome();
+  private long nonces;
+
+  MessageRacesTest() {
+    var command = HomeCommand.newBuilder();
+    command.getStartBuilder().setWorkflow("w").setProgram(OLD);
+    apply(command);
+  }
+
+  @Test
+  void aMessageDoesNotStopACommitAndEndsUnread() {
+    var attempt = append();
+    attempt.getAttemptBuilder().setTerm(1);
+    attempt.getContenderBuilder().setWorkflow("w");
+    attempt.getEndingBuilder().setCommitted(true);
+    send(message("before the attempt"));
+    assertThat(isAccepted(attempt)).isTrue();
+    assertThat(send(message("during it")).getEnded()).isFalse();
+
+    var decide = HomeCommand.newBuilder();
+    var decision = decide.getDecideBuilder().getDecisionBuilder().setAttempt(attempt.getAttempt());
+    decision.getPositionBuilder().setTerm(1);
+    apply(decide);
+    replica.restart();
+
+    assertThat(replica.workflow("w").hasCommitted()).isTrue();
+    assertThat(send(message("during it")))
+        .returns(State.UNREAD, MessageStatus::getState)
+        .returns(true, MessageStatus::getEnded);
+    assertThat(send(message("after it")).getState()).isEqualTo(State.TOO_LATE);
+  }
+
+  @Test
+  void aMessageVoidsTheCheckOfAMigration() {
+    send(message("1"));
+
+    assertThat(migrates(0)).isFalse();
+    assertThat(migrates(1)).isTrue();
+  }
+
+  @Test
+  void aMigrationVoidsTheCheckOfAMessage() {
+    assertThat(migrates(0)).isTrue();
+
+    assertThat(send(message("1")).getState()).isEqualTo(State.MIGRATED);
+    assertThat(send(message("1").setProgram(NEW)).getFresh()).isTrue();
+  }
+
+  @Test
+  void aWorkerThatGotAMessageUnderAnotherNumberIsFenced() {
+    var foreseen = new MessageLog(replica.workflow("w")).asAnswer(message("1").build());
+    send(message("overtakes"));
+    send(message("1"));
+
+    assertThat(isAccepted(append().addSeen(Answers.seen(foreseen)))).isFalse();
+  }
+
+  @Test
+  void aRestoredWorkflowIsPausedInPlaceOfItsReply() {
+    var reply = append();
+    var intent = reply.getProgressBuilder().addIntentsBuilder().setKind(Intent.Kind.REPLY);
+    intent.setCall(NEW).setReplyTo(send(message("1")).getKey());
+    replica.home.markRestored(1, List.of());
+
+    assertThat(isAccepted(reply)).isFalse();
+    assertThat(replica.workflow("w").status().getPaused().getReason()).isEqualTo("restored");
+    assertThat(send(message("1")).getState()).isEqualTo(State.UNREAD);
+  }
+
+  @Test
+  void aFullMailboxHasRoomAgainOnceAMessageIsTaken() {
+    for (int i = 0; i < Mail.MAX_UNREAD; i++) {
+      assertThat(send(message("m" + i)).getFresh()).isTrue();
+    }
+    assertThat(send(message("more")).getState()).isEqualTo(State.FULL);
+    assertThat(send(message("m0")).getState()).isEqualTo(State.UNREAD);
+    assertThat(send(message("more").setMailbox("other")).getFresh()).isTrue();
+
+    var taking = append();
+    taking.getProgressBuilder().addTakenBuilder().setMailbox("box").setMessages(1);
+    assertThat(isAccepted(taking)).isTrue();
+    replica.restart();
+
+    assertThat(send(message("m0")).getState()).isEqualTo(State.READ);
+    assertThat(send(message("more")).getFresh()).isTrue();
+    assertThat(send(message("still more")).getState()).isEqualTo(State.FULL);
+  }
+
+  @Test
+  void aWorkflowHasOnlySoManyMessages() {
+    for (int i = 0; i < Mail.MAX_MESSAGES; i++) {
+      assertThat(send(message("m" + i).setMailbox("box" + i % 10)).getFresh()).isTrue();
+    }
+
+    assertThat(send(message("more")).getState()).isEqualTo(State.EXHAUSTED);
+  }
+
+  @Test
+  void aWorkflowHasOnlySoManyBytesOfMessages() {
+    var body = ByteString.copyFrom(new byte[Mail.MAX_MESSAGE_BYTES]);
+    for (int i = 0; i < Mail.MAX_TOTAL_BYTES / body.size(); i++) {
+      assertThat(send(message("m" + i).setBody(body)).getFresh()).isTrue();
+    }
+    replica.restart();
+
+    assertThat(send(message("more")).getState()).isEqualTo(State.EXHAUSTED);
+  }
+
+  private static Send.Builder message(String id) {
+    var send = Send.newBuilder().setWorkflow("w").setMailbox("box").setId(id).setProgram(OLD);
+    return send.setBody(ByteString.copyFromUtf8("{}"));
+  }
+
+  private MessageStatus send(Send.Builder message) {
+    return apply(HomeCommand.newBuilder().setSend(message)).getMessage();
+  }
+
+  private Append.Builder append() {
+    long revision = replica.workflow("w").revision();
+    return Append.newBuilder().setWorkflow("w").setNonce(++nonces).setRevision(revision);
+  }
+
+  private boolean isAccepted(Append.Builder append) {
+    return apply(HomeCommand.newBuilder().setAppend(append)).getAppended().getAccepted();
+  }
+
+  private boolean migrates(int checkedMessages) {
+    var command = HomeCommand.newBuilder();
+    var migrate = command.getMigrateBuilder().setWorkflow("w").setProgram(NEW);
+    migrate
+        .setRevision(replica.workflow("w").revision())
+        .getVerdictBuilder()
+        .setMessages(checkedMessages);
+    return apply(command).getMigrated();
+  }
+
+  private HomeResponse apply(HomeCommand.Builder command) {
+    return replica.home.apply(command.build(), 1);
+  }
+}
