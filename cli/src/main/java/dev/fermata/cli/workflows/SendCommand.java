@@ -6,6 +6,7 @@ import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.Table;
 import dev.fermata.client.RefusedException;
+import dev.fermata.node.process.Durations;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class SendCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "DURATION",
+      converter = Durations.class,
       description = "How long to wait for the reply, up to a minute.")
   private Duration wait = Duration.ofSeconds(5);
 
