@@ -43,6 +43,7 @@ Only the chosen designs were built. The others lost on paper.
   then have deleted the newest objects. A checksum of the last entry notices such a log.
 - **The fence names its heir.** We saw late that a second promotion, to other nodes, would have repeated every deed of the first.
 - **A rate needs a second permit.** Deeds that got their permits one by one would otherwise all leave at the cut, or all at the end of an outage.
+- **A standby grows even with a node down.** It used to refuse, which failed a promotion after its fence. Two seeds of `ArchiveTest` met that only after an unrelated change had shifted them.
 - **A late duplicate of an opening must not be sealed,** so the shard draws the ticket, as it draws a backup's image id.
 
 ## A promotion must prove that it knows every deed

@@ -1,5 +1,6 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.GroupInfo;
@@ -67,6 +68,15 @@ final class Resharding {
       ViewBuilder draft, int shards, Map<String, Long> starts) {
     while (draft.groups().size() - 1 < shards) {
       var initialMembers = initialMembers(draft, draft.groups().size(), List.of(), starts);
+      if (draft.isRestoring()) {
+        // A promotion must not fail for a node that is away. It counts as one whose process has
+        // ended.
+        draft.group(Groups.ofShard(0)).getWantedList().stream()
+            .filter(node -> !initialMembers.containsKey(node))
+            .limit(draft.replicasPerShard() - initialMembers.size())
+            .toList()
+            .forEach(node -> initialMembers.put(node, 0L));
+      }
       if (initialMembers.size() < draft.replicasPerShard()) {
         return "A new shard needs %d nodes that are up and take replicas, and there are %d."
             .formatted(draft.replicasPerShard(), initialMembers.size());

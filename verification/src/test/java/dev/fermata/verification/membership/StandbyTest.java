@@ -31,6 +31,18 @@ class StandbyTest {
     assertThat(standby.status("first").getEnding()).isEqualTo(old.status("first").getEnding());
   }
 
+  @Test
+  void oneThatMustGrowIsPromotedWithANodeDown() {
+    var standby = Region.standby(2, outside);
+    old.<Integer>done(then -> old.admin().reshard(3, then));
+    old.finish("first");
+    old.awaitCuts();
+    standby.fleet.kill("n3");
+    standby.fleet.scheduler.runFor(60_000);
+
+    assertThat(standby.promoted().rows("done")).containsOnlyKeys("first");
+  }
+
   /** The new archive numbers its cuts from 1 again, and has fewer or more than the old one. */
   @ParameterizedTest
   @ValueSource(ints = {0, 30_000})
