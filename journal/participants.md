@@ -29,6 +29,7 @@ Only the chosen ones were built.
 - **A cancel can cross a yes.** So the worker takes every prepare that it cancels for released, whatever answer comes later.
 - **A rewind that changes the first vote must release the later ones,** or the order of names no longer rules out a cycle.
 - **A prepare is a question for rewinds, but a deed for the archive.** One that a promoted cluster did not know of would never end.
+- **A release is never forgotten,** so a starving workflow could have grown its table without end. We saw that only on a second reading. Prepares now have a limit over all runs, and are not evicted.
 - We had planned to release the votes after every refused attempt. They are kept unless the new run waits or asks otherwise, so a busy item costs the database one prepare. The price is that rows stay locked while a shard is away.
 
 ## PostgreSQL

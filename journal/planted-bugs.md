@@ -5,7 +5,7 @@ one real mistake. `verification/planted/run` applies it to a scratch copy of the
 compiles those, and runs seeds from 1 upward until one fails.
 
 **The simulation of the whole cluster catches 60 of 65.** A scripted test catches each of the other five.
-All 65 were run at commit `ffe18162`.
+All 65 were run at commit `ffe18162`. The six about prepares came later, and were run at `3a5743ed`.
 
 ## Caught
 
@@ -77,6 +77,12 @@ A rule in brackets is the one that a restored cluster broke.
 | `ignored-retry-after` | A retry waits for its backoff alone. | `RETRY_AFTER` | 19 |
 | `resent-once-call` | A once call whose owner was lost is sent again. | `SENT_ONCE` | 32 |
 | `unsent-cancellation-notice` | A service is not told that a call which it accepted has timed out. | `DELIVERED` | 209 |
+| `unused-prepare-confirmed` | A commit confirms every prepare that stands, even one that its run has not used. | `ONE_ENDING` | 2 |
+| `abort-leaves-prepares` | A workflow that aborts releases nothing. | `FINISHES` | 2 |
+| `confirm-before-decision` | Prepares are confirmed when the commit is attempted. | `ONE_ENDING` | 2 |
+| `confirm-and-release` | The end of a workflow also releases what its commit confirms. | `ONE_ENDING` | 2 |
+| `released-yes-is-kept` | A run that is rewound to between a yes and its release commits on that yes. | `ONE_ENDING` | 2 |
+| `vote-outlasts-rewind` | What was prepared for a commit stays locked while the rewound run waits. | `FINISHES` | 2 |
 | `restored-workflow-goes-on` | A restored workflow makes its next deed unasked. | `EXACT_BACKUP` | 24 |
 
 ### Workflows, timers and triggers

@@ -194,7 +194,7 @@ public interface Flow {
 
   /**
    * Stages a call that {@linkplain Operation#prepares(String, String) prepares}. It is made after
-   * the workflow has returned, so its service locks nothing while the workflow waits. A 4xx aborts
+   * the workflow has returned, so its service locks nothing while the workflow waits. A no aborts
    * the workflow as {@code vetoed}. With no answer in the operation's timeout, or else in 30 s, it
    * is paused as {@code no-vote}. A workflow may stage one for each service, and the answer is
    * dropped.

@@ -83,7 +83,11 @@ final class LimitsPage {
                   count("Unread messages in one mailbox", Mail.MAX_UNREAD, "429"),
                   count("Messages, over its whole life", Mail.MAX_MESSAGES, "429"),
                   bytes("The size of its messages", Mail.MAX_TOTAL_BYTES, "429"),
-                  count("Calls and starts after its commit", Budget.COMMIT_ACTIONS.most(), HALTED),
+                  count("Prepares, over all its runs", Budget.PREPARES.most(), HALTED),
+                  count(
+                      "Calls, confirms and starts after its commit",
+                      Budget.COMMIT_ACTIONS.most(),
+                      HALTED),
                   bytes("The size of those", Budget.COMMIT_ACTION_BYTES.most(), HALTED),
                   bytes("What it holds at a wait", Codec.MAX_COMPRESSIBLE_BYTES, "It is unsavable"),
                   count(

@@ -11,6 +11,8 @@ public enum Budget {
   COMPUTATION(1_000_000, "units of computing (some seconds)", "Move heavy work to a service."),
   BRANCHES(10_000, "branches that are not joined", "Fork them in batches."),
   CALLS(20_000, "calls, timers and readings of the clock", "Go on in another workflow."),
+  /** Their home keeps them all, since a released key must never be sent again. */
+  PREPARES(5_000, "prepares in all its runs", "Keep what often changes out of their requests."),
   /** After-commit calls and starts. */
   COMMIT_ACTIONS(
       1_000, "calls and starts that wait for its commit", "Let those workflows start the rest."),

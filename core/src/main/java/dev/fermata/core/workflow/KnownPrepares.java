@@ -37,9 +37,8 @@ final class KnownPrepares {
     }
   }
 
-  void evict(ByteString key) {
-    standing.remove(key);
-    released.remove(key);
+  boolean has(ByteString key) {
+    return standing.containsKey(key) || released.contains(key);
   }
 
   KnownPrepares copy() {
@@ -64,6 +63,7 @@ final class KnownPrepares {
    * @param votes those that the {@link Vote} rests on, if the run has returned
    */
   OptionalLong review(KnownCalls calls, Collection<Branch> branches, List<Confirm> votes) {
+    Budget.PREPARES.check(standing.size() + released.size(), branches.iterator().next());
     var confirms = new ArrayList<>(votes);
     branches.forEach(branch -> confirms.addAll(branch.commitActions.getConfirmsList()));
     var held = new HashSet<ByteString>();

@@ -24,6 +24,9 @@ final class Vote {
   private static final String VETOED = "vetoed";
   private static final String NO_VOTE = "no-vote";
 
+  /** The nodes' credentials are wrong, or the cluster before a restore has released the key. */
+  private static final List<Integer> NEITHER_YES_NOR_NO = List.of(401, 410);
+
   private final KnownCalls calls;
   private final Names names;
   private final List<Confirm> asked = new ArrayList<>();
@@ -47,11 +50,11 @@ final class Vote {
       var key = keyInForce(participant.getCall());
       asked.add(Confirm.newBuilder().setCall(key).build());
       var answer = calls.answerTo(key);
+      if (!calls.isAwaited(key)) {
+        calls.attach(participant.toBuilder().setCall(key).build(), root);
+        calls.use(key);
+      }
       if (answer == null) {
-        if (!calls.isAwaited(key)) {
-          calls.attach(participant.toBuilder().setCall(key).build(), root);
-          calls.use(key);
-        }
         return new Pause.Waiting(List.of());
       } else if (answer.getKind() != Answer.Kind.VALUE) {
         return failure(participant, answer);
@@ -79,7 +82,7 @@ final class Vote {
             ? "%s did not answer in time.".formatted(name)
             : "%s answered with status %d: %s"
                 .formatted(name, status, Descriptions.clip(answer.getBody()));
-    return status / 100 == 4 && !Retries.isTransient(status)
+    return status / 100 == 4 && !Retries.isTransient(status) && !NEITHER_YES_NOR_NO.contains(status)
         ? new Stop(VETOED, detail).pause()
         : new Stop(NO_VOTE, detail + "\nNothing is committed or held. Resume it to ask again.")
             .pause(true);

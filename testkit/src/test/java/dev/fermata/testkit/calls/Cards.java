@@ -7,6 +7,7 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 
 /** Workflows whose services take part in their commits. */
@@ -27,6 +28,8 @@ final class Cards {
       Operation.of("bank", "authorize", Hold.class)
           .prepares("capture", "void")
           .within(Duration.ofMinutes(5));
+  static final Operation<Order, Yes> HOLD =
+      Operation.of("bank", "authorize", Yes.class).prepares("capture", "void");
   static final Operation<Hold, Hold> TELL = Operation.of("shop", "tell", Hold.class).question();
   static final Operation<Charge, Hold> POST = Operation.of("ledger", "post", Hold.class).prepares();
   static final Operation<Charge, Hold> FILE = Operation.of("audit", "file", Hold.class).prepares();
@@ -53,9 +56,17 @@ final class Cards {
 
   @Workflow
   public static void hold(Flow flow, Order order) {
-    flow.call(Operation.of("bank", "authorize", Yes.class).prepares("capture", "void"), order);
+    flow.call(HOLD, order);
     flow.sleep(Duration.ofMinutes(1));
     flow.put(SALES, new Charge(1));
+  }
+
+  @Workflow
+  public static void pester(Flow flow, Order order) {
+    while (true) {
+      flow.forkEach(Collections.nCopies(500, order), (branch, it) -> branch.call(HOLD, it))
+          .first(1);
+    }
   }
 
   @Workflow

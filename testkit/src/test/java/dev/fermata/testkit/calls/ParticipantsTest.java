@@ -2,13 +2,16 @@ package dev.fermata.testkit.calls;
 
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.calls.Cards.Charge;
 import dev.fermata.testkit.calls.Cards.Hold;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +169,19 @@ class ParticipantsTest {
   }
 
   @Test
+  void votesAndPreparesAreRehearsedAndReplayed() {
+    var rehearsed = TestCluster.of(Cards.class).changingEachMatch();
+    Stream.of(Cards.AUTHORIZE, Cards.POST, Cards.FILE)
+        .forEach(it -> rehearsed.stub(it, Charge.class).answer(this::yes));
+    rehearsed.put(Cards.PRICE, ONE);
+    for (var type : List.of("buy", "book", "race")) {
+      var run = rehearsed.start(type, ONE);
+      assertThatCode(() -> run.delivered().recording().replaysWith(Cards.class))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
   void aNoVetoesTheCommit() {
     audit.answer(this::yes);
     ledger.failWith(422, 1);
@@ -175,10 +191,10 @@ class ParticipantsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 10})
-  void noVotePausesWithNothingHeldAndAResumeAsksAnew(int failures) {
+  @CsvSource({"503, 0", "503, 10", "401, 1", "410, 1"})
+  void noVotePausesWithNothingHeldAndAResumeAsksAnew(int status, int failures) {
     audit.answer(this::yes);
-    ledger.failWith(503, failures);
+    ledger.failWith(status, failures);
     var run = cluster.start("book", ONE);
     assertThat(run.paused().getReason()).isEqualTo("no-vote");
     assertThat(audit.released()).containsExactly(ONE);

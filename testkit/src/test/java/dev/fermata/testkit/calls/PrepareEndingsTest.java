@@ -104,6 +104,15 @@ class PrepareEndingsTest {
     assertThat(bank.cluster.status("w").getAfterCommit().getFailed()).isEqualTo(1);
   }
 
+  @Test
+  void aWorkflowWithTooManyPreparesIsHaltedAndAllAreReleased() {
+    bank.start("w", "pester", "o1", "");
+    bank.cluster.pass(ofSeconds(10));
+
+    assertThat(bank.cluster.status("w").getEnding().getDetail()).contains("5000 prepares");
+    assertThat(operations()).filteredOn("void"::equals).hasSize(posts().size() / 2);
+  }
+
   private List<Post> posts() {
     return bank.cluster.arrivals.stream().map(ScriptedCluster.Arrival::post).toList();
   }

@@ -125,6 +125,7 @@ class ArchiveTest {
     old.store.setConditions(20, 1);
     old.start("deed", 0);
     old.submit("harmless", "harmless", 0, _ -> {});
+    old.submit("prepare", "hold", 0, _ -> {});
     old.fleet.scheduler.runFor(60_000);
 
     assertThat(old.status("harmless").getEnding().getCommitted()).isTrue();
@@ -135,6 +136,7 @@ class ArchiveTest {
     old.store.setConditions(20, 0);
     old.finish("deed");
     assertThat(outside.keysOf("deed", "once")).hasSize(1);
+    assertThat(outside.keysOf("prepare", "hold")).hasSize(1);
   }
 
   @Test

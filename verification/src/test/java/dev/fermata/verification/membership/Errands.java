@@ -48,6 +48,11 @@ final class Errands {
   }
 
   @Workflow
+  public static void hold(Flow flow, Errand errand) {
+    flow.call(Operation.of("bank", "hold", Empty.class).prepares(), order(flow));
+  }
+
+  @Workflow
   public static void harmless(Flow flow, Errand errand) {
     flow.call(QUESTION, order(flow));
     flow.call(BUSINESS, new Order(flow.id(), 0));

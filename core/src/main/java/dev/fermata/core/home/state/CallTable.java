@@ -227,7 +227,7 @@ public final class CallTable {
       }
     }
     if (progress.getEvictionsCount() > 0) {
-      evict(progress.getEvictionsList(), time);
+      evict(progress.getEvictionsList());
     }
     for (int i = 0; i < progress.getTakenCount(); i++) {
       MessageLog.noteTaken(this, progress.getTaken(i));
@@ -550,12 +550,11 @@ public final class CallTable {
     }
   }
 
-  private void evict(List<ByteString> calls, long time) {
+  private void evict(List<ByteString> calls) {
     var evicted = new HashSet<CallEntry>();
     for (var call : calls) {
       var entry = find(call);
-      if (entry != null && entry.seen && !entry.isDeed()) {
-        participants.giveUp(entry, time);
+      if (entry != null && entry.seen && !entry.isDeed() && entry.prepare == null) {
         entries.remove(call);
         pages.evict(entry);
         evicted.add(entry);
