@@ -56,16 +56,17 @@ final class CallPages {
       calls.addAll(Stored.parse(CallPage.parser(), stored).getCallsList());
     }
     var entries = new ArrayList<CallEntry>(calls.size());
-    var labels = new LabelCoder();
+    var coder = new PageCoder();
     for (var call : calls) {
       if (call.getSerializedSize() == 0) {
         free.set(numbered.size());
         numbered.add(null);
         continue;
       }
-      var entry = CallEntry.fromStored(numbered.size(), call, labels.read(call));
+      var entry = CallEntry.fromStored(numbered.size(), call, coder.readLabel(call));
       entry.delivery =
-          Delivery.read(queue, workflow, entry.call, call, record.getStatus().hasEnding());
+          Delivery.read(
+              queue, workflow, entry.call, coder.withTerms(call), record.getStatus().hasEnding());
       if (entry.hasStoredRequest) {
         releaseRequest(entry);
       }
@@ -165,7 +166,7 @@ final class CallPages {
 
   private void writePage(int page, boolean withLabels, Consumer<Call> calls) {
     var stored = Call.newBuilder();
-    var labels = new LabelCoder();
+    var coder = new PageCoder();
     int end = Math.min(numbered.size(), (page + 1) * PAGE_CALLS);
     for (int number = page * PAGE_CALLS; number < end; number++) {
       var entry = numbered.get(number);
@@ -173,7 +174,8 @@ final class CallPages {
         separateRequest(entry);
         separateAnswer(entry);
         entry.writeTo(stored);
-        labels.write(withLabels ? entry.label() : ByteString.EMPTY, stored);
+        coder.shareTerms(stored);
+        coder.writeLabel(withLabels ? entry.label() : ByteString.EMPTY, stored);
       }
       calls.accept(stored.build());
       stored.clear();
