@@ -126,9 +126,9 @@ final class FairQueue {
   }
 
   /** Takes the next task of a flow that has less than {@code share} in progress. */
-  @Nullable Task start(double share) {
+  @Nullable Task start(double share, boolean resumesPileUp) {
     for (var flow = ready.poll(); flow != null; flow = ready.poll()) {
-      if (flow.inProgress >= share * Flows.shares(flow.key)) {
+      if (flow.inProgress >= share * Flows.shares(flow.key, resumesPileUp)) {
         flow.isAtShare = true;
         atShare.add(flow);
         continue;

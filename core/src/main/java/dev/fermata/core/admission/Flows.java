@@ -34,11 +34,14 @@ public final class Flows {
 
   private Flows() {}
 
-  /** How many flows' shares this one has. The sleepers' come to half of a lane's limit. */
-  static double shares(int flow) {
+  /**
+   * How many flows' shares this one has. The sleepers' come to half of a lane's limit. They shrink
+   * while resumes pile up, so that a crowd waits with its senders, and not between receipt and ack.
+   */
+  static double shares(int flow, boolean resumesPileUp) {
     return switch (flow) {
       case CLIENTS -> Double.POSITIVE_INFINITY;
-      case SLEEPERS -> 4;
+      case SLEEPERS -> resumesPileUp ? 1 / 4.0 : 4;
       default -> 1;
     };
   }

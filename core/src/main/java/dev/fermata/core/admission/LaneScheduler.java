@@ -123,6 +123,11 @@ public final class LaneScheduler {
       return tasksInProgress < room / parties || inProgress.size < room;
     }
 
+    /** Whether more resumes wait than may be in progress. */
+    private boolean resumesPileUp() {
+      return queue(Priority.RESUME).size() > Priority.RESUME.laneShare * limit.value();
+    }
+
     private boolean isBacklogged(long now) {
       for (var queue : queues) {
         if (queue.priority.isAcceptedWork()
@@ -370,7 +375,7 @@ public final class LaneScheduler {
     }
     var task =
         tenant.hasRoomFor(queue.priority)
-            ? queue.start(queue.priority.flowShare * limit.value())
+            ? queue.start(queue.priority.flowShare * limit.value(), tenant.resumesPileUp())
             : null;
     if (task == null) {
       if (mayRaiseLimit(queue, now)) {

@@ -26,7 +26,7 @@ final class DeferredWorkflows {
   private static final int ENTRY_BYTES = 1 << 10;
 
   /** A queue gives back this many workflows at once, or this many bytes and one workflow. */
-  private static final int MAX_RELEASED = 256;
+  static final int MAX_RELEASED = 256;
 
   private static final int MAX_RELEASED_BYTES = 4 << 20;
 

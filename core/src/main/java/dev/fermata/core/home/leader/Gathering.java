@@ -9,14 +9,16 @@ import java.util.function.BooleanSupplier;
  * costs a replay and an append, several times what recording the answer does. So while its lane is
  * behind on answers, it is woken only by the last that it expects, or by a failure or a timeout.
  *
- * <p>Its program may need no more answers, so those that gather are still woken, oldest first: all
- * of them once the lane has caught up, and a few in each tick before. See journal/mass-approval.md.
+ * <p>Its program may need no more answers, so those that gather are still woken, oldest first: a
+ * few in each tick, and twice as many with each in which the lane keeps up. See
+ * journal/mass-approval.md.
  */
 final class Gathering {
   /** This takes about a twentieth of a tick. */
   private static final int RELEASES_IN_A_BUSY_TICK = 16;
 
   private final BooleanSupplier isBehindOnAnswers;
+  private int pace = RELEASES_IN_A_BUSY_TICK;
   private int released;
 
   Gathering(BooleanSupplier isBehindOnAnswers) {
@@ -30,10 +32,14 @@ final class Gathering {
   }
 
   boolean releasesOne() {
-    return released++ < RELEASES_IN_A_BUSY_TICK || !isBehindOnAnswers.getAsBoolean();
+    return released++ < pace;
   }
 
   void tick() {
     released = 0;
+    pace =
+        isBehindOnAnswers.getAsBoolean()
+            ? RELEASES_IN_A_BUSY_TICK
+            : Math.min(2 * pace, DeferredWorkflows.MAX_RELEASED);
   }
 }

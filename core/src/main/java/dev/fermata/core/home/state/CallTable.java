@@ -112,9 +112,13 @@ public final class CallTable {
     return unseen;
   }
 
-  /** Whether over so many calls are open, and all that is unseen is services' values. */
+  /**
+   * Whether over so many calls await a post, none a response, and all that is unseen is services'
+   * values.
+   */
   public boolean isGathering(int arriving) {
-    return open.stream().filter(entry -> entry.delivery != null).count() > arriving
+    return !isSending()
+        && open.stream().filter(entry -> entry.delivery != null).count() > arriving
         && answers.unseen().stream().allMatch(CallEntry::hasServicesValue);
   }
 
