@@ -68,6 +68,7 @@ public final class ClientSession extends Http2ConnectionHandler {
   private final ConnectionLoop loop;
   private final OldestFirst bodies;
   private final Listener listener;
+  private final RequestWriter writer = new RequestWriter(this);
   private final Runnable flush = this::flushNow;
 
   /** The streams that still wait for their responses. */
@@ -159,6 +160,7 @@ public final class ClientSession extends Http2ConnectionHandler {
   public void handlerAdded(ChannelHandlerContext added) throws Exception {
     context = added;
     added.channel().config().setWriteBufferWaterMark(WriteBuffer.FULL);
+    added.pipeline().addBefore(added.name(), null, writer);
     super.handlerAdded(added);
     decoder()
         .flowController()
@@ -230,18 +232,15 @@ public final class ClientSession extends Http2ConnectionHandler {
 
   /** The session must {@linkplain #hasRoom have room}. */
   public void send(Stream stream, Http2Headers headers, ByteString body) {
-    var out = context();
     stream.id = 2 * requests++ + 1;
     stream.isHead = HttpMethod.HEAD.asciiName().contentEquals(headers.method());
     streams.put(stream.id, stream);
-    var written =
-        encoder().writeHeaders(out, stream.id, headers, 0, body.isEmpty(), out.newPromise());
-    if (written.cause() != null) {
-      breakOff(stream.id, String.valueOf(written.cause().getMessage()));
-    } else if (!body.isEmpty()) {
-      unflushedBodyBytes += body.size();
-      var bytes = out.alloc().ioBuffer(body.size()).writeBytes(body.asReadOnlyByteBuffer());
-      var _ = encoder().writeData(out, stream.id, bytes, 0, true, out.newPromise());
+    unflushedBodyBytes += body.size();
+    try {
+      writer.send(stream.id, headers, body);
+    } catch (Http2Exception fault) {
+      breakOff(stream.id, String.valueOf(fault.getMessage()));
+      onError(context(), true, fault);
     }
     flushSoon();
   }
