@@ -50,6 +50,12 @@ final class JsonScanner {
   private final JsonText json;
   private int at;
 
+  /** Holds the characters from {@code windowAt} to below {@code windowEnd}. It only moves on. */
+  private final char[] window = CharWindow.ofThisThread();
+
+  private int windowAt;
+  private int windowEnd;
+
   /** The character at that place. At the end it is one that is nowhere allowed. */
   private char next;
 
@@ -187,11 +193,14 @@ final class JsonScanner {
 
   /** Goes past the next character of a string that needs a closer look, and returns it. */
   private char nextSpecial() {
-    for (int i = at; i < text.length(); i++) {
-      char c = text.charAt(i);
-      if (c < ' ' || c == '"' || c == '\\' || Character.isSurrogate(c)) {
-        moveTo(i + 1);
-        return c;
+    for (; at < text.length(); moveTo(windowEnd)) {
+      var chars = window;
+      for (int i = at - windowAt, end = windowEnd - windowAt; i < end; i++) {
+        char c = chars[i];
+        if (c < ' ' || c == '"' || c == '\\' || Character.isSurrogate(c)) {
+          moveTo(windowAt + i + 1);
+          return c;
+        }
       }
     }
     throw syntaxError();
@@ -270,7 +279,15 @@ final class JsonScanner {
 
   private void moveTo(int place) {
     at = place;
-    next = place < text.length() ? text.charAt(place) : '\0';
+    next = place < windowEnd || moveWindow() ? window[place - windowAt] : '\0';
+  }
+
+  /** Returns false at the end of the text. */
+  private boolean moveWindow() {
+    windowAt = at;
+    windowEnd = Math.min(text.length(), at + CharWindow.SIZE);
+    text.getChars(windowAt, windowEnd, window, 0);
+    return at < windowEnd;
   }
 
   private void flaw(int value, String why) {

@@ -27,6 +27,7 @@ public final class JsonWriter {
 
   /** The buffer that a thread's last writer has left. A writer that takes it has it alone. */
   private static final class Spare {
+    final char[] window = CharWindow.ofThisThread();
     byte[] buffer = NO_BUFFER;
   }
 
@@ -183,16 +184,28 @@ public final class JsonWriter {
     separate();
     add('"');
     makeRoom(to - from);
-    int shift = size - from;
     int plain = from;
-    for (; plain < to && isPlain(text.charAt(plain)); plain++) {
-      out[plain + shift] = (byte) text.charAt(plain);
+    for (int end = from; plain == end && end < to; ) {
+      end = Math.min(to, plain + CharWindow.SIZE);
+      plain += addWhilePlain(text, plain, end);
     }
-    size = plain + shift;
     if (plain < to) {
       escape(Limits.wholeCharacters(text.substring(plain, to)).getBytes(UTF_8));
     }
     add('"');
+  }
+
+  /** Returns how many characters it has added. There must be room for all. */
+  private int addWhilePlain(String text, int from, int to) {
+    var chars = spare.window;
+    var bytes = out;
+    text.getChars(from, to, chars, 0);
+    int count = 0;
+    for (int first = size; count < to - from && isPlain(chars[count]); count++) {
+      bytes[first + count] = (byte) chars[count];
+    }
+    size += count;
+    return count;
   }
 
   private static boolean isPlain(char c) {

@@ -34,6 +34,17 @@ class JsonTest {
         .isEqualTo(Json.parse(bytes).withScale());
   }
 
+  @Test
+  void anyTokenMayLieAcrossTheEndOfAWindow() {
+    for (int pad = CharWindow.SIZE - 60; pad <= CharWindow.SIZE + 2; pad++) {
+      var text =
+          "[\"" + "x".repeat(pad) + "\\n🎵\\u001f\",false,-12.5,\"" + "y".repeat(pad) + "\"]";
+      assertThat(canonical(text)).isEqualTo(text);
+      var unended = '"' + "x".repeat(pad);
+      assertThatThrownBy(() -> canonical(unended)).isInstanceOf(Json.Malformed.class);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
