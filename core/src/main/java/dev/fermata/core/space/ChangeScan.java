@@ -31,6 +31,7 @@ public final class ChangeScan {
 
   private final RecentDeltas recent;
   private final ReadChanges read;
+  private final List<AppliedCommit> inMemory = new ArrayList<>();
   private final Queue<Run> unread =
       new PriorityQueue<>(
           Comparator.comparing((Run run) -> run.summary().getLowest(), SerialOrder::compare)
@@ -59,7 +60,7 @@ public final class ChangeScan {
       return ChangePage.newBuilder().setHorizon(archive.horizon()).build();
     }
     if (slices++ == 0) {
-      recent.search(read.getChannel(), read.getAfter(), this::offer, unread::add);
+      recent.search(read.getChannel(), read.getAfter(), inMemory::add, unread::add);
       unread.addAll(archive.blocksFrom(0, read.getChannel(), read.getAfter()));
     }
     while (!unread.isEmpty() && isBefore(unread.element().summary().getLowest(), until)) {
@@ -72,6 +73,9 @@ public final class ChangeScan {
         open(unread.remove(), slice);
       }
     }
+    // These come last, and in order, since a reader that is behind has room for few or none.
+    inMemory.sort(Comparator.comparing(AppliedCommit::getPosition, SerialOrder::compare));
+    inMemory.forEach(this::offer);
     return ChangePage.newBuilder()
         .addAllCommits(found.headMap(until).values().stream().map(ChangeScan::joined).toList())
         .setUntil(until)
