@@ -1,5 +1,7 @@
 package dev.fermata.http;
 
+import static dev.fermata.http.Request.ASSURED_BYTES;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 
@@ -10,9 +12,6 @@ final class Connection {
 
   /** A decoded header is an entry of a map, two strings and their arrays. */
   private static final int HEADER_OVERHEAD_BYTES = 160;
-
-  /** A connection may hold this much even on an overfull server, so small requests are served. */
-  private static final int ASSURED_BYTES = 16 << 10;
 
   private final Server server;
   private final Channel channel;
@@ -52,6 +51,11 @@ final class Connection {
     return heldBytes <= server.limits.maxHeldBytes() / 2 && !overfillsServer(bytes);
   }
 
+  /** Whether a refusal could still follow these bytes. A lone response may take all the room. */
+  boolean leavesRoom(long bytes) {
+    return heldBytes <= ASSURED_BYTES || heldBytes + bytes <= server.limits.maxHeldBytes() / 8 * 3;
+  }
+
   /**
    * Whether the server holds too much, and with these bytes this connection is among the causes.
    */
@@ -71,6 +75,14 @@ final class Connection {
   void holdUntil(ChannelFuture written, long bytes) {
     hold(bytes);
     var _ = written.addListener(_ -> hold(-bytes));
+    if (bytes > ASSURED_BYTES && isTrusted()) {
+      server.largeResponses.add(this, written, bytes);
+    }
+  }
+
+  /** See {@link Request#hasSpareRoomFor}. */
+  boolean hasSpareRoom() {
+    return server.largeResponses.haveRoom();
   }
 
   /**

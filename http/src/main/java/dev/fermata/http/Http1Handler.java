@@ -337,6 +337,11 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public boolean hasSpareRoomFor(long bytes) {
+      return connection.hasSpareRoom() && hasRoomFor(bytes);
+    }
+
+    @Override
     public void refuseForLackOfRoom() {
       if (stream != null) {
         stream.refuseForLackOfRoom();

@@ -144,6 +144,11 @@ final class Http2Exchange implements Request {
   }
 
   @Override
+  public boolean hasSpareRoomFor(long bytes) {
+    return connection.hasSpareRoom() && hasRoomFor(bytes) && connection.leavesRoom(bytes);
+  }
+
+  @Override
   public void refuseForLackOfRoom() {
     if (isOpen()) {
       connection.report(Server.Abuse.UNREAD_RESPONSES, "there was no room for a response");

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that a server has received, in either version of HTTP, and the means to answer it. */
 public interface Request {
+  /** A connection may hold this much even on an overfull server, so small requests are served. */
+  int ASSURED_BYTES = 16 << 10;
+
   /** Answers requests. It is called on the thread of the request's connection. */
   interface Handler {
     /**
@@ -65,6 +68,14 @@ public interface Request {
    * {@link #refuseForLackOfRoom}, so its body need not be built.
    */
   default boolean hasRoomFor(long bytes) {
+    return true;
+  }
+
+  /**
+   * Whether a large response would also crowd out none that waits for a late reader. If not, a
+   * request that has changed nothing should get less, or be refused.
+   */
+  default boolean hasSpareRoomFor(long bytes) {
     return true;
   }
 

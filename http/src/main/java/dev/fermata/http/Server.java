@@ -89,6 +89,7 @@ public final class Server {
   final Limits limits;
   final Deadlines deadlines;
   final Strangers strangers;
+  final LargeResponses largeResponses;
 
   private final @Nullable Supplier<SslHandler> tls;
   private final Set<Connection> connections = new LinkedHashSet<>();
@@ -112,6 +113,7 @@ public final class Server {
     this.tls = tls;
     this.limits = limits;
     this.deadlines = new Deadlines(loop, limits.requestTimeoutMillis());
+    this.largeResponses = new LargeResponses(limits);
     this.strangers = new Strangers(limits.maxStrangers());
   }
 

@@ -84,8 +84,11 @@ class HostileClientTest implements Request.Handler {
       public void end() {
         if (request.target().equals("/little")) {
           refuse(request, 404);
+        } else if (request.target().equals("/large?ifRoom")
+            && !request.hasSpareRoomFor(LARGE.size())) {
+          refuse(request, 429);
         } else if (!request.target().equals("/")) {
-          var body = request.target().equals("/large") ? LARGE : ByteString.EMPTY;
+          var body = request.target().startsWith("/large") ? LARGE : ByteString.EMPTY;
           request.respond(new Response(200, "text/plain", List.of(), body));
         } else {
           held.add(request);
@@ -244,6 +247,37 @@ class HostileClientTest implements Request.Handler {
     assertThat(send("GET /a HTTP/1.0\r\n\r\n").getInputStream().readAllBytes())
         .asString(ISO_8859_1)
         .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void aHandlerThatAsksForRoomCutsOffNoLateReader() throws IOException {
+    serve(60_000);
+    var served = new ArrayList<Socket>();
+    for (int i = 0; i < 10; i++) {
+      var socket = send("GET /large?ifRoom HTTP/1.0\r\n\r\n");
+      if (statusLineOn(socket).equals("HTTP/1.1 200")) {
+        served.add(socket);
+      }
+    }
+    assertThat(served).hasSize(2);
+    for (var socket : served) {
+      assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(LARGE.size());
+    }
+    assertThat(abuses).isEmpty();
+  }
+
+  @Test
+  void clientsThatNeverReadKeepTheRoomOnlyForTheirTime() throws Exception {
+    serve(300);
+    for (int served = 0; served < 4; Thread.sleep(50)) {
+      var socket = send("GET /large?ifRoom HTTP/1.0\r\n\r\n");
+      if (statusLineOn(socket).equals("HTTP/1.1 200")) {
+        served++;
+      } else {
+        socket.close();
+      }
+    }
+    assertThat(abuses).contains(Server.Abuse.UNREAD_RESPONSES);
   }
 
   @Test

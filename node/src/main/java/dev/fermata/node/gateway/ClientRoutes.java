@@ -14,6 +14,7 @@ import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
@@ -96,7 +97,15 @@ final class ClientRoutes {
 
   private void status(Exchange exchange) {
     long waitMillis = Parameters.waitMillis(exchange.parameter("wait"));
-    clientService.status(exchange.subject(), waitMillis, withStatus(exchange, 200));
+    Consumer<Status> answer =
+        status -> {
+          if (exchange.lacksRoomFor(status.getSerializedSize())) {
+            exchange.refuseForLackOfRoom();
+          } else {
+            exchange.answer(200, Documents.status(status));
+          }
+        };
+    clientService.status(exchange.subject(), waitMillis, exchange.whenDone(answer));
   }
 
   private void cancel(Exchange exchange) {
@@ -175,15 +184,17 @@ final class ClientRoutes {
   }
 
   private void read(Exchange exchange) {
-    bodies.parse(
-        exchange,
-        ReadForm::of,
-        form ->
-            clientService.read(
-                form.queries(),
-                form.limit(),
-                form.after(),
-                exchange.whenDone(reading -> exchange.answer(200, Documents.reading(reading)))));
+    bodies.parse(exchange, ReadForm::of, form -> read(exchange, form, form.limit()));
+  }
+
+  private void read(Exchange exchange, ReadForm form, int limit) {
+    Consumer<Snapshots.Reading> answer =
+        page ->
+            exchange.answerWithPage(
+                Documents.reading(page),
+                page.results().stream().mapToInt(List::size).sum(),
+                fewer -> read(exchange, form, fewer));
+    clientService.read(form.queries(), limit, form.after(), exchange.whenDone(answer));
   }
 
   private static Query query(JsonBody form) {
@@ -204,8 +215,22 @@ final class ClientRoutes {
             Parameters.after(exchange.parameter("after")),
             Parameters.limit(exchange.parameter("limit"), DEFAULT_ROWS),
             Parameters.waitMillis(exchange.parameter("wait")));
-    clientService.changes(
-        request, exchange.whenDone(page -> exchange.answer(200, Documents.changes(page))));
+    changes(exchange, request);
+  }
+
+  private void changes(Exchange exchange, ChangeFeed.Request request) {
+    Consumer<ChangeFeed.Page> answer =
+        page -> {
+          int rows = page.commits().stream().mapToInt(AppliedCommit::getDeltasCount).sum();
+          exchange.answerWithPage(
+              Documents.changes(page),
+              Math.min(rows, request.limit()),
+              fewer ->
+                  changes(
+                      exchange,
+                      new ChangeFeed.Request(request.channel(), request.after(), fewer, 0)));
+        };
+    clientService.changes(request, exchange.whenDone(answer));
   }
 
   private void placement(Exchange exchange) {

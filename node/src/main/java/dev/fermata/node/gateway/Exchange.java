@@ -134,6 +134,30 @@ final class Exchange {
     }
   }
 
+  /** Whether a document of this size would have to crowd out the responses of late readers. */
+  boolean lacksRoomFor(long bytes) {
+    return bytes > Request.ASSURED_BYTES && !isAbandoned() && !request.hasSpareRoomFor(bytes);
+  }
+
+  /** Only for a request that has changed nothing. */
+  void refuseForLackOfRoom() {
+    refuse(new Problem(429, "This node holds too many responses that were not read yet."));
+  }
+
+  /** Answers with a page of so many rows, or has a page read that needs no room. */
+  void answerWithPage(ByteString json, int rows, IntConsumer readFewer) {
+    if (!lacksRoomFor(json.size())) {
+      answer(200, json);
+      return;
+    }
+    int fewer = (int) ((long) rows * Request.ASSURED_BYTES / json.size());
+    if (fewer > 0) {
+      readFewer.accept(fewer);
+    } else {
+      refuseForLackOfRoom();
+    }
+  }
+
   void refuse(Problem problem) {
     if (problem.invitesRetry()) {
       addHeader("retry-after", "1");

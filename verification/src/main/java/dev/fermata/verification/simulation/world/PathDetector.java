@@ -40,7 +40,8 @@ final class PathDetector {
     when(command.hasApplyPuts(), CoveragePoint.COMMIT_SLICE);
     when(command.hasPrepare() && verdict == Verdict.GRANTED, CoveragePoint.HOLD);
     when(
-        command.getPrepare().getMembersCount() > 0 && verdict == Verdict.GRANTED, CoveragePoint.COMBINED_HOLD);
+        command.getPrepare().getMembersCount() > 0 && verdict == Verdict.GRANTED,
+        CoveragePoint.COMBINED_HOLD);
     when(
         command.hasPrepare() && verdict == Verdict.SETTLED, CoveragePoint.PREPARE_AFTER_SETTLEMENT);
   }
