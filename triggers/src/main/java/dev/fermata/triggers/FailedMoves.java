@@ -26,11 +26,15 @@ final class FailedMoves {
     this.loop = loop;
   }
 
-  void add(Row row, String why) {
-    retryAt.putLast(TupleSource.digest(row), loop.millis() + WorkflowTimings.FAILED_MOVE_MILLIS);
+  void skip(String digest) {
+    retryAt.putLast(digest, loop.millis() + WorkflowTimings.FAILED_MOVE_MILLIS);
     if (retryAt.size() > MAX_TUPLES) {
       retryAt.pollFirstEntry();
     }
+  }
+
+  void add(Row row, String why) {
+    skip(TupleSource.digest(row));
     unreported = "a tuple of key '%s' could not be removed: %s".formatted(row.getKey(), why);
   }
 

@@ -139,6 +139,13 @@ final class Round {
 
   private void end(Run run, RunWatcher.RunStatus how) {
     state.end(run, how, nowMillis);
+    if (how instanceof RunWatcher.Failed failed && failed.wasRefused() && !run.digest().isEmpty()) {
+      // Reserved tuples must not fill all places, so one with nothing to remember leaves the list.
+      var retry = state.runs.getLast();
+      if (retry.failures() == 0 && retry.sentKeys().getSerializedSize() == 0) {
+        failedMoves.skip(state.runs.removeLast().digest());
+      }
+    }
     if (how instanceof RunWatcher.Failed(var why, _, _)) {
       logAfterCommit(run.id() + " failed: " + why.lines().findFirst().orElse(""));
     }

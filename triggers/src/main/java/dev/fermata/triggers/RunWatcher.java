@@ -45,7 +45,12 @@ final class RunWatcher {
    * @param sentKeys what its series has sent; absent if it could not be started
    */
   record Failed(String why, boolean lostItsTuple, Optional<SentKeys> sentKeys)
-      implements RunStatus {}
+      implements RunStatus {
+    /** Whether others had reserved what it takes. A program's own abort has no detail. */
+    boolean wasRefused() {
+      return why.startsWith(Program.RESERVED + " ");
+    }
+  }
 
   private static final RunStatus PAUSED = new Running(true);
 

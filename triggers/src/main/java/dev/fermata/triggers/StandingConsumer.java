@@ -123,7 +123,11 @@ record StandingConsumer(
         List.of(source.query()),
         limit,
         row -> {
-          long free = row.getCount() - assigned.getOrDefault(TupleSource.digest(row), 0L);
+          var digest = TupleSource.digest(row);
+          long free =
+              round.failedMoves.contains(digest)
+                  ? 0
+                  : row.getCount() - assigned.getOrDefault(digest, 0L);
           for (; free > 0 && hasRoom.getAsBoolean(); free--) {
             keyBytes[0] += TriggerState.keyBytes(row.getKey());
             start(round, row, null);

@@ -173,6 +173,12 @@ final class TriggerState {
     boolean hadPlace = runs.remove(run);
     switch (how) {
       case RunWatcher.Committed _ -> committed++;
+      case RunWatcher.Failed refused when refused.wasRefused() && !run.digest().isEmpty() ->
+          runs.add(
+              run.awaitingRetry(
+                  run.failures(),
+                  nowMillis + WorkflowTimings.FAILED_MOVE_MILLIS,
+                  refused.sentKeys().orElse(run.sentKeys())));
       case RunWatcher.Failed(var why, var lostItsTuple, var sentKeys) -> {
         failed++;
         noteError(run.id() + ": " + why);

@@ -53,6 +53,7 @@ class OpenApiIT {
     ask(200, "GET /v1/cluster", "");
     ask(200, "GET /v1/map", "");
     ask(200, "GET /v1/activity", "");
+    ask(200, "GET /v1/admin/reservations", "?channel=stock&key=i1");
     ask(200, "GET /v1/calls", "?state=failed");
     ask(404, "POST /v1/admin/calls/{id}", "described");
     ask(404, "DELETE /v1/admin/calls/{id}", "described");

@@ -3,6 +3,7 @@ package dev.fermata.core.inspect;
 import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
@@ -12,6 +13,9 @@ import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.ListCalls;
+import dev.fermata.core.schema.ListTickets;
+import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.TicketPage;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,6 +64,31 @@ public final class Inspector {
         loop.timings().request().listTimeoutMillis,
         result -> CallList.of(result, list.getLimit()),
         then);
+  }
+
+  /** Lists a page of the reservations on one channel. */
+  public void reservations(ListTickets list, Consumer<Outcome<TicketPage>> then) {
+    if (!admit(then)) {
+      return;
+    }
+    var answer = new Callback<>(releasing(then));
+    int shard = router.shardOf(list.getChannel().getKey());
+    var request = SpaceRequest.newBuilder().setListTickets(list);
+    var pending =
+        router.askSpace(
+            shard,
+            request,
+            0,
+            it -> {
+              answer.accept(new Outcome.Done<>(it.getTickets()));
+              answer.cancel();
+            });
+    loop.after(
+        loop.timings().request().listTimeoutMillis,
+        () -> {
+          pending.cancel();
+          answer.accept(new Outcome.Unknown<>("Shard " + shard + " did not answer in time."));
+        });
   }
 
   public void activity(Consumer<Outcome<Activity>> then) {

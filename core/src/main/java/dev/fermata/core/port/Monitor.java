@@ -95,6 +95,9 @@ public interface Monitor {
   /** A worker has answered a read by speculation, without asking the shard. */
   default void speculated() {}
 
+  /** A shard that this node leads has granted or refused a ticket. */
+  default void ticketJudged(boolean granted) {}
+
   /** A check has found a speculative read wrong, and its workflow is rewound. */
   default void speculatedWrongly() {}
 

@@ -49,6 +49,12 @@ public final class RoutingKeys {
     if (request.hasFind()) {
       return request.getFind().getPattern().getChannel().getKey();
     }
+    if (request.hasTicket()) {
+      return request.getTicket().getId().getChannel().getKey();
+    }
+    if (request.hasListTickets()) {
+      return request.getListTickets().getChannel().getKey();
+    }
     var query = request.getRead().getQuery();
     return request.hasRead() && !query.getEveryKey()
         ? query.getPattern().getChannel().getKey()

@@ -77,7 +77,7 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
       case READ_CHANGES -> response.setChanges(ChangePage.newBuilder().setHeldUp(true));
       case AWAIT_CHANGE -> response.setChanged(true);
       case SUBSCRIBE -> response.setSubscription(SubscriptionState.getDefaultInstance());
-      case FIND, SETTLE, AWAIT_FIRED, LIST_CHANGED, KIND_NOT_SET -> response;
+      case FIND, SETTLE, TICKET, LIST_TICKETS, AWAIT_FIRED, LIST_CHANGED, KIND_NOT_SET -> response;
     };
   }
 

@@ -156,6 +156,7 @@ public final class Shard implements StateMachine<Command, Object> {
   private void load(Store source) {
     owned = new OwnedKeys(source, number);
     space = new Space(source);
+    space.tickets.table.ownOnly(owned::owns);
     home = new Home(source, owned::ownsStored);
     home.limitCache(this::cacheBytes);
   }

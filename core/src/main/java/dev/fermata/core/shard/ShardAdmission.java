@@ -96,8 +96,8 @@ final class ShardAdmission implements Server {
   }
 
   /**
-   * Queues prepares, checks and the later pages of finds. The space's leader queues reads itself,
-   * after the holds that they wait for have ended.
+   * Queues prepares, checks, tickets and the later pages of finds. The space's leader queues reads
+   * itself, after the holds that they wait for have ended.
    */
   private void serve(SpaceRequest space, Request request, Consumer<Response> reply) {
     if (space.hasPrepare()) {
@@ -106,6 +106,12 @@ final class ShardAdmission implements Server {
       queue(Priority.COMMIT, flow, request, reply);
     } else if (space.hasCheck()) {
       queue(Priority.COMMIT, Flows.of(space.getCheck().getClaimsList()), request, reply);
+    } else if (space.hasTicket()) {
+      queue(
+          Priority.COMMIT,
+          ChannelHashes.of(space.getTicket().getId().getChannel()),
+          request,
+          reply);
     } else if (!space.getFind().getAfter().isEmpty()) {
       int flow = ChannelHashes.of(space.getFind().getPattern().getChannel());
       queue(Priority.SCAN, flow, request, reply);

@@ -86,6 +86,7 @@ final class ShardLeader implements Server {
     gate.open();
     programs.open();
     home.open();
+    space.tick(term.now());
     cleaner.resume();
   }
 
@@ -200,6 +201,7 @@ final class ShardLeader implements Server {
         .setChangeBytes(shard.space.recent.archive.bytes())
         .setArchiveLagMillis(mark.hasRule() ? shard.loop.wallMillis() - mark.getWallMillis() : 0)
         .setHolds(shard.space.holds())
+        .setReservations(shard.space.tickets.table.live())
         .setReplicationLag(shard.log.replicationLag())
         .build();
   }
@@ -235,7 +237,8 @@ final class ShardLeader implements Server {
     if (ticks++ % TICKS_BETWEEN_REPORTS == 0) {
       shard.settings.monitor().leading(shard.number, census());
     }
-    if (home.hasDeadlines()) {
+    space.tick(term.now());
+    if (home.hasDeadlines() || shard.space.tickets.table.live() > 0) {
       term.markTimeAfter(shard.loop.timings().shard().markTimeMillis);
     }
   }

@@ -53,6 +53,7 @@ final class SplitCleaner {
     this.ranges =
         List.of(
             new Range(Part.CHANNELS, Tables.CHANNELS.bytes(), Tables.endOfChannels()),
+            new Range(Part.CHANNELS, Tables.TICKETS.bytes(), Tables.RESERVED.end()),
             new Range(Part.CHANGES, Tables.RECENT.bytes(), shard.space.recent.endOfSegments()),
             new Range(Part.WORKFLOWS, WorkflowTable.firstRecord(), WorkflowTable.endOfRecords()),
             new Range(Part.FINISHED, Retention.firstBatch(), shard.home.endOfBatches()));
@@ -62,7 +63,11 @@ final class SplitCleaner {
     if (sweep.getShards() != shard.owned.shards()) {
       return;
     }
-    sweep.getChannelEntriesList().forEach(key -> shard.store.delete(key.toByteArray()));
+    for (var entry : sweep.getChannelEntriesList()) {
+      var key = entry.toByteArray();
+      shard.space.tickets.table.sweeping(key);
+      shard.store.delete(key);
+    }
     sweep.getSegmentsList().forEach(it -> shard.space.recent.keepOnly(it, shard.owned::owns));
     sweep.getWorkflowsList().forEach(shard.home::discard);
     sweep.getBatchesList().forEach(it -> shard.home.keepOnly(it, shard.owned::owns));

@@ -95,7 +95,7 @@ public final class Escrow {
   }
 
   /**
-   * Combines two verdicts. STALE outranks OVERFLOW, which outranks BUSY, which outranks GRANTED.
+   * Combines two verdicts. From the worst, they are STALE, OVERFLOW, RESERVED, BUSY and GRANTED.
    */
   static Verdict worse(Verdict a, Verdict b) {
     if (a == Verdict.STALE || b == Verdict.STALE) {
@@ -103,6 +103,9 @@ public final class Escrow {
     }
     if (a == Verdict.OVERFLOW || b == Verdict.OVERFLOW) {
       return Verdict.OVERFLOW;
+    }
+    if (a == Verdict.RESERVED || b == Verdict.RESERVED) {
+      return Verdict.RESERVED;
     }
     return a == Verdict.GRANTED ? b : a;
   }

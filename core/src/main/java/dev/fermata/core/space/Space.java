@@ -13,6 +13,7 @@ import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.channel.Channels;
 import java.util.ArrayList;
+import dev.fermata.core.space.channel.TicketTable;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class Space {
 
   public final Channels channels;
   public final Holds holds;
+  public final Tickets tickets;
   public final RecentDeltas recent;
   private final SettledSet settled;
   private Observer observer = NOBODY;
@@ -60,17 +62,26 @@ public final class Space {
   public Space(Store store, int cachedChannels) {
     this.channels = new Channels(store, cachedChannels);
     this.holds = new Holds(store, channels);
+    this.tickets = new Tickets(new TicketTable(store, channels), channels, holds);
     this.recent = new RecentDeltas(store);
     this.settled = new SettledSet(store);
   }
 
-  /** Applies a command of the log. The returned verdict is meaningful only for a prepare. */
+  /**
+   * Applies a command of the log. The returned verdict is meaningful only for a prepare or a
+   * ticket.
+   */
   public Verdict apply(SpaceCommand command, long shardTime) {
     recent.trim(shardTime);
     return switch (command.getKindCase()) {
       case PREPARE -> prepare(command.getPrepare());
       case SETTLE -> settle(command.getSettle(), shardTime);
       case APPLY_PUTS -> applyPuts(command.getApplyPuts(), shardTime);
+      case TICKET -> tickets.apply(command.getTicket(), shardTime);
+      case EXPIRE_TICKETS -> {
+        tickets.expire(shardTime);
+        yield Verdict.SETTLED;
+      }
       case EXTEND_INDEX -> {
         channels.extend(command.getExtendIndex());
         yield Verdict.SETTLED;
@@ -145,7 +156,8 @@ public final class Space {
       return knownVerdict;
     }
     var channelParts = ChannelPart.of(prepare.getPart());
-    var verdict = holds.judge(channelParts);
+    var workflow = prepare.getContender().getWorkflow();
+    var verdict = Escrow.worse(holds.judge(channelParts), tickets.judge(workflow, channelParts));
     if (verdict == Verdict.GRANTED) {
       holds.add(prepare, channelParts);
       observer.granted();
@@ -197,6 +209,7 @@ public final class Space {
   }
 
   private void commit(Hold hold, Position position, int maxPuts, long shardTime) {
+    tickets.committed(hold.prepare().getContender().getWorkflow(), hold.channelParts(), shardTime);
     if (maxPuts > 0 && Holds.unconditionalPuts(hold.channelParts()) > maxPuts) {
       holds.beginCommit(hold, position);
       observer.committed(hold, position);

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.ChannelId;
 import java.math.BigDecimal;
+import java.time.Duration;
 
 /**
  * What the space accepts. It is checked where data enters the system, so that shards need not. Each
@@ -59,6 +60,11 @@ public final class Limits {
 
   static final String HALF_A_CHARACTER =
       "A string holds half of a surrogate pair, which is not Unicode.";
+
+  public static final Duration MAX_RESERVATION = Duration.ofDays(30);
+
+  /** The different tuples in one reservation, which a shard grants in one step. */
+  public static final int MAX_RESERVED_TUPLES = 256;
 
   private Limits() {}
 

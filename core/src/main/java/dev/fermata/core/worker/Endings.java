@@ -3,11 +3,14 @@ package dev.fermata.core.worker;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.space.channel.ExtraIndex;
+import dev.fermata.core.workflow.Program;
 
 /** The endings that a worker, and not a program, gives a workflow. */
 final class Endings {
   static final Ending OVERFLOW =
       failure("overflow", "A tuple would be counted more than 2^53 times.");
+
+  static final Ending RESERVED = failure(Program.RESERVED, "Others have reserved what it takes.");
 
   static final Ending TOO_LARGE =
       failure("too-large", "What it staged or asked in one step is over 14 MiB.");

@@ -9,9 +9,11 @@ import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Pause;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Takes a program that has returned or aborted to its last append, or finds that it must rewind.
@@ -72,12 +74,31 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
         parts.stream().filter(part -> part.getShard() == conflict.getShard()).findFirst();
     if (verdict == Verdict.OVERFLOW) {
       run.verify(execution, () -> end(Endings.OVERFLOW));
+    } else if (verdict == Verdict.RESERVED && contested.isPresent()) {
+      lookForFreeCopies(contested.get());
     } else if ((verdict == Verdict.STALE || verdict == Verdict.BUSY) && contested.isPresent()) {
       run.permit.release();
       run.conflictRetry.queue(
           TurnPart.of(contested.get(), List.of()), run.then(stale -> onTurn(stale)));
     } else {
       attempt(ending, parts);
+    }
+  }
+
+  /** Makes the part's takes again. If the same ones are refused twice, no others are to be had. */
+  private void lookForFreeCopies(Part refused) {
+    var takes = refused.getDeltasList().stream().filter(it -> it.getChange() < 0).toList();
+    var tuples =
+        takes.stream()
+            .map(it -> Patterns.exactly(it.getChannel(), it.getTuple()))
+            .collect(Collectors.toSet());
+    var claims =
+        refused.getClaimsList().stream().filter(it -> tuples.contains(it.getPattern())).toList();
+    if (run.conflictRetry.isRefusedAgain(takes)) {
+      run.verify(execution, () -> end(Endings.RESERVED));
+    } else {
+      takes.forEach(take -> worker.speculativeReads.doubt(take.getChannel().getName()));
+      run.rewind(execution, claims);
     }
   }
 

@@ -61,6 +61,10 @@ final class SpeculativeReads {
       }
       return;
     }
+    if (copies - found.getRows(0).getReserved() < find.getCopies()) {
+      doubt(nameIn(find));
+      return;
+    }
     if (!shortages.isEmpty()) {
       shortages.remove(find.getPattern());
     }

@@ -46,6 +46,9 @@ public final class Program {
   /** The detail of the ending of a consumer's workflow that has lost its tuple. */
   public static final String TUPLE_TAKEN = "Something else has taken its tuple.";
 
+  /** The reason of a workflow that could take only what others have reserved. */
+  public static final String RESERVED = "reserved";
+
   /** The built-in program. Its one type takes the body of a transaction as its input. */
   public static final Program TRANSACTIONS =
       new Program(ByteString.EMPTY, ByteString.EMPTY, null, new TreeMap<>(), false);

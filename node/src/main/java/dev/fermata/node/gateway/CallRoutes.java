@@ -100,7 +100,7 @@ final class CallRoutes {
         exchange.whenDone(status -> exchange.answer(200, Documents.status(status))));
   }
 
-  private static ByteString cursor(@Nullable String text) {
+  static ByteString cursor(@Nullable String text) {
     try {
       return ByteString.copyFrom(Base64.getUrlDecoder().decode(requireNonNullElse(text, "")));
     } catch (IllegalArgumentException e) {

@@ -71,6 +71,7 @@ public final class Gateway implements Request.Handler {
     routes.addAll(
         new RepairRoutes(clientService, inspector, migrator, inspectionExecutor, guards)
             .routes(stamping));
+    routes.addAll(new ReservationRoutes(inspector).routes());
     routes.addAll(new TriggerRoutes(triggers).routes(stamping));
     routes.addAll(new ConsoleRoutes(inspectionExecutor).routes());
     routes.add(meters.route(loop));

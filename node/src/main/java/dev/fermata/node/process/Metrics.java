@@ -64,6 +64,8 @@ final class Metrics implements Monitor {
   private final Timer answerToAck;
   private final Counter conflicts;
   private final Counter commands;
+  private final Counter grantedTickets;
+  private final Counter refusedTickets;
   private final Counter speculativeReads;
   private final Counter wrongSpeculativeReads;
   private final Map<NodeEvent, Counter> events = new EnumMap<>(NodeEvent.class);
@@ -99,6 +101,8 @@ final class Metrics implements Monitor {
               .tag("event", event.name().toLowerCase(Locale.ROOT))
               .register(registry));
     }
+    grantedTickets = tickets("granted");
+    refusedTickets = tickets("refused");
     speculativeReads =
         Counter.builder("fermata.speculative.reads")
             .description("Reads that a worker answered without asking the shard")
@@ -243,6 +247,18 @@ final class Metrics implements Monitor {
   @Override
   public void count(NodeEvent event) {
     Objects.requireNonNull(events.get(event)).increment();
+  }
+
+  @Override
+  public void ticketJudged(boolean granted) {
+    (granted ? grantedTickets : refusedTickets).increment();
+  }
+
+  private Counter tickets(String outcome) {
+    return Counter.builder("fermata.reservation.requests")
+        .description("Requests for a reservation that this node's shards have judged")
+        .tag("outcome", outcome)
+        .register(registry);
   }
 
   @Override
@@ -445,6 +461,7 @@ final class Metrics implements Monitor {
             "archive.lag.seconds",
             "The age of the archive's latest cut",
             census -> census.getArchiveLagMillis() / 1e3),
+        gauge(shard, "reservations", "Reservations in force", Census::getReservations),
         gauge(shard, "holds", "Holds that wait for a decision", Census::getHolds));
   }
 

@@ -387,6 +387,44 @@ paths:
                   silent: { $ref: '#/components/schemas/Silent' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/admin/reservations:
+    get:
+      operationId: listReservations
+      summary: List the reservations in force on one channel
+      description: They come in the order of their workflows' ids. It is no snapshot, and a page may be empty though more follows.
+      parameters:
+        - { name: channel, in: query, required: true, schema: { type: string } }
+        - { name: key, in: query, required: true, schema: { type: string } }
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 250, default: 50 } }
+      responses:
+        '200':
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reservations, next]
+                properties:
+                  reservations:
+                    type: array
+                    items:
+                      type: object
+                      required: [workflow, millisLeft, tuples]
+                      properties:
+                        workflow: { type: string }
+                        millisLeft: { type: integer, minimum: 0 }
+                        tuples:
+                          type: array
+                          items:
+                            type: object
+                            required: [tuple, count]
+                            properties:
+                              tuple: { type: object, additionalProperties: true }
+                              count: { type: integer, minimum: 1 }
+                  next: { type: [string, 'null'] }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/admin/calls/{id}:
     parameters:
       - $ref: '#/components/parameters/Id'

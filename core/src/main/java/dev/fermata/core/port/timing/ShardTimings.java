@@ -11,6 +11,9 @@ public final class ShardTimings extends TimingGroup {
   /** A snapshot is promised for 30 s after its first page, which may take 10 s. */
   public static final long KEEP_DELTAS_MILLIS = 45_000;
 
+  /** For so long an ended ticket refuses its request. A later copy of that only expires. */
+  public static final long KEEP_ENDED_TICKET_MILLIS = 3_600_000;
+
   /** The period of the leader's checks of its home and its backup. */
   public static final long TICK_MILLIS = 100;
 

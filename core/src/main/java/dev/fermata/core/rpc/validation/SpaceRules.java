@@ -12,10 +12,13 @@ import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.tuple.AttemptIds;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Member;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import java.util.HashSet;
 import java.util.List;
 
 /** Validates requests to a shard's space. */
@@ -29,7 +32,8 @@ final class SpaceRules {
       case FIND -> check(request.getFind().getPattern());
       case CHECK -> checkClaims(request.getCheck().getClaimsList());
       case READ -> check(request.getRead().getQuery().getPattern());
-      case READ_CHANGES -> {}
+      case READ_CHANGES, LIST_TICKETS -> {}
+      case TICKET -> check(request.getTicket());
       case LIST_CHANGED ->
           require(request.getListChanged().getAfter().getCommits() >= 0, "a cursor is negative");
       case AWAIT_CHANGE -> checkWait(request.getAwaitChange().getWaitMillis());
@@ -84,6 +88,15 @@ final class SpaceRules {
             && deltas <= Member.MAX_COMBINED_DELTAS
             && part.getClaimsCount() == 0,
         "a part is not that of its members");
+  }
+
+  private static void check(TicketRequest ticket) {
+    long millis = ticket.getMillis();
+    require(millis >= 0 && millis <= Limits.MAX_RESERVATION.toMillis(), "a ticket lasts too long");
+    var tuples = new HashSet<ByteString>();
+    for (var row : ticket.getRowsList()) {
+      require(row.getCount() > 0 && tuples.add(row.getTuple()), "a ticket has a needless row");
+    }
   }
 
   private static void check(AttemptId attempt, int shards) {

@@ -1,5 +1,7 @@
 package dev.fermata.core.space.channel;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
@@ -40,6 +42,7 @@ public final class Channels {
     final ChannelId id;
     Contents contents = new InlineContents(List.of());
     long total;
+    long tickets;
     boolean hasRecord;
 
     /** The heap that its contents took when it was last weighed. */
@@ -72,6 +75,16 @@ public final class Channels {
   /** The number of copies of all the channel's tuples. */
   public long total(ChannelId id) {
     return channel(id).total;
+  }
+
+  public boolean hasTickets(ChannelId id) {
+    return channel(id).tickets > 0;
+  }
+
+  void countTickets(ChannelId id, int change) {
+    var channel = channel(id);
+    channel.tickets += change;
+    changed.add(channel);
   }
 
   public long distinct(ChannelId id) {
@@ -300,6 +313,7 @@ public final class Channels {
       var record = Stored.parse(StoredChannel.parser(), bytes);
       channel.hasRecord = true;
       channel.total = record.getTotal();
+      channel.tickets = record.getTickets();
       channel.contents =
           record.hasMany()
               ? new IndexedContents(store, id, record.getMany())
@@ -315,8 +329,10 @@ public final class Channels {
 
   private void write(Channel channel) {
     var key = Tables.within(Tables.CHANNELS, channel.id).bytes();
+    invariant(
+        channel.total > 0 || channel.tickets == 0, "%s has tickets, and no tuple", channel.id);
     if (channel.total > 0) {
-      var record = StoredChannel.newBuilder().setTotal(channel.total);
+      var record = StoredChannel.newBuilder().setTotal(channel.total).setTickets(channel.tickets);
       channel.contents.describeIn(record);
       store.put(key, record.build().toByteArray());
     } else if (channel.hasRecord) {

@@ -23,6 +23,18 @@ public final class Tables {
   /** The age of the youngest tuple that there has been. */
   static final Key LAST_AGE = Key.of(0x14);
 
+  /** Channel, workflow, call: a {@code Ticket}. */
+  public static final Key TICKETS = Key.of(0x15);
+
+  /** Channel, tuple's name: how many copies are reserved. */
+  public static final Key RESERVED = Key.of(0x16);
+
+  /** Shard time, channel, workflow, call: a {@code TicketId}. */
+  static final Key TICKET_DEADLINES = Key.of(0x17);
+
+  /** How many tickets have not ended. */
+  static final Key LIVE_TICKETS = Key.of(0x18);
+
   /** Attempt: its {@code Prepare}. */
   public static final Key HOLDS = Key.of(0x20);
 

@@ -415,7 +415,15 @@ final class Indexer {
           request.getRead().getCountOnly()
               ? List.of(request.getRead().getQuery().getPattern())
               : List.of();
-      case SUBSCRIBE, SETTLE, AWAIT_FIRED, READ_CHANGES, AWAIT_CHANGE, LIST_CHANGED, KIND_NOT_SET ->
+      case SUBSCRIBE,
+          SETTLE,
+          AWAIT_FIRED,
+          READ_CHANGES,
+          AWAIT_CHANGE,
+          LIST_CHANGED,
+          TICKET,
+          LIST_TICKETS,
+          KIND_NOT_SET ->
           List.of();
     };
   }

@@ -54,6 +54,21 @@ final class MatchFinder {
   }
 
   Found find(Find find) {
+    var found = committed(find);
+    var channel = find.getPattern().getChannel();
+    if (find.getWorkflow().isEmpty() || !space.channels.hasTickets(channel)) {
+      return found;
+    }
+    var marked = found.toBuilder();
+    if (find.getCountOnly() && Patterns.isExact(find.getPattern())) {
+      marked.addRowsBuilder().setTuple(find.getPattern().getExact()).setCount(found.getTotal());
+    }
+    var reserved = space.tickets.ofOthers(channel, find.getWorkflow());
+    marked.getRowsBuilderList().forEach(it -> it.setReserved(reserved.applyAsLong(it.getTuple())));
+    return marked.build();
+  }
+
+  private Found committed(Find find) {
     var pattern = find.getPattern();
     if (find.getCountOnly()) {
       return Found.newBuilder().setTotal(space.channels.count(pattern)).build();
@@ -88,7 +103,7 @@ final class MatchFinder {
     long missing = find.getCopies();
     for (var row : found.getRowsList()) {
       long held = -escrow.sums(Patterns.exactly(channel, row.getTuple())).swing().min();
-      missing -= Math.clamp(row.getCount() - held, 0, missing);
+      missing -= Math.clamp(row.getCount() - held - row.getReserved(), 0, missing);
     }
     return missing == 0 ? found : null;
   }
@@ -121,6 +136,7 @@ final class MatchFinder {
 
     var page = new FoundPage(find);
     var escrow = space.holds.on(find.getPattern().getChannel());
+    var reserved = space.tickets.ofOthers(find.getPattern().getChannel(), find.getTaker());
     boolean[] skipped = {startAge > from};
     var unexamined =
         space.channels.oldestFirst(
@@ -128,7 +144,10 @@ final class MatchFinder {
             Math.max(from, startAge),
             slice(),
             stored -> {
-              long free = stored.getCount() - offeredOrHeld(stored, find, escrow);
+              long spokenFor =
+                  Math.max(
+                      offeredOrHeld(stored, find, escrow), reserved.applyAsLong(stored.getTuple()));
+              long free = stored.getCount() - spokenFor;
               skipped[0] |= free <= 0;
               return free <= 0 || page.add(stored, free);
             });

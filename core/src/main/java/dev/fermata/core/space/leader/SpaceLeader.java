@@ -69,6 +69,7 @@ public final class SpaceLeader {
   private final InDoubtResolver inDoubtResolver;
   private final ConflictQueue conflictQueue;
   private final LargeCommits largeCommits;
+  private final TicketOffice ticketOffice;
   private final Deque<Release> releases = new ArrayDeque<>();
   private final MemoryBudget.Account holdMemory;
   private boolean closed;
@@ -97,6 +98,9 @@ public final class SpaceLeader {
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
     this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);
     this.largeCommits = new LargeCommits(space.holds, deadlines, scheduler.budgets(), host);
+    this.ticketOffice =
+        new TicketOffice(
+            space.tickets.table, host, snapshotReader, scheduler.budgets(), router.monitor());
     this.holdMemory = scheduler.memory().open(MemoryBudget.Use.HOLDS);
     holdMemory.set(space.holds.bytes());
     space.observe(events);
@@ -136,6 +140,11 @@ public final class SpaceLeader {
 
   public void backupEnds() {
     timestampCache.renew();
+  }
+
+  /** Lets the tickets expire whose time is up. */
+  public void tick(long shardTime) {
+    ticketOffice.tick(shardTime);
   }
 
   /** Drops every open request. Their senders retry with the next leader. */
@@ -190,6 +199,8 @@ public final class SpaceLeader {
               request.getTurn(),
               it -> reply.accept(SpaceResponse.newBuilder().setTurn(it).build()));
       case PREPARE -> prepareInTurn(request, it -> reply.accept(vote(request.getPrepare(), it)));
+      case TICKET -> ticketOffice.serve(request.getTicket(), reply);
+      case LIST_TICKETS -> reply.accept(ticketOffice.list(request.getListTickets()));
       case SETTLE ->
           settle(request.getSettle(), () -> reply.accept(SpaceResponse.getDefaultInstance()));
       case KIND_NOT_SET -> reply.accept(SpaceResponse.getDefaultInstance());

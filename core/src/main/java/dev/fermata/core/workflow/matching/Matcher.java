@@ -2,12 +2,14 @@ package dev.fermata.core.workflow.matching;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +29,14 @@ final class Matcher {
   private final PageCache pageCache;
   private final List<Want> wants;
   private final Fit fit;
-  private final Withheld withheld;
+  private final Withheld fromReads;
+  private Withheld fromTakes;
   private final Finding.Builder finding = Finding.newBuilder();
 
   Matcher(Deltas privateTuples, PageCache pageCache, List<Want> wants, Fit fit, Withheld withheld) {
     this.fit = fit;
-    this.withheld = withheld;
+    this.fromReads = withheld;
+    this.fromTakes = withheld;
     this.privateTuples = privateTuples;
     this.pageCache = pageCache;
     this.wants = wants;
@@ -44,7 +48,7 @@ final class Matcher {
       case COUNT -> count(first);
       case EXISTS -> exists(first);
       case TAKE_ALL, READ_ALL -> pickAll();
-      case TAKE, READ -> choose();
+      case TAKE, READ -> chooseFree();
     }
     return finding.build();
   }
@@ -102,6 +106,43 @@ final class Matcher {
     finding.setAlternative(1);
     atMost(0, all.total(), all);
     return all.total();
+  }
+
+  /**
+   * Reservations never change which alternative matches, or what it claims. They only change the
+   * copies that it takes, or refuse it.
+   */
+  private void chooseFree() throws PageWanted {
+    choose();
+    if (!takesReserved(finding)) {
+      return;
+    }
+    var free = new Matcher(privateTuples, pageCache, wants, fit, fromReads);
+    free.fromTakes = fromReads.or((channel, tuple, _) -> pageCache.reserved(channel, tuple));
+    free.choose();
+    finding.clearPicks();
+    if (free.finding.getAlternative() == finding.getAlternative() && !takesReserved(free.finding)) {
+      finding.addAllPicks(free.finding.getPicksList());
+    } else {
+      finding.clearFloors().clearCeilings().setReserved(true);
+    }
+  }
+
+  private boolean takesReserved(Finding.Builder found) {
+    if (!pageCache.showsReservations()) {
+      return false;
+    }
+    var taken = new HashMap<Pattern, Long>();
+    for (var pick : found.getPicksList()) {
+      var want = wants.get(pick.getWant());
+      if (want.shared() && want.takes()) {
+        var tuple = Patterns.exactly(want.channel(), pick.getTuple());
+        if (taken.merge(tuple, pick.getCopies(), Long::sum) > pageCache.free(tuple)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void choose() throws PageWanted {
@@ -263,6 +304,7 @@ final class Matcher {
     if (!want.shared()) {
       return privateTuples.gatherAdded(want.pattern(), enough);
     }
+    var withheld = want.takes() ? fromTakes : fromReads;
     Predicate<ByteString> fits = tuple -> fit.test(index, tuple);
     var filter = fit.filterOf(index);
     if (filter == null) {

@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow.matching;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
@@ -85,6 +86,12 @@ public final class PageCache {
   /** In the order of their answers. Two for one pattern would add the same rows twice. */
   private final SequencedMap<Pattern, Request> requests = new LinkedHashMap<>(2);
 
+  /**
+   * The rows on these pages of which other workflows have reserved copies, by their exact pattern.
+   */
+  private final Map<Pattern, Row> reserved = new HashMap<>(0);
+
+
   private long bytes;
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
 
@@ -142,7 +149,9 @@ public final class PageCache {
       if (found.hasSnapshot()) {
         pagesAt = found.getSnapshot();
       }
-      requests.pollFirstEntry().getValue().then().accept(found);
+      var request = requests.pollFirstEntry().getValue();
+      noteReserved(request.find().getPattern().getChannel(), found);
+      request.then().accept(found);
       bytes += found.getSerializedSize();
     }
     if (isFull()) {
@@ -154,15 +163,41 @@ public final class PageCache {
     return bytes > (readOnly ? MAX_READ_ONLY_BYTES : MAX_BYTES);
   }
 
+  private void noteReserved(ChannelId channel, Found page) {
+    for (var row : page.getRowsList()) {
+      if (row.getReserved() > 0) {
+        reserved.put(Patterns.exactly(channel, row.getTuple()), row);
+      }
+    }
+  }
+
+  boolean showsReservations() {
+    return !reserved.isEmpty();
+  }
+
+  long reserved(ChannelId channel, ByteString tuple) {
+    return reserved
+        .getOrDefault(Patterns.exactly(channel, tuple), Row.getDefaultInstance())
+        .getReserved();
+  }
+
+  /** The most copies of a tuple that the reservations of others leave to a further take. */
+  long free(Pattern exact) {
+    var row = reserved.get(exact);
+    return row == null
+        ? Long.MAX_VALUE
+        : row.getCount() - row.getReserved() + staging.net.of(exact);
+  }
+
   /** Says which tuples a take of a pattern is to try before those that a shard offers it. */
   public void prefer(Function<Pattern, List<ByteString>> tuples) {
     preferred = tuples;
   }
 
-  /** Whether a shard has left older tuples out of this pattern's pages. */
+  /** Whether a shard has left older tuples out of this pattern's pages, or marked them reserved. */
   public boolean wasSteered(Pattern pattern) {
     var cursor = cursors.get(pattern);
-    return cursor != null && cursor.steered;
+    return cursor != null && (cursor.steered || showsReservations());
   }
 
   public void forget() {
@@ -171,6 +206,7 @@ public final class PageCache {
       totals = new HashMap<>();
     }
     censuses.clear();
+    reserved.clear();
     pagesAt = snapshot;
     bytes = 0;
     holdsEarlierPages = false;
@@ -207,7 +243,7 @@ public final class PageCache {
     var committed = totals.get(pattern);
     if (committed == null) {
       throw ask(
-          Find.newBuilder().setPattern(pattern).setCountOnly(true).build(),
+          findOf(pattern).setCountOnly(true).build(),
           found -> totals.put(pattern, found.getTotal()));
     }
     // A negative sum means that an earlier claim is stale, which its check will detect.
@@ -259,7 +295,7 @@ public final class PageCache {
     }
     cursor.refusesSteering = true;
     if (!cursor.ended) {
-      throw ask(Find.newBuilder().setPattern(coarse).setAfter(cursor.next).build(), cursor::add);
+      throw ask(findOf(coarse).setAfter(cursor.next).build(), cursor::add);
     }
     var committed = new LinkedHashMap<ByteString, Long>();
     staging.net.forEachIn(coarse.getChannel(), (tuple, _) -> committed.put(tuple, 0L));
@@ -314,12 +350,15 @@ public final class PageCache {
   private Find nextPage(Cursor cursor, Want want, long missing) {
     long copies = Math.max(missing, cursor.copies);
     boolean steer = want.isSteerable() && !cursor.refusesSteering;
-    return Find.newBuilder()
-        .setPattern(want.pattern())
+    return findOf(want.pattern())
         .setAfter(cursor.next)
         .setCopies(copies > Limits.MAX_COPIES ? 0 : copies)
         .setTaker(steer ? workflow : "")
         .build();
+  }
+
+  private Find.Builder findOf(Pattern pattern) {
+    return Find.newBuilder().setPattern(pattern).setWorkflow(workflow);
   }
 
   private PageWanted ask(Find find, Consumer<Found> then) {

@@ -27,6 +27,13 @@ public final class Withheld {
     this.rule = rule;
   }
 
+  /** Returns a rule that also passes over what another does. The same copies may serve both. */
+  Withheld or(Rule other) {
+    return new Withheld(
+        (channel, tuple, committed) ->
+            Math.max(among(channel, tuple, committed), other.among(channel, tuple, committed)));
+  }
+
   /** Whether the read may have failed although its tuples are there. */
   boolean hidAny() {
     return !met.isEmpty();

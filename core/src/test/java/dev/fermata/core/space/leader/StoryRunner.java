@@ -158,7 +158,7 @@ final class StoryRunner {
       case PAGE -> rows(response.getPage().getRowsList());
       case CHECKED -> response.getChecked().getStaleCount() == 0 ? "true" : "false";
       case TURN -> response.getTurn().getGranted() ? "go" : "no turn";
-      case VERDICT, SUBSCRIPTION, CHANGES, CHANGED, CHANGED_CHANNELS, KIND_NOT_SET ->
+      case VERDICT, SUBSCRIPTION, CHANGES, CHANGED, CHANGED_CHANNELS, TICKETS, KIND_NOT_SET ->
           response.getVerdict().name().toLowerCase(Locale.ROOT);
     };
   }

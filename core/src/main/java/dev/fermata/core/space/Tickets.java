@@ -1,0 +1,163 @@
+package dev.fermata.core.space;
+
+import static dev.fermata.core.port.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.timing.ShardTimings;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.Ticket;
+import dev.fermata.core.schema.TicketId;
+import dev.fermata.core.schema.TicketRequest;
+import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.space.channel.Channels;
+import dev.fermata.core.space.channel.TicketTable;
+import dev.fermata.core.tuple.Patterns;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * The rules of reservations on one shard. A ticket keeps some copies for one workflow, until that
+ * commits, gives it up or runs out of time. It changes no tuple, and a take under it still needs
+ * its claim, so a lost ticket cannot oversell.
+ *
+ * <p>Invariant: no tuple has fewer copies than are reserved, whichever holds commit.
+ */
+public final class Tickets {
+  private static final int MAX_EXPIRED_AT_ONCE = 64;
+
+  public final TicketTable table;
+  private final Channels channels;
+  private final Holds holds;
+
+  Tickets(TicketTable table, Channels channels, Holds holds) {
+    this.table = table;
+    this.channels = channels;
+    this.holds = holds;
+  }
+
+  /** Grants or ends a ticket. A repeat changes nothing, and an ended ticket is never granted. */
+  Verdict apply(TicketRequest request, long time) {
+    var id = request.getId();
+    request.getSupersedesList().forEach(call -> end(id.toBuilder().setCall(call).build(), time));
+    if (request.getRowsCount() == 0) {
+      end(id, time);
+      return Verdict.SETTLED;
+    }
+    var known = table.get(id);
+    if (known != null) {
+      return known.getRowsCount() > 0 ? Verdict.GRANTED : Verdict.SETTLED;
+    }
+    var verdict = Verdict.GRANTED;
+    for (var row : request.getRowsList()) {
+      verdict = Escrow.worse(verdict, roomFor(id.getChannel(), row.getTuple(), row.getCount()));
+    }
+    if (verdict == Verdict.GRANTED) {
+      var ticket = Ticket.newBuilder().setId(id).addAllRows(request.getRowsList());
+      table.add(ticket.setDeadline(time + request.getMillis()).build());
+    }
+    return verdict;
+  }
+
+  /** Judges whether a workflow's takes leave the copies that others have reserved. */
+  public Verdict judge(String workflow, List<ChannelPart> channelParts) {
+    var verdict = Verdict.GRANTED;
+    for (var channelPart : channelParts) {
+      if (channelPart.takes() && channels.hasTickets(channelPart.channel())) {
+        verdict = Escrow.worse(verdict, judge(workflow, channelPart));
+      }
+    }
+    return verdict;
+  }
+
+  /** Returns how many copies of each tuple are reserved for other workflows than this one. */
+  public ToLongFunction<ByteString> ofOthers(ChannelId channel, String workflow) {
+    if (!channels.hasTickets(channel)) {
+      return _ -> 0;
+    }
+    var own = ownCopies(channel, workflow);
+    return tuple -> table.reserved(channel, tuple) - own.getOrDefault(tuple, 0L);
+  }
+
+  /** Ends a workflow's tickets on the channels that its commit takes from. */
+  void committed(String workflow, List<ChannelPart> channelParts, long time) {
+    for (var channelPart : channelParts) {
+      if (channelPart.takes() && channels.hasTickets(channelPart.channel())) {
+        table.liveOf(channelPart.channel(), workflow).forEach(ticket -> end(ticket, time));
+      }
+    }
+  }
+
+  /** Ends some of the tickets whose time is up, and forgets some that have ended long ago. */
+  void expire(long time) {
+    for (var id : table.due(time, MAX_EXPIRED_AT_ONCE)) {
+      var ticket = requireNonNull(table.get(id));
+      invariant(ticket.getDeadline() <= time, "ticket %s expires early", id);
+      if (ticket.getRowsCount() > 0) {
+        end(ticket, time);
+      } else {
+        table.remove(ticket);
+      }
+    }
+  }
+
+  private Verdict judge(String workflow, ChannelPart channelPart) {
+    var channel = channelPart.channel();
+    var verdict = Verdict.GRANTED;
+    Map<ByteString, Long> own = null;
+    for (var change : channelPart.changes()) {
+      long taken = -change.amount();
+      if (taken > 0 && roomFor(channel, change.tuple(), taken) != Verdict.GRANTED) {
+        own = own == null ? ownCopies(channel, workflow) : own;
+        long beyond = taken - own.getOrDefault(change.tuple(), 0L);
+        if (beyond > 0) {
+          verdict = Escrow.worse(verdict, roomFor(channel, change.tuple(), beyond));
+        }
+      }
+    }
+    return verdict;
+  }
+
+  /** A held take under a ticket counts twice here, which can only make the answer BUSY. */
+  private Verdict roomFor(ChannelId channel, ByteString tuple, long copies) {
+    long reserved = channels.hasTickets(channel) ? table.reserved(channel, tuple) : 0;
+    var free = holds.possible(Patterns.exactly(channel, tuple)).plus(-reserved);
+    if (copies <= free.min()) {
+      return Verdict.GRANTED;
+    }
+    return copies <= free.max() ? Verdict.BUSY : Verdict.RESERVED;
+  }
+
+  private Map<ByteString, Long> ownCopies(ChannelId channel, String workflow) {
+    var own = new HashMap<ByteString, Long>();
+    for (var ticket : table.liveOf(channel, workflow)) {
+      for (Row row : ticket.getRowsList()) {
+        own.merge(row.getTuple(), row.getCount(), Long::sum);
+      }
+    }
+    return own;
+  }
+
+  private void end(TicketId id, long time) {
+    var known = table.get(id);
+    if (known == null) {
+      remember(id, time);
+    } else if (known.getRowsCount() > 0) {
+      end(known, time);
+    }
+  }
+
+  private void end(Ticket ticket, long time) {
+    table.remove(ticket);
+    remember(ticket.getId(), time);
+  }
+
+  /** Leaves an empty ticket, which refuses a request that is still on its way. */
+  private void remember(TicketId id, long time) {
+    long until = time + ShardTimings.KEEP_ENDED_TICKET_MILLIS;
+    table.add(Ticket.newBuilder().setId(id).setDeadline(until).build());
+  }
+}
