@@ -50,6 +50,15 @@ public interface Flow {
   boolean tryTake(Pattern<?> pattern, long copies);
 
   /**
+   * Takes so many copies if they are free now, and keeps them from other workflows for the
+   * duration, of at most 30 days. After that it is a plain take. No read shows a reservation, and
+   * nobody waits for one. An abort, a cancel or a dropped branch frees the copies, and a rewind
+   * keeps them.
+   */
+  @Waits
+  <T extends Record> Reserved<T> reserve(Pattern<T> pattern, long copies, Duration duration);
+
+  /**
    * Takes all tuples that match now, which may be none. Any change to them before the commit is a
    * conflict.
    */

@@ -151,6 +151,14 @@ final class LimitsPage {
               List.of(
                   bytes("One tuple", Limits.MAX_TUPLE_BYTES, REFUSED),
                   count("Copies of one tuple", Limits.MAX_COPIES, REFUSED),
+                  count(
+                      "Days for which a reservation lasts",
+                      Limits.MAX_RESERVATION.toDays(),
+                      "`reserve` throws"),
+                  count(
+                      "Different tuples in one reservation",
+                      Limits.MAX_RESERVED_TUPLES,
+                      "`failed`"),
                   bytes("A channel's name", Limits.MAX_NAME_BYTES, REFUSED),
                   bytes("A channel's key", Limits.MAX_KEY_BYTES, REFUSED),
                   count("Depth of nesting", Limits.MAX_DEPTH, REFUSED),

@@ -221,6 +221,18 @@ public final class WorkflowText {
                   effect.path("channel").asText(),
                   effect.path("key").asText()));
     }
+    for (var reservation : summary.path("reservations")) {
+      table.add(
+          "reserved",
+          "%d × %s on %s/%s, for %d ms from event %d"
+              .formatted(
+                  reservation.path("count").asLong(),
+                  reservation.path("tuple").asText(),
+                  reservation.path("channel").asText(),
+                  reservation.path("key").asText(),
+                  reservation.path("millis").asLong(),
+                  reservation.path("event").asLong()));
+    }
     summary.path("claims").forEach(claim -> table.add("claims", claim));
     return table
         + notShown(summary.at("/omitted/staged").asLong(), "more staged effects")

@@ -7,13 +7,16 @@ import dev.fermata.core.tuple.Patterns;
 
 /** Finds of some copies of one tuple, as one find of the most. Its row has the whole count. */
 final class CombinedFind implements Combination {
-  private final Find.Builder find = Find.newBuilder();
+  /** No workflow has this id, so all reservations are those of others. */
+  private static final String STRANGER = "\n";
+
+  private final Find.Builder find = Find.newBuilder().setWorkflow(STRANGER);
 
   /** The taker does not matter, since there is no other tuple to steer it to. */
   static boolean accepts(Find find) {
     return Patterns.isExact(find.getPattern())
         && find.getCopies() > 0
-        && find.toBuilder().clearPattern().clearCopies().clearTaker().build().getSerializedSize()
+        && find.toBuilder().clearPattern().clearCopies().clearTaker().clearWorkflow().build().getSerializedSize()
             == 0;
   }
 
@@ -34,6 +37,6 @@ final class CombinedFind implements Combination {
 
   @Override
   public boolean answersAll(SpaceResponse response) {
-    return response.hasFound();
+    return response.hasFound() && response.getFound().getRowsList().stream().allMatch(row -> row.getReserved() == 0);
   }
 }

@@ -1,4 +1,5 @@
 package dev.fermata.core.rpc;
+import dev.fermata.core.schema.Delta;
 
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
@@ -35,13 +36,14 @@ final class CombinedPrepare implements Combination {
   private int deltas;
   private int bytes;
 
-  /** A workflow that has met a conflict asks alone, since it may have a turn at the shard. */
+  /** A workflow that has met a conflict asks alone, since it may have a turn at the shard. So does one with a ticket. */
   static boolean accepts(Prepare prepare) {
     var part = prepare.getPart();
     return prepare.getContender().getConflicts() == 0
         && part.getClaimsCount() + part.getDeltasCount() <= MAX_ENTRIES_OF_A_MEMBER
         && prepare.getSerializedSize() <= MAX_BYTES
         && part.getClaimsList().stream().allMatch(claim -> followsFromATake(claim, part))
+        && part.getDeltasList().stream().noneMatch(Delta::getUnderTicket)
         && keepsDirections(part, new HashMap<>());
   }
 

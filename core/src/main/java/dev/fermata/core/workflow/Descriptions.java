@@ -156,6 +156,9 @@ public final class Descriptions {
     if (finding.getAlternative() == 0) {
       return "no match";
     }
+    if (finding.getReserved()) {
+      return "reserved by others";
+    }
     return finding.getPicksCount() == 0
         ? "counted " + finding.getCount()
         : some(finding.getPicksList(), pick -> pick.getCopies() + " × " + clip(pick.getTuple()));

@@ -6,7 +6,6 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.EarlierTake;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.matching.OwnChannels;
-import dev.fermata.core.workflow.matching.Want;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,17 +44,18 @@ final class EarlierTakes {
   }
 
   /** Notes the result of a new read, before its takes are staged. */
-  void found(List<Want> wants, Finding finding) {
+  void found(Wait.Matching matching, Finding finding) {
     var takes = new LinkedHashMap<Pattern, EarlierTake.Builder>(0);
     for (var pick : finding.getPicksList()) {
-      var want = wants.get(pick.getWant());
+      var want = matching.wants().get(pick.getWant());
       if (want.isSteerable()) {
         takes
             .computeIfAbsent(want.pattern(), _ -> EarlierTake.newBuilder())
             .addTuples(pick.getTuple());
       }
     }
-    takes.forEach((pattern, take) -> note(pattern, take.build()));
+    boolean reserves = matching.form() == Wait.Form.RESERVED;
+    takes.forEach((pattern, take) -> note(pattern, take.build(), reserves));
   }
 
   void drained() {
@@ -63,11 +63,11 @@ final class EarlierTakes {
     undrained.clear();
   }
 
-  private void note(Pattern pattern, EarlierTake take) {
+  private void note(Pattern pattern, EarlierTake take, boolean reserves) {
     var earlier = of(pattern);
     boolean needed =
         earlier.isEmpty()
-            ? channels.pageCache().wasSteered(pattern)
+            ? reserves || channels.pageCache().wasSteered(pattern)
             : !earlier.equals(take.getTuplesList());
     if (needed && take.getSerializedSize() <= MAX_BYTES) {
       undrained.put(keyOf(pattern), take.toByteString());

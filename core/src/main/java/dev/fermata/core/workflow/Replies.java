@@ -1,4 +1,5 @@
 package dev.fermata.core.workflow;
+import dev.fermata.api.Reserved;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.api.CallFailed;
@@ -87,12 +88,18 @@ final class Replies {
       case OPTIONAL_TUPLE ->
           matched ? Optional.of(tuple(matching, finding, mail)) : Optional.empty();
       case COPIES -> part(matching.asked().getFirst(), 0, finding, mail).found();
+      case RESERVED -> reserved(part(matching.asked().getFirst(), 0, finding, mail), finding);
       case WHETHER -> matched;
       case COUNT -> finding.getCount();
       case MATCHED -> matched(matching, finding, mail);
       case OPTIONAL_MATCHED ->
           matched ? Optional.of(matched(matching, finding, mail)) : Optional.empty();
     };
+  }
+
+  private static <T extends Record> Reserved<T> reserved(Matched.Part<T> part, Finding finding) {
+    var outcome = finding.getAlternative() > 0 ? Reserved.Outcome.GRANTED : Reserved.Outcome.TOO_FEW;
+    return new Reserved<>(finding.getReserved() ? Reserved.Outcome.CONTESTED : outcome, part.found());
   }
 
   private static Record tuple(Wait.Matching matching, Finding finding, Mailroom mail) {

@@ -20,7 +20,8 @@ sealed interface Wait {
     WHETHER,
     COUNT,
     MATCHED,
-    OPTIONAL_MATCHED
+    OPTIONAL_MATCHED,
+    RESERVED
   }
 
   /**

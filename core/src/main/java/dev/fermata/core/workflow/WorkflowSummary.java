@@ -1,7 +1,9 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Delta;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public record WorkflowSummary(
     List<BranchSummary> branches,
     List<Entry> journal,
     List<Effect> staged,
+    List<Reservation> reservations,
     List<String> claims,
     Omitted omitted) {
 
@@ -29,6 +32,29 @@ public record WorkflowSummary(
 
   /** How many characters of its key identify a call. */
   public static final int CALL_NAME_CHARS = 10;
+
+  /**
+   * Staged takes that were reserved, though their time may be up.
+   *
+   * @param event the grant, from which it lasts for {@code millis}
+   */
+  public record Reservation(
+      String channel, String key, String tuple, long count, long event, long millis) {
+    static Stream<Reservation> of(Confirm granted) {
+      var ticket = granted.getTicket();
+      var channel = ticket.getId().getChannel();
+      return ticket.getRowsList().stream()
+          .map(
+              row ->
+                  new Reservation(
+                      channel.getName(),
+                      channel.getKey(),
+                      Descriptions.clip(row.getTuple()),
+                      row.getCount(),
+                      granted.getEvent(),
+                      ticket.getMillis()));
+    }
+  }
 
   /** How many earlier events, and how many further effects and claims, the lists leave out. */
   public record Omitted(long events, int staged, int claims) {}

@@ -1337,7 +1337,7 @@ components:
     Portrait:
       description: Null once the journal is purged. Long lists and texts are cut short.
       type: [object, 'null']
-      required: [from, until, forked, branches, journal, staged, claims, omitted]
+      required: [from, until, forked, branches, journal, staged, reservations, claims, omitted]
       properties:
         omitted:
           type: object
@@ -1383,6 +1383,19 @@ components:
               key: { type: string }
               tuple: { type: string }
               change: { type: integer }
+        reservations:
+          type: array
+          description: The staged takes that were reserved, though their time may be up.
+          items:
+            type: object
+            required: [channel, key, tuple, count, event, millis]
+            properties:
+              channel: { type: string }
+              key: { type: string }
+              tuple: { type: string }
+              count: { type: integer }
+              event: { type: integer, description: The event of its grant. }
+              millis: { type: integer, description: How long it lasts from then. }
         claims: { $ref: '#/components/schemas/Texts' }
 
     Need:

@@ -171,6 +171,7 @@ final class Workload {
       case 0 -> usual.negotiating(40, 10);
       case 1 -> usual.quoting(1, Duration.ofDays(1));
       case 2 -> usual.quoting(0, Duration.ofSeconds(1));
+      case 3, 4 -> usual.reserving();
       default -> usual;
     };
   }

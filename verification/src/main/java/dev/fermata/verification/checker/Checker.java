@@ -54,7 +54,7 @@ public final class Checker {
   public static Verdict check(History history, Limits limits, Map<String, Model> others) {
     var models = new TreeMap<>(others);
     models.put(Submission.TRANSACTION, new TransactionModel());
-    models.put("purchase", new PurchaseModel());
+    models.put("purchase", new PurchaseModel(history));
     return new Checker(history, models, limits).judge(history);
   }
 

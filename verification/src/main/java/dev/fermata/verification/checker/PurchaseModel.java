@@ -6,15 +6,28 @@ import dev.fermata.verification.checker.WorkflowEffects.Count;
 import dev.fermata.verification.checker.WorkflowEffects.Delta;
 import dev.fermata.verification.history.Event.Call;
 import dev.fermata.verification.history.Event.Query;
+import dev.fermata.verification.history.History;
 import dev.fermata.verification.history.Json;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Tidewell's purchase, as its contract describes it. */
 final class PurchaseModel implements Model {
+  private final Set<String> reservedItems = new HashSet<>();
+
+  PurchaseModel(History history) {
+    for (var story : history.stories()) {
+      var submission = story.submission().orElse(null);
+      if (submission != null && submission.input().contains("\"reserve\":true")) {
+        reservedItems.addAll(Json.parse(submission.input()).findValuesAsText("item"));
+      }
+    }
+  }
 
   @Override
   public WorkflowEffects judge(WorkflowEvidence ended) {
@@ -22,6 +35,10 @@ final class PurchaseModel implements Model {
     return switch (ended.outcome().reason()) {
       case null -> judgeOrder(ended);
       case "sold-out" -> soldOut(ended.input());
+      case "reserved" ->
+          explainedIf(
+              ended,
+              ended.input().findValuesAsText("item").stream().anyMatch(reservedItems::contains));
       case "no-funds" -> noFunds(ended);
       case "too-few-quotes" -> explainedIf(ended, Quotes.mayBeTooFew(ended));
       case "no-credit" -> explainedIf(ended, mayLackCredit(ended));

@@ -18,7 +18,8 @@ public record Purchase(
     long approvalTimeoutMs,
     int rounds,
     int reportEvery,
-    @JsonInclude(NON_DEFAULT) int attempts) {
+    @JsonInclude(NON_DEFAULT) int attempts,
+    @JsonInclude(NON_DEFAULT) boolean reserve) {
   public static final String TYPE = "purchase";
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -29,7 +30,7 @@ public record Purchase(
 
   /** A purchase that waits a day for each answer, so that no timeout hides a lost one. */
   public static Purchase of(String buyer, List<Line> lines, List<Supplier> suppliers) {
-    return new Purchase(buyer, lines, suppliers, 1, 0, DAY_MILLIS, DAY_MILLIS, 0, 0, 0);
+    return new Purchase(buyer, lines, suppliers, 1, 0, DAY_MILLIS, DAY_MILLIS, 0, 0, 0, false);
   }
 
   /** Suppliers s1, s2 and so on, of which the last {@code once} don't honour idempotency keys. */
@@ -50,7 +51,8 @@ public record Purchase(
         approvalTimeoutMs,
         rounds,
         reportEvery,
-        attempts);
+        attempts,
+        reserve);
   }
 
   public Purchase negotiating(int total, int every) {
@@ -64,7 +66,8 @@ public record Purchase(
         approvalTimeoutMs,
         total,
         every,
-        attempts);
+        attempts,
+        reserve);
   }
 
   /** Lets each keyed call fail so many times. */
@@ -79,6 +82,22 @@ public record Purchase(
         approvalTimeoutMs,
         rounds,
         reportEvery,
-        most);
+        most,
+        reserve);
+  }
+
+  public Purchase reserving() {
+    return new Purchase(
+        buyer,
+        lines,
+        suppliers,
+        minQuotes,
+        firstQuotes,
+        quoteTimeoutMs,
+        approvalTimeoutMs,
+        rounds,
+        reportEvery,
+        attempts,
+        true);
   }
 }

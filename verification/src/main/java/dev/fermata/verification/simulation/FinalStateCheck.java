@@ -124,10 +124,11 @@ final class FinalStateCheck {
         .toList();
   }
 
-  private static boolean isIdle(Census census) {
+  private boolean isIdle(Census census) {
     return census.getCommitting() == 0
         && census.getActive() == 0
         && census.getHolds() == 0
+        && (census.getReservations() == 0 || fleet.appliedLog.tickets.isRestored())
         && census.getServicesList().stream()
             .allMatch(
                 it -> it.getInFlight() + it.getWaiting() + it.getPending() + it.getFailed() == 0);

@@ -17,6 +17,7 @@ import dev.fermata.verification.simulation.load.LargeChannel;
 import dev.fermata.verification.simulation.load.Models;
 import dev.fermata.verification.simulation.load.ReadOnlyPeriod;
 import dev.fermata.verification.simulation.load.Services;
+import dev.fermata.verification.simulation.load.TicketThief;
 import dev.fermata.verification.simulation.load.TriggerLoad;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;
@@ -72,6 +73,7 @@ public final class Simulation {
     this.triggers = new TriggerLoad(fleet, clients);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
+    fleet.appliedLog.tickets.onGrant(new TicketThief(fleet, clients));
     this.archive =
         shape.theme() == ClusterShape.Theme.ARCHIVE
             ? new ArchiveClient(fleet, clients, services)

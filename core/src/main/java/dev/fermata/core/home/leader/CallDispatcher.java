@@ -17,6 +17,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.service.ServiceLimits;
+import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -283,7 +284,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     var shown = call.toBuilder();
     shown.setNextTry(loop.wallMillis() + Math.max(0, call.getNextTry() - homeLog.now()));
     var service = services.get(call.getService());
-    if (!router.view().containsServices(call.getService())) {
+    if (!isKnown(call.getService())) {
       shown.setLastError("the service has no address").clearNextTry();
     } else if (call.getLastError().isEmpty() && service != null && service.health.isDown()) {
       shown.setLastError("held back, since the service keeps failing");
@@ -512,8 +513,12 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     return section == Section.HELD || section == Section.EARLY_RETRY;
   }
 
+  private boolean isKnown(String service) {
+    return router.view().containsServices(service) || service.equals(TicketCalls.SERVICE);
+  }
+
   private boolean hasAddress(Service service) {
-    boolean known = router.view().containsServices(service.name);
+    boolean known = isKnown(service.name);
     if (!known && !service.warnedOfAddress) {
       LOG.warn(
           "shard {}: calls of '{}' wait, since it has no address. Deploy with --service {}=URL.",

@@ -3,10 +3,11 @@ package dev.fermata.core.home.state;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.CommitActions;
+import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Intent;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 
 /**
@@ -67,21 +68,30 @@ final class Participants {
     if (unended.isEmpty()) {
       return;
     }
-    var used = new HashSet<ByteString>();
-    ending.getCommitActions().getConfirmsList().forEach(confirm -> used.add(confirm.getCall()));
+    var used = new HashMap<ByteString, Confirm>();
+    ending.getCommitActions().getConfirmsList().forEach(it -> used.put(it.getCall(), it));
     for (var entry : List.copyOf(unended)) {
-      boolean confirms = ending.getCommitted() && used.contains(entry.call);
-      end(entry, confirms ? Intent.Ends.CONFIRM : Intent.Ends.RELEASE, time);
+      var confirm = ending.getCommitted() ? used.get(entry.call) : null;
+      if (confirm != null && confirm.getNeedless()) {
+        var _ = close(entry);
+      } else {
+        end(entry, confirm != null ? Intent.Ends.CONFIRM : Intent.Ends.RELEASE, time);
+      }
     }
   }
 
   private void end(CallEntry entry, Intent.Ends how, long time) {
     if (isUnended(entry)) {
-      unended.remove(entry);
       var yes = isYes(entry) ? pages.answerOf(entry) : null;
-      table.detach(Notices.ending(entry.delivery().takePrepare(), how, yes), time);
-      table.changed(entry);
+      table.detach(Notices.ending(close(entry), how, yes), time);
     }
+  }
+
+  private Intent close(CallEntry entry) {
+    unended.remove(entry);
+    var prepare = entry.delivery().takePrepare();
+    table.changed(entry);
+    return prepare;
   }
 
   private static boolean isUnended(CallEntry entry) {

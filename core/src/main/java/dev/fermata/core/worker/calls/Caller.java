@@ -22,6 +22,7 @@ import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
+import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -284,6 +285,12 @@ public final class Caller {
    * have been deployed.
    */
   private void send(Grant grant) {
+    if (TicketCalls.isOne(grant.intent)) {
+      grant.group.unanswered++;
+      var request = TicketCalls.requestOf(grant.group.workflow, grant.intent);
+      new TicketSender(router, request, reporting(grant)).send();
+      return;
+    }
     if (router.view().containsServices(grant.intent.getService())) {
       sendOrFail(grant);
       return;
@@ -365,18 +372,22 @@ public final class Caller {
             true,
             intent.getKind() == Intent.Kind.ONCE,
             call);
-    inFlight++;
-    Consumer<CallTransport.Result> then =
-        result -> {
-          inFlight--;
-          grant.group.report(intent, answerOf(grant, result));
-        };
+    var then = reporting(grant);
     if (grant.repeat) {
       callTransport.repeat(post, then);
     } else {
       lastFirstSendAt = loop.millis();
       callTransport.send(post, then);
     }
+  }
+
+  /** Counts a call as in flight until its result is reported. */
+  private Consumer<CallTransport.Result> reporting(Grant grant) {
+    inFlight++;
+    return result -> {
+      inFlight--;
+      grant.group.report(grant.intent, answerOf(grant, result));
+    };
   }
 
   private long timeoutMillis(Intent intent) {

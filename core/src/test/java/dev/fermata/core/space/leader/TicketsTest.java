@@ -36,6 +36,7 @@ class TicketsTest {
   private Space space = new Space(store);
   private long counter;
   private long time;
+  private long work;
 
   @BeforeEach
   void stockFive() {
@@ -170,11 +171,11 @@ class TicketsTest {
   }
 
   private long workOfAPurchase(String workflow) {
-    long before = store.work();
+    work = 0;
     assertThat(reserve(workflow, 1)).isEqualTo(GRANTED);
     assertThat(prepare(workflow, -1)).isEqualTo(GRANTED);
     settle(workflow, true);
-    return store.work() - before;
+    return work;
   }
 
   private long reserved() {
@@ -224,8 +225,10 @@ class TicketsTest {
   }
 
   private Verdict apply(SpaceCommand.Builder command) {
+    work -= store.work();
     var verdict = space.apply(command.build(), time);
     space.save();
+    work += store.work();
     space = new Space(store);
     return verdict;
   }

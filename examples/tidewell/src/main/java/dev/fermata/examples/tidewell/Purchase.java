@@ -6,6 +6,7 @@ import static dev.fermata.examples.tidewell.Books.escrowOf;
 import static dev.fermata.examples.tidewell.Books.stockOf;
 import static dev.fermata.examples.tidewell.Partners.APPROVE;
 import static dev.fermata.examples.tidewell.Partners.CHECK_CREDIT;
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
 import dev.fermata.api.CallFailed;
@@ -29,9 +30,13 @@ public final class Purchase {
 
   @Workflow(pauseOnFailure = true)
   public static Order purchase(Flow flow, Request request) {
-    for (var line : request.lines()) {
-      if (!flow.tryTake(stockOf(line.item()), line.quantity())) {
-        throw flow.abort("sold-out");
+    if (request.reserve()) {
+      reserveStock(flow, request);
+    } else {
+      for (var line : request.lines()) {
+        if (!flow.tryTake(stockOf(line.item()), line.quantity())) {
+          throw flow.abort("sold-out");
+        }
       }
     }
 
@@ -64,6 +69,16 @@ public final class Purchase {
     }
     flow.put(ORDERS.at(request.buyer()), order);
     return order;
+  }
+
+  /** In the order of the items, so that of two rivals one gets them all. */
+  private static void reserveStock(Flow flow, Request request) {
+    for (var line : request.lines().stream().sorted(comparing(Line::item)).toList()) {
+      var stock = flow.reserve(stockOf(line.item()), line.quantity(), request.reservationTime());
+      if (!stock.isGranted()) {
+        throw flow.abort(stock.isContested() ? "reserved" : "sold-out");
+      }
+    }
   }
 
   /** A quote that fails, times out or is lost is just missing. */

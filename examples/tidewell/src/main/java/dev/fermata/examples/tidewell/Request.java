@@ -12,6 +12,7 @@ import java.util.List;
  * @param rounds above 0, there is a negotiation of so many rounds
  * @param reportEvery above 0, the auditor hears of the negotiation after each so many rounds
  * @param attempts the most failed attempts that each keyed call may have; 1 if left out
+ * @param reserve whether it reserves its stock for as long as it may wait
  */
 public record Request(
     String buyer,
@@ -23,7 +24,8 @@ public record Request(
     long approvalTimeoutMs,
     @Omittable int rounds,
     @Omittable int reportEvery,
-    @Omittable int attempts) {
+    @Omittable int attempts,
+    @Omittable boolean reserve) {
 
   private static final int MOST_ROUNDS = 1_000_000;
   private static final int MOST_REPORTS = 10_000;
@@ -67,6 +69,12 @@ public record Request(
 
   Duration approvalTimeout() {
     return Duration.ofMillis(approvalTimeoutMs);
+  }
+
+  /** The calls run side by side. The hour is for all else, such as a failover. */
+  Duration reservationTime() {
+    var longest = Duration.ofMillis(Math.max(quoteTimeoutMs, approvalTimeoutMs)).plusHours(1);
+    return longest.toDays() < 30 ? longest : Duration.ofDays(30);
   }
 
   private static long valueOf(List<Line> lines) {

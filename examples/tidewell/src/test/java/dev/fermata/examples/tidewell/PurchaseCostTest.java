@@ -34,7 +34,17 @@ class PurchaseCostTest {
         IntStream.range(0, 10).mapToObj(i -> new Request.Supplier("s" + i, true)).toList();
     var request =
         new Request(
-            "ann", List.of(new Line("bolt", 2, 100)), suppliers, 1, 0, 9_000, 9_000, 0, 0, 0);
+            "ann",
+            List.of(new Line("bolt", 2, 100)),
+            suppliers,
+            1,
+            0,
+            9_000,
+            9_000,
+            0,
+            0,
+            0,
+            false);
     var start = Start.newBuilder().setWorkflow("po-1").setType("purchase");
     start.setInput(Encoder.encode(request)).setSecret(copyFromUtf8("sixteen bytes..."));
     var history = History.newBuilder().setStart(start).build();

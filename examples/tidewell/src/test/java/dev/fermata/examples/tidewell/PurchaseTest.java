@@ -266,7 +266,8 @@ class PurchaseTest {
   private Run start(int minQuotes, int firstQuotes, int rounds) {
     return cluster.start(
         "purchase",
-        new Request("b3", LINES, SUPPLIERS, minQuotes, firstQuotes, 30_000, DAY, rounds, 1_000, 0));
+        new Request(
+            "b3", LINES, SUPPLIERS, minQuotes, firstQuotes, 30_000, DAY, rounds, 1_000, 0, false));
   }
 
   /** Leaves stock and escrow as they were. */

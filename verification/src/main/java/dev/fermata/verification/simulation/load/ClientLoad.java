@@ -20,6 +20,7 @@ import dev.fermata.verification.simulation.programs.Queues;
 import dev.fermata.verification.simulation.programs.Reports;
 import dev.fermata.verification.simulation.programs.Rooms;
 import dev.fermata.verification.simulation.programs.Rota;
+import dev.fermata.verification.simulation.programs.Seats;
 import dev.fermata.verification.simulation.programs.SideEffects;
 import dev.fermata.verification.simulation.programs.Trades;
 import dev.fermata.verification.simulation.world.Clients;
@@ -56,6 +57,7 @@ public final class ClientLoad {
           Queues.class,
           Reports.class,
           Rooms.class,
+          Seats.class,
           Rota.class);
   private static final ByteString IMPROVISATIONS =
       Program.pack(List.of(Improvisations.class, Correspondence.class));

@@ -13,6 +13,7 @@ import dev.fermata.verification.simulation.programs.Queues;
 import dev.fermata.verification.simulation.programs.Reports;
 import dev.fermata.verification.simulation.programs.Rooms;
 import dev.fermata.verification.simulation.programs.Rota;
+import dev.fermata.verification.simulation.programs.Seats;
 import dev.fermata.verification.simulation.programs.SideEffects;
 import dev.fermata.verification.simulation.programs.Trades;
 import dev.fermata.verification.simulation.world.SeededRandom;
@@ -48,6 +49,7 @@ final class InputGenerator {
           "counters",
           "rota",
           "guests",
+          "seats",
           "chores",
           "jobs",
           "done",
@@ -66,6 +68,7 @@ final class InputGenerator {
 
   private final SeededRandom random;
   private final boolean hasLongRuns;
+  private final boolean hasReservations;
   private final List<Supplier<List<Item>>> kinds;
   private int jobs;
 
@@ -128,6 +131,10 @@ final class InputGenerator {
     }
     if (random.chance(0.2)) {
       kinds.addAll(Collections.nCopies(kinds.size() / 2, this::correspondenceAndItsRewinds));
+    }
+    hasReservations = random.chance(0.35);
+    if (hasReservations) {
+      kinds.addAll(Collections.nCopies(1 + kinds.size() / 3, this::partyAndItsRivals));
     }
     this.kinds = kinds;
   }
@@ -198,7 +205,8 @@ final class InputGenerator {
             random.chance(0.1) ? random.scale(5, 3_000) : DAY_MILLIS,
             rounds,
             rounds / random.between(1, 4),
-            random.pick(List.of(0, 2, 5))));
+            random.pick(List.of(0, 2, 5)),
+            hasReservations && random.chance(0.6)));
   }
 
   /**
@@ -245,6 +253,33 @@ final class InputGenerator {
   private Item booking() {
     return new Item(
         "lodge", new Rooms.Booking(keys.get(random.between(0, 1)), random.between(1, 2), 3));
+  }
+
+  private List<Item> partyAndItsRivals() {
+    var hall = keys.get(random.between(0, 1));
+    var items = new ArrayList<Item>();
+    // Seats with equal numbers are copies of one tuple.
+    items.add(
+        putting(
+            List.of(
+                new Put(
+                    "seats", hall, new Seats.Seat(random.between(1, 4)), random.between(1, 3)))));
+    for (int i = random.between(2, 4); i > 0; i--) {
+      long millis =
+          random.pick(
+              List.of(0L, random.scale(5, 2_000), Seats.FRAGILE_MILLIS, DAY_MILLIS, DAY_MILLIS));
+      var party =
+          new Seats.Party(
+              hall,
+              random.between(1, 2),
+              millis,
+              random.scale(1, 2_000),
+              random.chance(0.2),
+              random.chance(0.3));
+      items.add(new Item(SeatingModel.TYPE, party));
+    }
+    items.add(increment());
+    return items;
   }
 
   private List<Item> shiftAndItsJobs() {

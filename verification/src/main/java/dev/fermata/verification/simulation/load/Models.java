@@ -32,6 +32,7 @@ public final class Models {
     models.put(ImprovisationModel.TYPE, new ImprovisationModel());
     models.put(CorrespondenceModel.TYPE, new CorrespondenceModel());
     models.put("recue", committed(ImprovisationModel::recue));
+    models.put(SeatingModel.TYPE, new SeatingModel());
     models.put("swap", Models::swap);
     models.put("lodge", committed(Models::lodge));
     models.put("serve", committed(Models::serve));

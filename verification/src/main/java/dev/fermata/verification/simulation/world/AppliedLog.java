@@ -16,6 +16,7 @@ public final class AppliedLog {
 
   private record Term(int group, long number) {}
 
+  public final TicketWatch tickets;
   private final World world;
   private final PurgeLimit purges;
   private final Map<Integer, List<Line>> lines = new HashMap<>();
@@ -24,6 +25,7 @@ public final class AppliedLog {
   AppliedLog(World world, PurgeLimit purges) {
     this.purges = purges;
     this.world = world;
+    this.tickets = new TicketWatch(world);
   }
 
   /** How many commands the group has applied. */
@@ -41,6 +43,7 @@ public final class AppliedLog {
       known.add(new Line(node, command, result));
       world.trace(() -> "%s group %d #%d %s".formatted(node, group, index, both(command, result)));
       purges.onApplied(group, command, result);
+      tickets.onApplied(group, command, result);
       PathDetector.of(command, result, path -> world.reach(path, node));
       return;
     }

@@ -21,6 +21,9 @@ public enum Check {
    * other is released.
    */
   ONE_ENDING,
+
+  /** No tuple has fewer copies than the tickets have whose time is not up. */
+  RESERVATIONS,
   /** No task, stored value, message or queue is larger than its bound. */
   BOUNDS,
   /** Soon after a stall, latency is normal again and nothing is refused. */

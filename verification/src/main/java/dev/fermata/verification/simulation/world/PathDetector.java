@@ -37,6 +37,9 @@ final class PathDetector {
   private void space(SpaceCommand command, Verdict verdict) {
     when(command.hasSettle(), CoveragePoint.SETTLEMENT);
     when(command.getExtendIndex().getCountedCount() > 0, CoveragePoint.COUNTER_STEP);
+    when(command.hasTicket() && verdict == Verdict.GRANTED, CoveragePoint.TICKET);
+    when(command.hasTicket() && verdict == Verdict.RESERVED, CoveragePoint.REFUSED_TICKET);
+    when(command.hasPrepare() && verdict == Verdict.RESERVED, CoveragePoint.RESERVED_PREPARE);
     when(command.hasApplyPuts(), CoveragePoint.COMMIT_SLICE);
     when(command.hasPrepare() && verdict == Verdict.GRANTED, CoveragePoint.HOLD);
     when(

@@ -1,0 +1,210 @@
+package dev.fermata.core.workflow;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.CommitActions;
+import dev.fermata.core.schema.CommitActions.Confirm;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.service.TicketCalls;
+import dev.fermata.core.tuple.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reservations that a workflow's branches are making. Each finds its tuples as a take does, and
+ * then asks their shard for a ticket on exactly those. After a refusal it reads again.
+ *
+ * <p>Invariant: a finding stages and claims nothing, and reaches no branch's past, until its ticket
+ * is granted. So a refusal leaves nothing that could rewind the workflow.
+ */
+final class Reservations {
+  /** A reservation is contested once so many of its tickets have been refused. */
+  private static final int MAX_REFUSALS = 32;
+
+  /** A branch's reservation, and what its ticket is for if it has asked for one. */
+  record Open(Branch branch, Wait.Matching take, long millis, int refusals, @Nullable Read read) {
+    ChannelId channel() {
+      return take.wants().getFirst().channel();
+    }
+  }
+
+  /**
+   * @param staged what the workflow had staged of each tuple that the finding picks
+   */
+  record Read(Wait.Matching take, ByteString bytes, long event, List<Long> staged) {
+    Finding finding() {
+      return Stored.parse(Finding.parser(), bytes.toByteArray());
+    }
+  }
+
+  record Saved(List<Open> open) {}
+
+  private final Interpreter interpreter;
+  private final Map<Integer, Open> byBranch = new LinkedHashMap<>(0);
+
+  /** Those that wait for a sibling's ticket. A restored run finds that out again. */
+  private final List<Open> waiting = new ArrayList<>(0);
+
+  Reservations(Interpreter interpreter) {
+    this.interpreter = interpreter;
+  }
+
+  void begin(Branch branch, Wait.Matching take, Duration duration) {
+    if (!take.involvesSpace()) {
+      throw new IllegalArgumentException("A private channel has no rivals. Use tryTake on it.");
+    }
+    if (!duration.isPositive() || duration.compareTo(Limits.MAX_RESERVATION) > 0) {
+      throw new IllegalArgumentException(
+          "A reservation must last more than no time and at most %d days, but not %s."
+              .formatted(Limits.MAX_RESERVATION.toDays(), duration));
+    }
+    byBranch.put(branch.number(), new Open(branch, take, Requests.millis(duration), 0, null));
+  }
+
+  /** Blocks a reservation's read while a sibling asks for tuples that it would find as well. */
+  boolean holdsBack(Branch reader) {
+    var own = byBranch.isEmpty() ? null : byBranch.get(reader.number());
+    if (own == null || !askedChannels().contains(own.channel())) {
+      return false;
+    }
+    reader.blockedOn = List.of();
+    return waiting.add(own);
+  }
+
+  /** Lets those read whose sibling has had its answer, or was cancelled. */
+  void unblock() {
+    if (!waiting.isEmpty()) {
+      var asked = askedChannels();
+      waiting.stream()
+          .filter(it -> !asked.contains(it.channel()))
+          .forEach(it -> it.branch.blockedOn = null);
+      waiting.removeIf(it -> it.branch.blockedOn == null);
+    }
+  }
+
+  /** Makes the branch wait for a ticket. Returns false if the finding takes no committed copy. */
+  boolean asksForTicket(Branch branch, Finding finding, long event) {
+    var open = requireNonNull(byBranch.remove(branch.number()));
+    var staged = stagedOf(open, finding);
+    var copies = new LinkedHashMap<ByteString, Long>();
+    for (int i = 0; i < staged.size(); i++) {
+      long committed = finding.getPicks(i).getCopies() - Math.max(0, staged.get(i));
+      if (committed > 0) {
+        copies.put(finding.getPicks(i).getTuple(), committed);
+      }
+    }
+    if (copies.isEmpty()) {
+      return false;
+    }
+    if (copies.size() > Limits.MAX_RESERVED_TUPLES) {
+      throw new IllegalArgumentException(
+          "%s: One reservation can have at most %d different tuples. Make several."
+              .formatted(branch.location(), Limits.MAX_RESERVED_TUPLES));
+    }
+    var call = TicketCalls.prepare(open.channel(), copies, open.millis);
+    call.setCall(interpreter.nextKey(branch, "reserve", Requests.message(call.getRequest())));
+    var read = new Read(open.take, finding.toByteString(), event, staged);
+    await(
+        new Open(branch, open.take, open.millis, open.refusals, read),
+        new Wait.Calling(call.build(), Record.class));
+    return true;
+  }
+
+  /**
+   * Returns the read that decides the reservation, or null if the branch reads again. It does so
+   * after a grant too, if a sibling has staged the same tuples meanwhile.
+   */
+  @Nullable Read answered(Branch branch, Intent call, Answer answer, long event) {
+    var open = requireNonNull(byBranch.remove(branch.number()));
+    var read = requireNonNull(open.read);
+    if (answer.getKind() == Answer.Kind.VALUE
+        && stagedOf(open, read.finding()).equals(read.staged)) {
+      var confirm = Confirm.newBuilder().setCall(call.getCall()).setEvent(event);
+      confirm.setTicket(TicketCalls.requestOf("", call));
+      AfterCommitActions.add(branch, CommitActions.newBuilder().addConfirms(confirm).build());
+      return read;
+    }
+    if (open.refusals + 1 == MAX_REFUSALS) {
+      var contested = Finding.newBuilder().setAlternative(1).setReserved(true).build();
+      return new Read(open.take, contested.toByteString(), read.event, List.of());
+    }
+    interpreter.channels().pageCache().forget();
+    await(new Open(branch, open.take, open.millis, open.refusals + 1, null), open.take);
+    return null;
+  }
+
+  /**
+   * Marks the takes from channels on which the workflow has tickets. Their shard ends those as it
+   * applies the commit, so only the other tickets need a confirm.
+   */
+  static List<Delta> endWith(List<Delta> deltas, Ending.Builder ending) {
+    if (ending.getCommitActions().getConfirmsCount() == 0) {
+      return deltas;
+    }
+    var taken = new HashSet<ChannelId>();
+    deltas.stream().filter(it -> it.getChange() < 0).forEach(it -> taken.add(it.getChannel()));
+    var reserved = new HashSet<ChannelId>();
+    for (var confirm : ending.getCommitActionsBuilder().getConfirmsBuilderList()) {
+      var channel = confirm.getTicket().getId().getChannel();
+      reserved.add(channel);
+      confirm.clearTicket().setNeedless(taken.contains(channel));
+    }
+    return deltas.stream()
+        .map(
+            it ->
+                it.getChange() < 0 && reserved.contains(it.getChannel())
+                    ? it.toBuilder().setUnderTicket(true).build()
+                    : it)
+        .toList();
+  }
+
+  /** Describes the tickets that the workflow's branches were granted. */
+  Stream<WorkflowSummary.Reservation> granted() {
+    return interpreter.tree().branches().stream()
+        .flatMap(branch -> branch.commitActions.getConfirmsList().stream())
+        .flatMap(WorkflowSummary.Reservation::of);
+  }
+
+  Saved save() {
+    forgetCancelled();
+    return new Saved(List.copyOf(byBranch.values()));
+  }
+
+  void restore(Saved saved) {
+    saved.open.forEach(it -> byBranch.put(it.branch.number(), it));
+  }
+
+  private void await(Open open, Wait wait) {
+    byBranch.put(open.branch.number(), open);
+    open.branch.waitingFor = wait;
+    interpreter.queues().makeReady(open.branch);
+  }
+
+  private List<ChannelId> askedChannels() {
+    forgetCancelled();
+    return byBranch.values().stream().filter(it -> it.read != null).map(Open::channel).toList();
+  }
+
+  private void forgetCancelled() {
+    byBranch.values().removeIf(it -> it.branch.outcome != null);
+  }
+
+  private List<Long> stagedOf(Open open, Finding finding) {
+    return finding.getPicksList().stream()
+        .map(pick -> interpreter.channels().staged(open.channel(), pick.getTuple()))
+        .toList();
+  }
+}

@@ -1,0 +1,200 @@
+package dev.fermata.testkit.reservations;
+
+import static dev.fermata.testkit.reservations.BoxOffice.PRICES;
+import static dev.fermata.testkit.reservations.BoxOffice.SEATS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.api.Channels;
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.reservations.BoxOffice.Ok;
+import dev.fermata.testkit.reservations.BoxOffice.Order;
+import dev.fermata.testkit.reservations.BoxOffice.Price;
+import dev.fermata.testkit.reservations.BoxOffice.Seat;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass(name = "resuming at every wait: {0}")
+@ValueSource(booleans = {false, true})
+class ReservationsTest {
+  record AnySeat(int number) {}
+
+  private static final Seat ONE = new Seat(1);
+  private static final Seat TWO = new Seat(2);
+
+  private final TestCluster cluster;
+  private final Stub<Seat, Ok> bank;
+
+  ReservationsTest(boolean resuming) {
+    cluster =
+        resuming
+            ? TestCluster.resumingAtEveryWait(BoxOffice.class)
+            : TestCluster.of(BoxOffice.class);
+    bank = cluster.stub(BoxOffice.PAY, Seat.class);
+  }
+
+  @Test
+  void readersSeeAllAndRivalsAreRefusedAlsoAfterAFailover() {
+    cluster.put(SEATS, ONE, 5);
+    cluster.put(PRICES, new Price(1));
+    var holder = start("hold", 4, 60);
+    cluster.failOver();
+
+    assertThat(cluster.count(SEATS)).isEqualTo(5);
+    assertThat(start("count", 5, 0).result(Long.class)).isEqualTo(5);
+    assertThat(start("grab", 2, 0).abortReason()).isEqualTo("reserved");
+    assertThat(start("hold", 2, 1).abortReason()).isEqualTo("CONTESTED");
+    assertThat(start("hold", 6, 1).abortReason()).isEqualTo("TOO_FEW");
+    start("grab", 1, 0).committed();
+    assertThat(start("grabOrElse", 1, 0).abortReason()).isEqualTo("reserved");
+
+    bank.next().answer(new Ok());
+    holder.delivered();
+    assertThat(cluster.count(SEATS)).isZero();
+  }
+
+  @Test
+  void anEarlierTakerGetsAnotherSeatOrIsRefusedAtItsCommit() {
+    cluster.put(SEATS, ONE);
+    var unlucky = start("grab", 1, 1);
+    var lucky = start("grab", 1, 10);
+    start("hold", 1, 60);
+
+    cluster.skip(Duration.ofMinutes(2));
+    assertThat(unlucky.abortReason()).isEqualTo("reserved");
+    cluster.put(SEATS, TWO);
+    cluster.skip(Duration.ofMinutes(10));
+    assertThat(lucky.result(Seat.class)).isEqualTo(TWO);
+  }
+
+  @Test
+  void takeAllMustLeaveWhatIsReserved() {
+    cluster.put(SEATS, ONE, 5);
+    start("hold", 3, 60);
+
+    assertThat(start("recount", 2, 0).abortReason()).isEqualTo("reserved");
+    start("recount", 3, 0).committed();
+  }
+
+  @Test
+  void afterItsTimeItIsAPlainTake() {
+    cluster.put(SEATS, ONE);
+    var late = start("hold", 1, 10);
+    var latePayment = bank.next();
+    cluster.skip(Duration.ofSeconds(590));
+    assertThat(start("hold", 1, 10).abortReason()).isEqualTo("CONTESTED");
+    cluster.skip(Duration.ofSeconds(15));
+
+    var next = start("hold", 1, 10);
+    latePayment.answer(new Ok());
+    assertThat(late.abortReason()).isEqualTo("CONTESTED");
+
+    cluster.skip(Duration.ofMinutes(11));
+    bank.next().answer(new Ok());
+    next.committed();
+  }
+
+  @Test
+  void aCancelADroppedBranchAndACommitThatTakesNothingEachFreeIt() {
+    cluster.put(SEATS, ONE);
+    var returning = start("holdAndPutBack", 1, 60);
+    bank.next().answer(new Ok());
+    returning.committed();
+    cluster.skip(Duration.ofSeconds(1));
+    start("hold", 1, 60).cancel();
+    cluster.skip(Duration.ofSeconds(1));
+    var ditherer = start("dither", 1, 60);
+    cluster.skip(Duration.ofMinutes(2));
+
+    assertThat(bank.requests()).containsExactly(ONE, ONE, ONE);
+    assertThat(ditherer.isRunning()).isTrue();
+    start("grab", 1, 0).committed();
+  }
+
+  @Test
+  void aRewindKeepsTheSeatThoughAnOlderOneIsFree() {
+    cluster.put(SEATS, ONE);
+    cluster.put(SEATS, TWO);
+    var first = start("hold", 1, 60);
+    var second = start("hold", 1, 60);
+    first.cancel();
+    cluster.put(PRICES, new Price(1));
+    cluster.skip(Duration.ofMinutes(5));
+
+    var _ = bank.next();
+    bank.next().answer(new Ok());
+
+    assertThat(second.result(Seat.class)).isEqualTo(TWO);
+    assertThat(second.status().getRewinds()).isEqualTo(1);
+  }
+
+  @Test
+  void aRewoundRunThatWantsMoreGetsItsOwnCopiesToo() {
+    cluster.put(SEATS, ONE, 5);
+    cluster.put(PRICES, new Price(4));
+    var holder = start("holdByPrice", 0, 0);
+    cluster.take(PRICES, new Price(4), 1);
+    cluster.put(PRICES, new Price(5));
+
+    bank.next().answer(new Ok());
+
+    holder.committed();
+    assertThat(cluster.count(SEATS)).isZero();
+  }
+
+  @Test
+  void aMigrationKeepsIt() {
+    cluster.put(SEATS, ONE);
+    var holder = start("hold", 1, 60);
+    cluster.redeploy(BoxOffice.class, Cloakroom.class);
+    holder.migrate();
+
+    assertThat(start("grab", 1, 0).abortReason()).isEqualTo("reserved");
+    bank.next().answer(new Ok());
+    holder.committed();
+  }
+
+  @Test
+  void branchesOfOneWorkflowGetDifferentSeats() {
+    IntStream.range(0, 40).forEach(number -> cluster.put(SEATS, new Seat(number)));
+
+    start("holdInBranches", 40, 0).committed();
+
+    assertThat(cluster.count(SEATS)).isZero();
+  }
+
+  @Test
+  void aSeatThatASiblingHasTakenMeanwhileIsNotGivenTwice() {
+    cluster.put(SEATS, ONE);
+    assertThat(start("holdBesideATake", 0, 0).result(String.class)).isEqualTo("0 held, 1");
+
+    cluster.put(SEATS, TWO, 2);
+    assertThat(start("holdBesideATake", 0, 0).result(String.class)).isEqualTo("1 held, 2");
+    assertThat(cluster.count(SEATS)).isZero();
+  }
+
+  @Test
+  void aMalformedTupleIsPassedOver() {
+    cluster.put(Channels.named("seats", AnySeat.class).at("hall"), new AnySeat(-1));
+    cluster.put(SEATS, TWO);
+    bank.answer(_ -> new Ok());
+
+    assertThat(start("hold", 1, 60).result(Seat.class)).isEqualTo(TWO);
+  }
+
+  @Test
+  void aDurationOutOfRangeIsRefused() {
+    assertThat(start("hold", 1, 0).ending().getDetail()).contains("at most 30 days");
+    assertThat(start("hold", 1, 30 * 24 * 60 + 1).ending().getDetail()).contains("at most 30 days");
+  }
+
+  private Run start(String type, int seats, long minutes) {
+    var run = cluster.start(type, new Order(seats, minutes));
+    cluster.skip(Duration.ofSeconds(1));
+    return run;
+  }
+}
