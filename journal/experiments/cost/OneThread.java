@@ -90,7 +90,8 @@ public final class OneThread {
           text(
               "{\"buyer\":\"b" + skewed() + "\",\"lines\":[{\"item\":\"i" + skewed()
                   + "\",\"quantity\":2,\"price\":1250}],\"suppliers\":[" + SUPPLIERS
-                  + "],\"minQuotes\":1,\"quoteTimeoutMs\":30000,\"approvalTimeoutMs\":86400000}");
+                  + "],\"minQuotes\":1,\"quoteTimeoutMs\":30000,\"approvalTimeoutMs\":86400000"
+                  + (Boolean.getBoolean("reserve") ? ",\"reserve\":true}" : "}"));
       cluster.<Status>ask(
           (lane, then) -> lane.clientService().start(id, "purchase", input, "", then), _ -> follow(id));
       if (n % PER_MILLI == 0) {

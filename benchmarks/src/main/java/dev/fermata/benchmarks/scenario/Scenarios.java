@@ -24,6 +24,7 @@ public final class Scenarios implements Iterable<String> {
               entry("mass-approval", new MassApproval()),
               entry("migration", new Migration()),
               entry("takeover", new Takeover()),
+              entry("reservations", new ReservingCrowd()),
               entry("reshard", new Reshard()),
               entry("death-at-peak", new DeathAtPeak()),
               entry("sick-node", new SlowNode()),

@@ -73,6 +73,26 @@ class WorkflowsIT {
   }
 
   @Test
+  void aReservationRefusesRivalsAndShowsOnlyToOperators() {
+    var reserving = purchase("booked").replace("{'buyer'", "{'reserve': true, 'buyer'");
+    var approval = awaitingApproval("booked", reserving);
+
+    assertThat(books("booked").findValuesAsText("count")).containsExactly("10", "10000");
+    var rival =
+        http.transact("booked-9", "{'take': [{'channel': 'stock', 'key': 'booked', 'count': 9}]}");
+    assertThat(rival.path("reason").asText()).isEqualTo("reserved");
+    var listed = http.get("/v1/admin/reservations?channel=stock&key=booked").is(200);
+    assertThat(listed.findValuesAsText("workflow")).containsExactly("booked");
+    assertThat(listed.findValuesAsText("count")).containsExactly("2");
+    var shown = http.get("/v1/inspections/booked").is(200).findPath("reservations");
+    assertThat(shown.findValuesAsText("count")).containsExactly("2");
+    http.get("/v1/admin/reservations?channel=stock").isProblem(400);
+
+    http.post(approval, APPROVED).is(200);
+    assertThat(http.ending("booked").path("state").asText()).isEqualTo("committed");
+  }
+
+  @Test
   void theSameIdWithAnEqualValueIsTheSameWorkflow() {
     awaitingApproval("same", purchase("same"));
     var respelt =

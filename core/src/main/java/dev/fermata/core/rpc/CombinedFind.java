@@ -16,7 +16,13 @@ final class CombinedFind implements Combination {
   static boolean accepts(Find find) {
     return Patterns.isExact(find.getPattern())
         && find.getCopies() > 0
-        && find.toBuilder().clearPattern().clearCopies().clearTaker().clearWorkflow().build().getSerializedSize()
+        && find.toBuilder()
+                .clearPattern()
+                .clearCopies()
+                .clearTaker()
+                .clearWorkflow()
+                .build()
+                .getSerializedSize()
             == 0;
   }
 
@@ -37,6 +43,7 @@ final class CombinedFind implements Combination {
 
   @Override
   public boolean answersAll(SpaceResponse response) {
-    return response.hasFound() && response.getFound().getRowsList().stream().allMatch(row -> row.getReserved() == 0);
+    return response.hasFound()
+        && response.getFound().getRowsList().stream().allMatch(row -> row.getReserved() == 0);
   }
 }

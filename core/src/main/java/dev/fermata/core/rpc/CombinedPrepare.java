@@ -1,8 +1,8 @@
 package dev.fermata.core.rpc;
-import dev.fermata.core.schema.Delta;
 
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.SpaceRequest;
@@ -36,7 +36,10 @@ final class CombinedPrepare implements Combination {
   private int deltas;
   private int bytes;
 
-  /** A workflow that has met a conflict asks alone, since it may have a turn at the shard. So does one with a ticket. */
+  /**
+   * A workflow that has met a conflict asks alone, since it may have a turn at the shard. So does
+   * one with a ticket.
+   */
   static boolean accepts(Prepare prepare) {
     var part = prepare.getPart();
     return prepare.getContender().getConflicts() == 0

@@ -99,6 +99,7 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     } else {
       takes.forEach(take -> worker.speculativeReads.doubt(take.getChannel().getName()));
       run.rewind(execution, claims);
+      worker.schedule(run);
     }
   }
 

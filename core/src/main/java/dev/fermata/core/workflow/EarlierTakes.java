@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.EarlierTake;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.matching.OwnChannels;
+import dev.fermata.core.workflow.matching.Want;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,18 +45,17 @@ final class EarlierTakes {
   }
 
   /** Notes the result of a new read, before its takes are staged. */
-  void found(Wait.Matching matching, Finding finding) {
+  void found(List<Want> wants, Finding finding) {
     var takes = new LinkedHashMap<Pattern, EarlierTake.Builder>(0);
     for (var pick : finding.getPicksList()) {
-      var want = matching.wants().get(pick.getWant());
+      var want = wants.get(pick.getWant());
       if (want.isSteerable()) {
         takes
             .computeIfAbsent(want.pattern(), _ -> EarlierTake.newBuilder())
             .addTuples(pick.getTuple());
       }
     }
-    boolean reserves = matching.form() == Wait.Form.RESERVED;
-    takes.forEach((pattern, take) -> note(pattern, take.build(), reserves));
+    takes.forEach((pattern, take) -> note(pattern, take.build()));
   }
 
   void drained() {
@@ -63,11 +63,11 @@ final class EarlierTakes {
     undrained.clear();
   }
 
-  private void note(Pattern pattern, EarlierTake take, boolean reserves) {
+  private void note(Pattern pattern, EarlierTake take) {
     var earlier = of(pattern);
     boolean needed =
         earlier.isEmpty()
-            ? reserves || channels.pageCache().wasSteered(pattern)
+            ? channels.pageCache().wasSteered(pattern)
             : !earlier.equals(take.getTuplesList());
     if (needed && take.getSerializedSize() <= MAX_BYTES) {
       undrained.put(keyOf(pattern), take.toByteString());

@@ -1,5 +1,4 @@
 package dev.fermata.core.workflow;
-import dev.fermata.api.Reserved;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.api.CallFailed;
@@ -7,6 +6,7 @@ import dev.fermata.api.Copies;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Match;
 import dev.fermata.api.Matched;
+import dev.fermata.api.Reserved;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Intent;
@@ -98,8 +98,10 @@ final class Replies {
   }
 
   private static <T extends Record> Reserved<T> reserved(Matched.Part<T> part, Finding finding) {
-    var outcome = finding.getAlternative() > 0 ? Reserved.Outcome.GRANTED : Reserved.Outcome.TOO_FEW;
-    return new Reserved<>(finding.getReserved() ? Reserved.Outcome.CONTESTED : outcome, part.found());
+    var outcome =
+        finding.getAlternative() > 0 ? Reserved.Outcome.GRANTED : Reserved.Outcome.TOO_FEW;
+    return new Reserved<>(
+        finding.getReserved() ? Reserved.Outcome.CONTESTED : outcome, part.found());
   }
 
   private static Record tuple(Wait.Matching matching, Finding finding, Mailroom mail) {

@@ -14,6 +14,11 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.service.TicketCalls;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.matching.Fit;
+import dev.fermata.core.workflow.matching.PageCache.PageWanted;
+import dev.fermata.core.workflow.matching.Want;
+import dev.fermata.core.workflow.matching.Withheld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,8 +39,19 @@ final class Reservations {
   /** A reservation is contested once so many of its tickets have been refused. */
   private static final int MAX_REFUSALS = 32;
 
-  /** A branch's reservation, and what its ticket is for if it has asked for one. */
-  record Open(Branch branch, Wait.Matching take, long millis, int refusals, @Nullable Read read) {
+  /**
+   * A branch's reservation.
+   *
+   * @param memo the key under which every run notes the copies that it last asked for
+   * @param read what its ticket is for, if it has asked for one
+   */
+  record Open(
+      Branch branch,
+      Wait.Matching take,
+      long millis,
+      ByteString memo,
+      int refusals,
+      @Nullable Read read) {
     ChannelId channel() {
       return take.wants().getFirst().channel();
     }
@@ -53,12 +69,16 @@ final class Reservations {
   record Saved(List<Open> open) {}
 
   private final Interpreter interpreter;
+  private final KnownCalls calls;
+  private final JournalTail journal;
   private final Map<Integer, Open> byBranch = new LinkedHashMap<>(0);
 
   /** Those that wait for a sibling's ticket. A restored run finds that out again. */
   private final List<Open> waiting = new ArrayList<>(0);
 
-  Reservations(Interpreter interpreter) {
+  Reservations(Interpreter interpreter, KnownCalls calls, JournalTail journal) {
+    this.calls = calls;
+    this.journal = journal;
     this.interpreter = interpreter;
   }
 
@@ -71,7 +91,9 @@ final class Reservations {
           "A reservation must last more than no time and at most %d days, but not %s."
               .formatted(Limits.MAX_RESERVATION.toDays(), duration));
     }
-    byBranch.put(branch.number(), new Open(branch, take, Requests.millis(duration), 0, null));
+    var want = take.wants().getFirst();
+    var memo = interpreter.nextKey("reserved " + want.copies(), want.pattern().toByteString());
+    byBranch.put(branch.number(), new Open(branch, take, Requests.millis(duration), memo, 0, null));
   }
 
   /** Blocks a reservation's read while a sibling asks for tuples that it would find as well. */
@@ -95,6 +117,27 @@ final class Reservations {
     }
   }
 
+  /** Returns the finding with the copies of an earlier run, whose ticket it then keeps. */
+  Finding asBefore(Branch reader, Finding found, Fit fit) throws PageWanted {
+    var open = requireNonNull(byBranch.get(reader.number()));
+    var memo = calls.answerTo(open.memo);
+    if (memo == null || found.getPicksCount() == 0) {
+      return found;
+    }
+    var wants = new ArrayList<Want>();
+    for (var pick : Stored.parse(Finding.parser(), memo.getBody().toByteArray()).getPicksList()) {
+      var tuple = Patterns.exactly(open.channel(), pick.getTuple());
+      wants.add(new Want(1, Want.Verb.TAKE, tuple, true, pick.getCopies()));
+    }
+    var same = interpreter.channels().match(wants, (_, it) -> fit.test(0, it), Withheld.NOTHING);
+    if (same.getPicksCount() == 0) {
+      return found;
+    }
+    var kept = found.toBuilder().clearPicks();
+    same.getPicksList().forEach(pick -> kept.addPicks(pick.toBuilder().setWant(0)));
+    return kept.build();
+  }
+
   /** Makes the branch wait for a ticket. Returns false if the finding takes no committed copy. */
   boolean asksForTicket(Branch branch, Finding finding, long event) {
     var open = requireNonNull(byBranch.remove(branch.number()));
@@ -114,11 +157,14 @@ final class Reservations {
           "%s: One reservation can have at most %d different tuples. Make several."
               .formatted(branch.location(), Limits.MAX_RESERVED_TUPLES));
     }
+    if (open.take.wants().getFirst().isSteerable() && journal.expected() == null) {
+      calls.replaceMemo(open.memo, finding.toByteString());
+    }
     var call = TicketCalls.prepare(open.channel(), copies, open.millis);
     call.setCall(interpreter.nextKey(branch, "reserve", Requests.message(call.getRequest())));
     var read = new Read(open.take, finding.toByteString(), event, staged);
     await(
-        new Open(branch, open.take, open.millis, open.refusals, read),
+        new Open(branch, open.take, open.millis, open.memo, open.refusals, read),
         new Wait.Calling(call.build(), Record.class));
     return true;
   }
@@ -142,7 +188,7 @@ final class Reservations {
       return new Read(open.take, contested.toByteString(), read.event, List.of());
     }
     interpreter.channels().pageCache().forget();
-    await(new Open(branch, open.take, open.millis, open.refusals + 1, null), open.take);
+    await(new Open(branch, open.take, open.millis, open.memo, open.refusals + 1, null), open.take);
     return null;
   }
 

@@ -5,6 +5,7 @@ import static dev.fermata.testkit.reservations.BoxOffice.SEATS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.api.Channels;
+import dev.fermata.api.Copies;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
@@ -64,7 +65,8 @@ class ReservationsTest {
     var lucky = start("grab", 1, 10);
     start("hold", 1, 60);
 
-    cluster.skip(Duration.ofMinutes(2));
+    cluster.skip(Duration.ofSeconds(58));
+    assertThat(unlucky.isRunning()).isFalse();
     assertThat(unlucky.abortReason()).isEqualTo("reserved");
     cluster.put(SEATS, TWO);
     cluster.skip(Duration.ofMinutes(10));
@@ -130,6 +132,20 @@ class ReservationsTest {
 
     assertThat(second.result(Seat.class)).isEqualTo(TWO);
     assertThat(second.status().getRewinds()).isEqualTo(1);
+  }
+
+  @Test
+  void aRewindKeepsBothSeatsThoughTheFirstHasMoreCopiesByThen() {
+    cluster.put(SEATS, ONE);
+    cluster.put(SEATS, TWO);
+    var holder = start("hold", 2, 60);
+    cluster.put(SEATS, ONE);
+    cluster.put(PRICES, new Price(1));
+
+    bank.next().answer(new Ok());
+
+    holder.committed();
+    assertThat(cluster.readAll(SEATS)).containsExactly(new Copies<>(ONE, 1));
   }
 
   @Test

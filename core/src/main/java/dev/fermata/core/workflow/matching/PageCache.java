@@ -91,7 +91,6 @@ public final class PageCache {
    */
   private final Map<Pattern, Row> reserved = new HashMap<>(0);
 
-
   private long bytes;
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
 

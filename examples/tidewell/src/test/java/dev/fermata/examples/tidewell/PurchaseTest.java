@@ -91,6 +91,23 @@ class PurchaseTest {
   }
 
   @Test
+  void aPurchaseThatReservesKeepsItsStockUntilTheApproval() {
+    suppliers.answer(_ -> new Quote("q", 100));
+    var all = List.of(new Line("i9", 5, 1), new Line("i7", 4, 1));
+    var reserving = new Request("b3", all, SUPPLIERS, 1, 0, 30_000, DAY, 0, 0, 0, true);
+    var purchase = cluster.start("purchase", reserving);
+    var approval = approver.next();
+    cluster.skip(Duration.ofHours(23));
+
+    assertBooksUntouched();
+    assertThat(cluster.start("purchase", reserving).abortReason()).isEqualTo("reserved");
+    assertThat(start(1, 0, 0).abortReason()).isEqualTo("reserved");
+    approval.answer(new Verdict("a", true));
+    purchase.committed();
+    assertThat(cluster.start("purchase", reserving).abortReason()).isEqualTo("sold-out");
+  }
+
+  @Test
   void goesOnWithTheFirstQuotesAndCancelsTheRest() {
     var purchase = start(1, 2, 0);
     var slow = suppliers.next();

@@ -57,11 +57,11 @@ public final class ClientLoad {
           Queues.class,
           Reports.class,
           Rooms.class,
-          Seats.class,
           Rota.class);
   private static final ByteString IMPROVISATIONS =
       Program.pack(List.of(Improvisations.class, Correspondence.class));
   private static final ByteString TRADES = Program.pack(List.of(Trades.class));
+  private static final ByteString SEATS = Program.pack(List.of(Seats.class));
   private static final ByteString TRIALS = Program.pack(TRIAL_CLASSES);
 
   // These behave as those above, but one more class makes them other programs.
@@ -70,6 +70,7 @@ public final class ClientLoad {
   private static final ByteString NEXT_IMPROVISATIONS =
       Program.pack(List.of(Improvisations.class, Correspondence.class, Marker.class));
   private static final ByteString NEXT_TRADES = Program.pack(List.of(Trades.class, Marker.class));
+  private static final ByteString NEXT_SEATS = Program.pack(List.of(Seats.class, Marker.class));
   private static final ByteString NEXT_TRIALS =
       Program.pack(Stream.concat(TRIAL_CLASSES.stream(), Stream.of(Marker.class)).toList());
 
@@ -120,6 +121,7 @@ public final class ClientLoad {
     List.of(TIDEWELL, CLASSICS, TRADES).forEach(this::deploy);
     deploy(IMPROVISATIONS, Map.of("oracle", "http://oracle"));
     deploy(TRIALS, Map.of("oracle", "http://oracle"));
+    deploy(SEATS, Map.of("oracle", "http://oracle"));
     repairs.open();
     inputs.keys.forEach(fleet::placeKey);
     place(inputs.opening());
@@ -140,7 +142,13 @@ public final class ClientLoad {
     repairs.deployWithin(millis);
     for (var jar :
         random.some(
-            List.of(NEXT_TIDEWELL, NEXT_TRIALS, TIDEWELL, NEXT_IMPROVISATIONS, NEXT_TRADES))) {
+            List.of(
+                NEXT_TIDEWELL,
+                NEXT_TRIALS,
+                TIDEWELL,
+                NEXT_SEATS,
+                NEXT_IMPROVISATIONS,
+                NEXT_TRADES))) {
       clients.later("a deploy", random.between(0, millis), () -> repairs.rollOut(jar));
     }
     for (var channel : inputs.someBusyChannels()) {

@@ -29,11 +29,13 @@ public final class Seats {
       boolean dithers,
       boolean regrets) {}
 
+  /** A read of this is rewound by each increment. */
+  public record Counter() {}
+
   public record Seated(List<Seat> seats) {}
 
   private static final Channels<Seat> SEATS = Channels.named("seats", Seat.class);
-  private static final Channels<Counters.Counter> COUNTERS =
-      Channels.named("counters", Counters.Counter.class);
+  private static final Channels<Counter> COUNTERS = Channels.named("counters", Counter.class);
 
   private Seats() {}
 

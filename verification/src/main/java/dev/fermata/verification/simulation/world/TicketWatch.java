@@ -1,5 +1,4 @@
 package dev.fermata.verification.simulation.world;
-import dev.fermata.core.tuple.Member;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.AttemptId;
@@ -10,6 +9,7 @@ import dev.fermata.core.schema.Prepare;
 import dev.fermata.core.schema.TicketId;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.tuple.Member;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +86,8 @@ public final class TicketWatch {
   private void onHold(int group, Prepare prepare) {
     if (prepare.getMembersCount() > 0) {
       for (var member : Member.allOf(prepare)) {
-        holds.put(new Attempt(group, member.attempt()), new Held(member.workflow(), member.deltas()));
+        holds.put(
+            new Attempt(group, member.attempt()), new Held(member.workflow(), member.deltas()));
       }
       return;
     }
