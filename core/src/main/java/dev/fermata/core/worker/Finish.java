@@ -99,7 +99,6 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     } else {
       takes.forEach(take -> worker.speculativeReads.doubt(take.getChannel().getName()));
       run.rewind(execution, claims);
-      worker.schedule(run);
     }
   }
 

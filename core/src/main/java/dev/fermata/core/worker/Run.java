@@ -417,6 +417,8 @@ final class Run {
     if (execution == null) {
       unsentMemos = from.undrainedMemos();
       load(Load.newBuilder().setUntil(event));
+    } else {
+      worker.schedule(this);
     }
   }
 

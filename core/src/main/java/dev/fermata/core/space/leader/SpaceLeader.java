@@ -214,7 +214,7 @@ public final class SpaceLeader {
    */
   private void find(SpaceRequest request, Consumer<SpaceResponse> reply) {
     var find = request.getFind();
-    Consumer<Found> answer = it -> reply.accept(SpaceResponse.newBuilder().setFound(it).build());
+    Consumer<Found> answer = it -> send(it, reply);
     var channel = find.getPattern().getChannel();
     if (!find.getAfter().isEmpty()
         || !space.holds.isHeld(channel)
@@ -235,6 +235,16 @@ public final class SpaceLeader {
                 request,
                 () -> answer.accept(finder.find(find)),
                 () -> reply.accept(tooCostly(request))));
+  }
+
+  /** No claim checks a refusal as reserved, so it must not rest on a deposed leader's word. */
+  private void send(Found found, Consumer<SpaceResponse> reply) {
+    var response = SpaceResponse.newBuilder().setFound(found).build();
+    if (found.getRowsList().stream().anyMatch(row -> row.getReserved() > 0)) {
+      host.confirm(() -> reply.accept(response));
+    } else {
+      reply.accept(response);
+    }
   }
 
   /**

@@ -118,7 +118,7 @@ final class Matcher {
       return;
     }
     var free = new Matcher(privateTuples, pageCache, wants, fit, fromReads);
-    free.fromTakes = fromReads.or((channel, tuple, _) -> pageCache.reserved(channel, tuple));
+    free.fromTakes = fromReads.or(pageCache::reservedAmong);
     free.choose();
     finding.clearPicks();
     if (free.finding.getAlternative() == finding.getAlternative() && !takesReserved(free.finding)) {

@@ -166,6 +166,8 @@ public final class PageCache {
     for (var row : page.getRowsList()) {
       if (row.getReserved() > 0) {
         reserved.put(Patterns.exactly(channel, row.getTuple()), row);
+      } else if (showsReservations()) {
+        reserved.remove(Patterns.exactly(channel, row.getTuple()));
       }
     }
   }
@@ -174,10 +176,13 @@ public final class PageCache {
     return !reserved.isEmpty();
   }
 
-  long reserved(ChannelId channel, ByteString tuple) {
-    return reserved
-        .getOrDefault(Patterns.exactly(channel, tuple), Row.getDefaultInstance())
-        .getReserved();
+  /**
+   * How many of these committed copies a take must leave. It goes by what is free on the tuple's
+   * latest page, since a count and the reservations of different pages may not fit together.
+   */
+  long reservedAmong(ChannelId channel, ByteString tuple, long committed) {
+    var exact = Patterns.exactly(channel, tuple);
+    return Math.max(0, committed + Math.max(0, staging.net.of(exact)) - free(exact));
   }
 
   /** The most copies of a tuple that the reservations of others leave to a further take. */
