@@ -61,3 +61,42 @@ Two things were safe only because children's ids were random.
 
 **A workflow may have several starters.** A pin held one. A second parent would have replaced it and unpinned the child, while the first could still repeat its start.
 Further starters get keys of their own, and one of them moves up when the first goes. So a purge still asks with one lookup. A list in one value would grow without bound when every purchase starts the same daily report.
+
+## Measured
+
+Three nodes with three replicas and 64 shards, and their client, **all on three cores** of a machine with a load of 17 to 28. [experiments/inbox](experiments/inbox) has the program.
+Each parked workflow has five labels and its progress. A million were parked in 140 s, and took 545 MB on a node. Times are p50 / p99 of 200 requests, in ms, from one run each.
+
+| A page of 50, over HTTP | 10 parked | A million, each shard asked for 50 | A million, each asked for its share |
+| --- | --- | --- | --- |
+| An inbox of 9,901 | 2.7 / 9.6 | 30.3 / 50.3 | **7.2 / 17.5** |
+| A buyer's 100 | 2.5 / 9.8 | 4.4 / 12.9 | 4.6 / 11.2 |
+| The inbox, and a label that half of all have | 1.4 / 6.6 | 36.2 / 67.9 | 13.4 / 31.1 |
+| And one that a third have | 1.5 / 5.8 | 22.2 / 42.2 | 27.4 / 49.2 |
+| The inbox and a buyer: one match | 1.2 / 6.5 | 2.8 / 5.3 | 4.9 / 10.9 |
+| Two halves with nothing in common: an empty page with a `next` | 1.2 / 4.5 | 21.0 / 36.5 | 25.2 / 44.8 |
+| No label | 2.7 / 8.8 | 20.2 / 34.1 | 6.1 / 14.7 |
+| The inbox through the Java client | 4.4 / 17.5 | 30.8 / 63.3 | 11.2 / 29.0 |
+
+**Wrong guess: "a page is 64 short range reads".** It was 64 range reads and 3,200 records, of which the merge kept 50. Ids are hashed, so a shard seldom has more than 7 of the 50.
+It is now asked for that many, and all are asked again if that cuts the page short. By itself that gains 23 of 30 ms, and helps every list. It gains nothing where a join ends at its bound of 64 seeks a shard:
+4,096 seeks take 21 to 27 ms here. Two rounds, first places and then records, would read only 50 records, but add a round trip and a second moment at which labels can differ.
+
+| Through the Java client | 10 parked | A million |
+| --- | --- | --- |
+| Reading progress | 2.5 / 17 | 2.8 / 34 |
+| From an answer until the progress that follows is read | 11.1 / 41 | 12.9 / 47 |
+| From a cancel by label until `onEnd` arrives | 5.3 / 16 | 4.6 / 12 |
+| From a retry by hand until the commit | 15.0 / 51 | 17.0 / 53 |
+| From a commit until its named child's `onEnd` arrives | 6.5 / 20 | 6.9 / 28 |
+
+With a million, `list --label` and `show` take 0.9 s, most of it the start of their JVM. For an inbox of 9,901, `pause` takes 9.5 s, `resume` 9.4 s and `cancel` 6.0 s.
+`migrate` takes 2.8 s to find them all current. Cancelling 165,017 took 83 s and 97 s.
+
+**What is left.** A scan passes over deleted entries until RocksDB compacts them. After all 330,000 workflows with one label were cancelled, its empty page took 40 to 75 ms.
+After 9,901 it took 5 ms. A limit on skipped entries would need a change of the store's port, and compacting on deletions would cost every purchase. Neither was tried.
+
+## In the simulation
+
+Three runs in ten have `DossierLoad`, which rewinds, migrates, cancels and retries labelled workflows. Every run compares each shard's index with its records.
+Its first 8 failures in 150 seeds were its own: restored dossiers waited for a tuple that had been put after the backup. It now puts that again.

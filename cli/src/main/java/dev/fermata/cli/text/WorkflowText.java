@@ -82,6 +82,9 @@ public final class WorkflowText {
     if (workflow.has("paused")) {
       facts.addLines("paused", workflow.at("/paused/detail").asText());
       facts.add("", "It waits for 'fermata migrate', 'fermata resume' or 'fermata cancel'.");
+      if (workflow.path("calls").findValuesAsText("state").contains("used-up")) {
+        facts.add("", "'fermata retry' sends a call again that has used up its attempts.");
+      }
     }
     if (workflow.has("failedBranches")) {
       var failed = workflow.path("failedBranches");

@@ -38,7 +38,7 @@ public record Cli(int exitCode, String output) {
   }
 
   /** Asserts that the command failed, and returns its message. */
-  String fails() {
+  public String fails() {
     assertThat(exitCode).as(output).isEqualTo(1);
     assertThat(output).doesNotContain("\tat ");
     return output;

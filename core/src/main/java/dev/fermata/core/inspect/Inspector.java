@@ -4,6 +4,7 @@ import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.rpc.Callback;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
@@ -16,6 +17,7 @@ import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListTickets;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.TicketPage;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,12 +50,35 @@ public final class Inspector {
       then.accept(new Outcome.Refused<>(Why.INVALID, why));
       return;
     }
-    var question = InspectRequest.newBuilder().setBrowse(browse);
+    list(browse, shareOf(browse.getLimit()), then);
+  }
+
+  /** Asks each shard for so many, and again for a whole page if that was too few. */
+  private void list(Browse browse, int ofEach, Consumer<Outcome<Page>> then) {
     askAllShards(
-        question,
+        InspectRequest.newBuilder().setBrowse(browse.toBuilder().setLimit(ofEach)),
         loop.timings().request().listTimeoutMillis,
-        result -> Page.of(result, browse),
-        then);
+        result -> Page.of(result, browse, ofEach),
+        outcome -> {
+          switch (outcome) {
+            case Outcome.Done<Optional<Page>>(var page) ->
+                page.ifPresentOrElse(
+                    it -> then.accept(new Outcome.Done<>(it)),
+                    () -> list(browse, browse.getLimit(), then));
+            case Outcome.Refused<?>(var why, var detail) ->
+                then.accept(new Outcome.Refused<>(why, detail));
+            case Outcome.Unknown<?>(var detail) -> then.accept(new Outcome.Unknown<>(detail));
+          }
+        });
+  }
+
+  /**
+   * How many of a page's workflows one shard seldom has. Ids are hashed, so its part is Poisson
+   * distributed, and this is over four standard deviations above the mean.
+   */
+  private int shareOf(int limit) {
+    double mean = (double) limit / Math.max(1, Groups.shardCount(router.view()));
+    return Math.min(limit, (int) Math.ceil(mean + 4 * Math.sqrt(mean)) + 2);
   }
 
   /** Lists the after-commit calls and cancellation notices that are not delivered. */

@@ -9,6 +9,7 @@ import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.Status;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +23,22 @@ import org.jspecify.annotations.Nullable;
  */
 public record Page(List<Status> workflows, @Nullable String next, List<Integer> silent) {
 
+  /** Returns empty if the page is short because a shard was asked for too few. */
+  static Optional<Page> of(ScatterGather.Result result, Browse browse, int ofEach) {
+    var page = merge(result, browse);
+    boolean wasTooFew =
+        ofEach < browse.getLimit()
+            && page.workflows.size() < browse.getLimit()
+            && result.answers().values().stream()
+                .anyMatch(it -> it.getBrowsed().getWorkflowsCount() == ofEach);
+    return wasTooFew ? Optional.empty() : Optional.of(page);
+  }
+
   /**
    * Merges the shards' pages, only as far as every shard has scanned, so that no workflow is
    * skipped.
    */
-  static Page of(ScatterGather.Result result, Browse browse) {
+  private static Page merge(ScatterGather.Result result, Browse browse) {
     int limit = browse.getLimit();
     Function<Status, String> place = status -> WorkflowListing.placeOf(status, browse);
     var pages = result.answers().values().stream().map(InspectResponse::getBrowsed).toList();

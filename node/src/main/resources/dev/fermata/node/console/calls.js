@@ -1,7 +1,7 @@
 // Outside calls with their attempts: those of one workflow, and all that are not delivered.
 
 import { change, get } from './api.js';
-import { badge, card, code, div, field, filterForm, h, link, note, silence, span, table, time, view } from './dom.js';
+import { badge, button, card, code, div, field, filterForm, h, link, note, silence, span, table, time, view } from './dom.js';
 
 const REFRESH_MILLIS = 2000;
 const STATES = ['pending', 'failed'];
@@ -9,7 +9,7 @@ const STATES = ['pending', 'failed'];
 export function callsPage(filter) {
   const results = view((page) => [
     silence(page.silent),
-    page.calls.length > 0 ? callTable(page.calls, refresh, true) : page.silent.length === 0 && note('There are none.'),
+    page.calls.length > 0 ? callTable(page.calls, refresh, { withWorkflow: true }) : page.silent.length === 0 && note('There are none.'),
     page.next && link('calls', { ...filter, after: page.next }, 'Next page'),
   ]);
 
@@ -30,7 +30,7 @@ export function callsPage(filter) {
   };
 }
 
-export function callTable(calls, refresh, withWorkflow = false) {
+export function callTable(calls, refresh, { withWorkflow, retry }) {
   const rows = calls.map((call) => [
     ...(withWorkflow ? [link('workflow', { id: call.workflow }, call.workflow)] : []),
     [`${call.service}/${call.operation}`, div('note', code(call.key))],
@@ -39,7 +39,7 @@ export function callTable(calls, refresh, withWorkflow = false) {
     call.failedAttempts,
     call.lastError && code(call.lastError),
     call.nextTry && span('whole', time(call.nextTry)),
-    actions(call, refresh),
+    call.state === 'used-up' ? retry && div('actions', button('plain', 'Retry', () => retry(call))) : actions(call, refresh),
   ]);
   const headings = ['Call and key', 'Kind', 'State', 'Failed attempts#', 'Last error', 'Next try', ''];
   return table(withWorkflow ? ['Workflow', ...headings] : headings, rows);

@@ -1,14 +1,26 @@
-// One workflow: its branches, what they wait for, what it has staged, and its journal.
+// One workflow: its report, its branches, what they wait for, what it has staged, and its journal.
 
-import { ask, change, get } from './api.js';
+import { get } from './api.js';
 import { callTable } from './calls.js';
-import { badge, card, code, count, div, h, link, note, span, table, time, view, warning } from './dom.js';
+import { badge, button, card, code, count, div, h, link, note, span, table, time, view, warning } from './dom.js';
+import { repairs } from './repairs.js';
+import { labelLinks } from './workflows.js';
 
 const REFRESH_MILLIS = 2000;
 const MOST_INDENTS = 6;
 
+/** A node lists no more of one workflow's. */
+const MOST_CALLS = 250;
+
 export function workflowPage({ id = '' }) {
-  const element = view((workflow) => [summary(workflow, { cancel, resume, migrate }), calls(workflow, refresh), details(workflow)]);
+  const repair = repairs(id, refresh);
+  const element = view((workflow) => [
+    summary(workflow, repair),
+    json('Progress', workflow.progress),
+    calls(workflow, refresh, repair),
+    messages(workflow),
+    details(workflow, repair),
+  ]);
 
   async function refresh() {
     const workflow = await get(`/v1/inspections/${encodeURIComponent(id)}`);
@@ -16,36 +28,12 @@ export function workflowPage({ id = '' }) {
     return workflow.state === 'running' || workflow.afterCommit ? REFRESH_MILLIS : 0;
   }
 
-  function cancel() {
-    if (confirm(`Cancel ${id}? Nothing that it has staged will take effect.`)) {
-      ask('DELETE', `/v1/workflows/${encodeURIComponent(id)}`)
-        .then(({ state, reason }) => {
-          if (reason !== 'cancelled') alert(`Too late: ${id} had ${state} already.`);
-          return refresh();
-        })
-        .catch((failure) => alert(failure.message));
-    }
-  }
-
-  function resume({ reason }) {
-    change('DELETE', `/v1/admin/pauses/${encodeURIComponent(id)}?reason=${encodeURIComponent(reason)}`).then(refresh).catch((failure) => alert(failure.message));
-  }
-
-  function migrate() {
-    if (!confirm(`Move ${id} to the latest deploy, if that follows its journal?`)) return;
-    change('POST', '/v1/admin/migrations', { ids: [id] })
-      .then(({ results: [{ outcome, detail }] }) => {
-        if (outcome === 'current') alert('It runs the latest deploy already.');
-        else if (outcome !== 'migrated') alert(`Not migrated: ${detail ?? outcome}`);
-        return refresh();
-      })
-      .catch((failure) => alert(failure.message));
-  }
-
   return { element, refresh };
 }
 
-function summary(workflow, { cancel, resume, migrate }) {
+const json = (title, value) => value != null && card(title, h('pre', {}, JSON.stringify(value, null, 2)));
+
+function summary(workflow, repair) {
   const { paused, starving, malformed, failedBranches: failed } = workflow;
   const facts = {
     Type: workflow.type,
@@ -64,9 +52,11 @@ function summary(workflow, { cancel, resume, migrate }) {
       paused ? badge('paused') : badge(workflow.state, workflow.committing ? 'committing' : workflow.state),
       span('note', paused?.reason ?? workflow.reason),
       workflow.state === 'running' && div('controls',
-        h('button', { className: 'plain', onclick: migrate }, 'Migrate'),
-        paused && h('button', { className: 'plain', onclick: () => resume(paused) }, 'Resume'),
-        h('button', { className: 'danger', onclick: cancel }, 'Cancel'))),
+        button('plain', 'Migrate', repair.migrate),
+        paused ? button('plain', 'Resume', () => repair.resume(paused)) : button('plain', 'Pause', repair.pause),
+        paused?.reason === 'conflict' && button('danger', 'Waive', repair.waive),
+        button('danger', 'Cancel', repair.cancel))),
+    labelLinks(workflow.labels, workflow.state),
     h('dl', {}, Object.entries(facts).filter(([, value]) => value != null)
       .map(([name, value]) => h('div', {}, h('dt', {}, name), h('dd', {}, value)))),
     [workflow.detail, paused?.detail, workflow.warning].map((text) => text && h('pre', { className: 'warning' }, text)),
@@ -83,12 +73,22 @@ function summary(workflow, { cancel, resume, migrate }) {
       `: ${malformed.problem}.`));
 }
 
-function calls(workflow, refresh) {
-  return workflow.calls.length > 0 && card('Calls that are open, or had failed attempts', callTable(workflow.calls, refresh));
+function calls({ calls: all, paused }, refresh, repair) {
+  const retry = ['failed', 'operator'].includes(paused?.reason) && repair.retry;
+  return all.length > 0 && card('Calls that are open, prepared or had failed attempts',
+    callTable(all, refresh, { retry }),
+    all.length >= MOST_CALLS && warning(`Only the first ${MOST_CALLS} are shown.`));
 }
 
-function details({ portrait, replayStopped, state, events, incidents, log, input, result }) {
-  const json = (title, value) => value !== null && card(title, h('pre', {}, JSON.stringify(value, null, 2)));
+function messages({ messages: all = [], messagesOmitted }) {
+  const rows = all.map((message) =>
+    [time(message.time), message.mailbox, code(message.id), badge(message.state), code(message.body), message.reply && code(message.reply)]);
+  return rows.length > 0 && card('Messages',
+    messagesOmitted > 0 && warning(`${count(messagesOmitted)} earlier messages are not shown.`),
+    table(['Time', 'Mailbox', 'Id', 'State', 'Body', 'Reply'], rows));
+}
+
+function details({ portrait, replayStopped, state, events, incidents, log, input, result }, repair) {
   const lines = log.length > 0
     && card('The last lines of its log', h('pre', {}, log.map(({ time, level, text }) => `${time} ${level} ${text}`).join('\n')));
   if (replayStopped) return [note(`It is too heavy to replay here. ${replayStopped}`), lines, json('Input', input)];
@@ -97,14 +97,14 @@ function details({ portrait, replayStopped, state, events, incidents, log, input
   return [
     isPart && h('p', { className: 'warning' },
       `This is events ${portrait.from} to ${portrait.until}, of ${events}. "fermata replay" runs them all.`),
-    timeline(portrait, state === 'running'),
+    timeline(portrait, state === 'running', repair),
     div('columns',
       journal(portrait, incidents),
-      div('view', effects(portrait, state), lines, json('Result', result), json('Input', input))),
+      div('view', effects(portrait, state), state === 'running' && reservations(portrait), lines, json('Result', result), json('Input', input))),
   ];
 }
 
-function timeline({ branches, forked, from, until, journal: entries }, isRunning) {
+function timeline({ branches, forked, from, until, journal: entries }, isRunning, repair) {
   // The last stretch stands for the time since the last event.
   const percent = (event) => `${(88 * (event - from)) / Math.max(1, until - from)}%`;
   const entriesOf = Map.groupBy(entries, ({ branch }) => branch);
@@ -124,10 +124,11 @@ function timeline({ branches, forked, from, until, journal: entries }, isRunning
       need && span(waits ? 'need' : 'note', waits || !isRunning ? '' : 'after ', describe(need)),
       isRunning && need?.deadline && time(need.deadline),
       need && span(waits ? 'line' : 'note', code(need.at)),
+      isRunning && need?.call && div('actions', button('plain', 'Answer', () => repair.answer(need))),
     ];
   });
   return card('Branches',
-    table(['Branch', `Events ${from} to ${until}`, 'State', isRunning ? 'Waits for' : 'Last wait', isRunning ? 'Until' : '', 'At'], rows),
+    table(['Branch', `Events ${from} to ${until}`, 'State', isRunning ? 'Waits for' : 'Last wait', isRunning ? 'Until' : '', 'At', ''], rows),
     notShown(forked - branches.length));
 }
 
@@ -155,9 +156,10 @@ function journal({ journal: entries, omitted }, incidents) {
     rows.length > 0 ? table(['Event#', 'Time', 'Branch', 'What', 'At'], rows) : note('No wait has ended yet.'));
 }
 
-function incident({ resumes, rewinds, undone, worker, migratedTo }) {
+function incident({ resumes, rewinds, undone, worker, migratedTo, retried }) {
   return [
     migratedTo && `Migrated to program ${migratedTo.slice(0, 12)}.`,
+    retried && `A call was retried by hand, which undid ${undone} recorded events.`,
     resumes > 0 && `Resumed on ${worker}. `,
     rewinds > 0 && `Rewound ${rewinds === 1 ? 'once' : `${rewinds} times`} for a conflict, which undid ${undone} recorded events.`,
   ];
@@ -177,4 +179,16 @@ function effects({ staged, claims, omitted }, state) {
       h('ul', {}, claims.map((claim) => h('li', {}, code(claim)))),
       notShown(omitted.claims),
     ]);
+}
+
+function reservations({ reservations: all = [], journal: entries }) {
+  const rows = all.map(({ channel, key, tuple, count: copies, event, millis }) => {
+    const granted = entries.find((entry) => entry.event === event)?.time;
+    return [
+      JSON.stringify(copies),
+      [link('tuples', { channel, key }, `${channel}/${key}`), div('note', code(tuple))],
+      granted ? time(new Date(Date.parse(granted) + millis).toISOString()) : `${count(millis / 1000)} s after event ${event}`,
+    ];
+  });
+  return rows.length > 0 && card('Reservations', table(['Copies#', 'Channel and tuple', 'Until about'], rows));
 }

@@ -1,4 +1,4 @@
-// Workflows, newest first, by state, type, reason, age and the beginning of their ids.
+// Workflows, newest first, by state, labels, type, reason, age and the beginning of their ids.
 
 import { get } from './api.js';
 import { badge, button, card, code, div, field, fill, filterForm, h, link, note, silence, span, table } from './dom.js';
@@ -22,7 +22,7 @@ export function workflowsPage(filter) {
   async function more() {
     const goal = rows.length + ROWS;
     for (let pages = 0; pages < MOST_PAGES_A_CLICK && after !== null && rows.length < goal; pages++) {
-      const page = await get(`/v1/workflows?${new URLSearchParams({ ...query, after, limit: goal - rows.length })}`);
+      const page = await get(`/v1/workflows?${query}&${new URLSearchParams({ after, limit: goal - rows.length })}`);
       rows.push(...page.workflows.map(row));
       page.silent.forEach((shard) => silent.add(shard));
       after = page.next;
@@ -31,7 +31,7 @@ export function workflowsPage(filter) {
     fill(results,
       silence([...silent]),
       rows.length > 0
-        ? table(['Id', 'Type', 'State', 'Started', 'Program', 'Worker', 'Events#', 'Resumes#', 'Rewinds#'], rows)
+        ? table(['Id', 'Type', 'State', 'Labels and progress', 'Started', 'Program', 'Worker', 'Events#', 'Resumes#', 'Rewinds#'], rows)
         : note(after === null && silent.size === 0 ? 'There are none.' : 'None so far.'),
       after !== null && button('plain', 'Look further', onMore));
   }
@@ -45,6 +45,8 @@ export function workflowsPage(filter) {
     element: card('Workflows',
       filterForm('workflows',
         field('State', h('select', { name: 'state' }, options(STATES, filter.state))),
+        labelsOf(filter).concat('').map((value, index) =>
+          field('Label', h('input', { name: `label${index || ''}`, value, placeholder: 'approver=dana' }))),
         field('Type', types),
         field('Reason', h('input', { name: 'reason', value: filter.reason ?? '' })),
         field('Started within', h('select', { name: 'within' }, options(Object.keys(AGE_MINUTES), filter.within))),
@@ -62,14 +64,27 @@ export function workflowsPage(filter) {
   };
 }
 
-function toQuery({ state, within, prefix = '', ...rest }) {
+const labelsOf = (filter) => Object.keys(filter).filter((name) => name.startsWith('label')).map((name) => filter[name]);
+
+function toQuery(filter) {
+  const { state, within, type = '', reason = '', program = '', prefix = '' } = filter;
   const minutes = AGE_MINUTES[within];
-  return {
-    ...rest,
+  const query = new URLSearchParams({
+    type,
+    reason,
+    program,
     prefix: prefix.trim(),
     ...(state === 'paused' ? { paused: true } : state && { state }),
     ...(minutes && { since: new Date(Date.now() - minutes * 60_000).toISOString() }),
-  };
+  });
+  labelsOf(filter).forEach((label) => query.append('label', label));
+  return query;
+}
+
+/** Each leads to the workflows in this state that have it. */
+export function labelLinks(labels, state) {
+  const all = Object.entries(labels ?? {}).flatMap(([name, values]) => values.map((value) => `${name}=${value}`));
+  return all.length > 0 && div('labels', all.map((label) => link('workflows', { state, label }, label)));
 }
 
 function options(values, chosen) {
@@ -81,6 +96,7 @@ function row(status) {
     link('workflow', { id: status.id }, status.id),
     status.type,
     [badge(status.paused ? 'paused' : status.state), span('note', status.paused?.reason ?? status.reason)],
+    [labelLinks(status.labels, status.state), status.progress && div('note clipped', code(JSON.stringify(status.progress)))],
     new Date(status.started).toLocaleString(),
     status.program && code(status.program.slice(0, 12)),
     status.worker,

@@ -56,6 +56,12 @@ public final class Banking {
     return pay(flow, order) + " " + pay(flow, order);
   }
 
+  @Workflow(onEnd = "bank/ended")
+  public static String tellLater(Flow flow, Order order) {
+    flow.sleep(Duration.ofSeconds(30));
+    return "told";
+  }
+
   @Workflow
   public static String delegate(Flow flow, Order order) {
     flow.sleep(Duration.ofSeconds(30));

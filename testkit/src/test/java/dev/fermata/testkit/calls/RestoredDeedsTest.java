@@ -133,6 +133,20 @@ class RestoredDeedsTest {
   }
 
   @Test
+  void anEndingThatMayHaveBeenToldIsNotToldAgainUnasked() {
+    bank.start("w", "tellLater", "o1", "once");
+    restoreAfter(ofMinutes(1));
+    bank.cluster.pass(ofMinutes(1));
+
+    assertThat(pausedAsRestored()).containsExactly("w");
+    assertThat(bank.cluster.arrivals).isEmpty();
+
+    bank.resume("w");
+    bank.cluster.pass(ofMinutes(1));
+    assertThat(bank.cluster.arrivals).hasSize(1);
+  }
+
+  @Test
   void theChildOfARestoredWorkflowPausesToo() {
     bank.start("w", "delegate", "o1", "once");
     restoreAfter(ofMinutes(1));

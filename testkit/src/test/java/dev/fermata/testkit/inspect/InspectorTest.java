@@ -90,6 +90,20 @@ class InspectorTest {
   }
 
   @Test
+  void aPageIsFullEvenIfOneShardHasAllOfIt() {
+    IntStream.range(0, 1_000)
+        .mapToObj(i -> "w" + i)
+        .filter(id -> cluster.lane().router().shardOf(id) == 1)
+        .limit(60)
+        .forEach(id -> start(id, "sell", 0));
+
+    var browse = Browse.newBuilder().setNewestFirst(true).setLimit(50).build();
+    Page page = cluster.done(then -> inspector.list(browse, then));
+
+    assertThat(page.workflows()).hasSize(50);
+  }
+
+  @Test
   void pagesMeetEachWorkflowOnceWhetherOrNotItWasSavedYet() {
     var running = new ArrayList<String>();
     for (int i = 0; i < 900; i++) {

@@ -139,6 +139,10 @@ final class FinalStateCheck {
     fleet.replicasOf(group).forEach(c -> replicas.add(c.replicaOf(group).orElseThrow()));
     replicas.getFirst().replayedCopy().ifPresent(replicas::add);
     var contents = replicas.stream().map(Contents::of).toList();
+    var wrong = LabelIndexCheck.differences(contents.getFirst());
+    if (!wrong.isEmpty()) {
+      world.fail(Check.INDEX, "in group %d, the index of labels %s".formatted(group, wrong));
+    }
     for (int i = 1; i < replicas.size(); i++) {
       var differences = contents.getFirst().differences(contents.get(i));
       if (!differences.isEmpty()) {

@@ -13,6 +13,7 @@ import dev.fermata.verification.simulation.faults.FaultInjector;
 import dev.fermata.verification.simulation.load.ArchiveClient;
 import dev.fermata.verification.simulation.load.BackupClient;
 import dev.fermata.verification.simulation.load.ClientLoad;
+import dev.fermata.verification.simulation.load.DossierLoad;
 import dev.fermata.verification.simulation.load.LargeChannel;
 import dev.fermata.verification.simulation.load.Models;
 import dev.fermata.verification.simulation.load.ReadOnlyPeriod;
@@ -52,6 +53,7 @@ public final class Simulation {
   private final ClientLoad clientLoad;
   private final LargeChannel largeChannel;
   private final TriggerLoad triggers;
+  private final DossierLoad dossiers;
   private final FaultInjector injector;
   private final FinalStateCheck finalStateCheck;
   private final Services services;
@@ -71,6 +73,7 @@ public final class Simulation {
     this.finalStateCheck = new FinalStateCheck(fleet);
     this.largeChannel = new LargeChannel(fleet, clients);
     this.triggers = new TriggerLoad(fleet, clients);
+    this.dossiers = new DossierLoad(fleet, clients, services);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
     fleet.appliedLog.tickets.onGrant(new TicketThief(fleet, clients));
@@ -98,6 +101,7 @@ public final class Simulation {
     finish(this::open);
     finish(largeChannel::fill);
     finish(triggers::define);
+    finish(dossiers::open);
     if (archive != null) {
       finish(archive::start);
     }
@@ -148,6 +152,7 @@ public final class Simulation {
         });
     var moved = clientLoad.movedTo(restored, newClients);
     finish.accept(fleet.shape.reshards() ? () -> reshard(newClients) : () -> {});
+    finish.accept(() -> dossiers.closeAt(newClients));
     finish.accept(moved::audit);
     if (!world.hasFailed()) {
       newCheck.check(false);
@@ -171,6 +176,7 @@ public final class Simulation {
     clientLoad.flowFor(millis);
     largeChannel.useWithin(millis);
     triggers.useWithin(millis);
+    dossiers.useWithin(millis);
     if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       backup.backUpAfter(random.between(0, millis));
     }

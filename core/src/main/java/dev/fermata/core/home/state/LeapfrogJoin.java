@@ -15,7 +15,7 @@ final class LeapfrogJoin {
   /** Bounds the time for which long lists with little in common hold up a lane. */
   private static final int MAX_SEEKS = 64;
 
-  /** A seek costs about as much as reading so many entries. */
+  /** Reading ahead spares a list its seeks while the others keep pace with it. */
   private static final int ENTRIES_A_SEEK = 8;
 
   @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.

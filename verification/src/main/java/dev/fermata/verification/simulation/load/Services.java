@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,8 @@ public final class Services {
   private final double faultRate;
   private final double deferralRate;
   private final long slowestMillis;
+  private final Map<String, Function<CallTransport.Post, CallTransport.Result>> others =
+      new HashMap<>();
   private final Set<String> keysSeen = new HashSet<>();
   private final Map<String, Integer> noticeAttempts = new HashMap<>();
 
@@ -81,6 +84,11 @@ public final class Services {
     this.participants = new Participants(world, this::clients);
   }
 
+  /** Adds a service that keeps its own record, outside the history. */
+  void add(String name, Function<CallTransport.Post, CallTransport.Result> service) {
+    others.put(name, service);
+  }
+
   /** Deferred answers are posted the way that clients ask. */
   public void replyThrough(Clients clients) {
     this.clients = clients;
@@ -104,6 +112,11 @@ public final class Services {
       world.reach(CoveragePoint.UNSENT_CALL);
       var refused = new CallTransport.Broken("connection refused", true);
       respond.accept(millis, random.chance(0.3) ? CallTransport.Broken.STALE : refused);
+      return;
+    }
+    var other = others.get(post.service());
+    if (other != null) {
+      respond.accept(millis, other.apply(post));
       return;
     }
     var call = take(post, millis);

@@ -14,6 +14,10 @@ public enum Check {
   ONE_STATE,
   /** A client is never told what contradicts an earlier answer, nor refused without cause. */
   HONEST_ANSWERS,
+  /** The index of labels says what the records say, and so does a list. */
+  INDEX,
+  /** The notice of an ending has one key, and so has a call that is retried by hand. */
+  ONE_KEY,
   /** A restored cluster has exactly the commits below its backup's position. */
   EXACT_BACKUP,
   /**

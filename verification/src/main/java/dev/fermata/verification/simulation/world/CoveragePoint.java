@@ -75,6 +75,10 @@ public enum CoveragePoint {
   SPLIT_BY_ITSELF,
   /** A consumer, an expiry and a schedule have done all their work. */
   TRIGGERS_DONE,
+  END_NOTICE,
+  RETRIED_BY_HAND,
+  CHILD_ID_TAKEN,
+  DOSSIERS_DONE,
   RESHARDED_BACKUP,
   READ_ONLY,
   NODE_DRAINED,
