@@ -13,6 +13,7 @@ import dev.fermata.client.Client;
 import dev.fermata.client.Condition;
 import dev.fermata.client.Filter;
 import dev.fermata.client.Status;
+import dev.fermata.client.Transaction;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Plan;
@@ -55,7 +56,7 @@ class InboxIT {
     cluster = LocalCluster.up(Plan.of(dir).nodes(1).replicas(1).shards(4).port(0));
     url = cluster.urls().getFirst();
     client = Client.of(cluster.urls());
-    deploy(Requisition.class);
+    deploy(Requisition.class, Bidder.class);
   }
 
   @AfterAll
@@ -215,6 +216,29 @@ class InboxIT {
 
       unpayable.remove("shown");
       browser.click("Retry").confirm().shows("Committed effects", "retried by hand");
+    }
+  }
+
+  @Test
+  void theConsoleShowsMessagesAndWaivesAConflict() throws IOException {
+    assumeTrue(Browser.isInstalled(), "needs chromium and chromium-driver, which .ci/run installs");
+    var vase = new Bidder.Text("vase");
+    client.transact("lot", new Transaction().put("lots", "today", vase, 1));
+    client.start("bidder", "bid", new Bidder.Text("ann"));
+    client.send("bidder", Bidder.GREET, "m1", new Bidder.Text("anybody there?"));
+    Await.require("the payment", () -> client.status("bidder").events() >= 4);
+    client.transact(
+        "next-lot",
+        new Transaction()
+            .take("lots", "today", vase, 1)
+            .put("lots", "today", new Bidder.Text("clock"), 1));
+
+    try (var browser = new Browser()) {
+      browser
+          .open(url + "/#/workflow?id=bidder")
+          .shows("anybody there?", "replied", "hello from ann");
+      browser.shows("it owes", "vase").photograph("conflict");
+      browser.click("Waive").confirm().hides("it owes").shows("lots/never");
     }
   }
 }

@@ -26,9 +26,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Json;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +75,7 @@ public final class WorkflowState {
   private boolean unindexed;
   private Contender contender;
   private List<Start> children;
-  private final List<Long> receipts;
+  final Receipts receipts;
 
   private Phase phase;
   private OperatorFence operatorFence;
@@ -127,7 +125,7 @@ public final class WorkflowState {
     unindexed = record.getUnindexed();
     contender = record.getContender();
     children = record.getChildrenList();
-    receipts = new ArrayList<>(record.getReceiptsList());
+    receipts = new Receipts(record);
     storedAgenda = record.hasAgenda() ? record.getAgenda() : null;
   }
 
@@ -402,7 +400,7 @@ public final class WorkflowState {
           answeredWallMillis = Math.max(answeredWallMillis, input.getArrivedWallMillis());
         }
         if (input.getKeepsReceipt()) {
-          keepReceipt(Answers.receipt(answer));
+          receipts.keep(Answers.receipt(answer));
         }
       }
     }
@@ -581,32 +579,8 @@ public final class WorkflowState {
     knownRestore = restore;
   }
 
-  /** Lets a repeat of an answer be acknowledged for as long as the outcome is kept. */
-  void keepReceipt(long receipt) {
-    if (!receipts.contains(receipt)) {
-      receipts.add(receipt);
-    }
-  }
-
-  /**
-   * The receipt that is still missing for a post which has repeated its call's response. A detached
-   * call that is closed acknowledges any post, so one receipt stands for them all.
-   */
-  OptionalLong missingReceipt(Answer repeat) {
-    if (isPurged() || !calls.isRecorded(repeat) || hasReceipt(repeat)) {
-      return OptionalLong.empty();
-    }
-    return OptionalLong.of(
-        calls.hasAnswer(repeat) ? Answers.receipt(repeat) : Answers.receipt(repeat.getCall()));
-  }
-
-  private boolean hasReceipt(Answer answer) {
-    return receipts.contains(Answers.receipt(answer))
-        || receipts.contains(Answers.receipt(answer.getCall()));
-  }
-
   public Receipt receiptAfterPurge(Answer answer) {
-    return hasReceipt(answer) ? Receipt.REPEATED : Receipt.TOO_LATE;
+    return receipts.has(answer) ? Receipt.REPEATED : Receipt.TOO_LATE;
   }
 
   Journal journal() {
@@ -640,9 +614,7 @@ public final class WorkflowState {
 
   /** The approximate bytes that remain once the journal is purged. */
   long outcomeBytes() {
-    return OUTCOME_OVERHEAD_BYTES
-        + status().getSerializedSize()
-        + (long) Long.BYTES * receipts.size();
+    return OUTCOME_OVERHEAD_BYTES + status().getSerializedSize() + receipts.bytes();
   }
 
   /** The approximate bytes in the store besides the record that was last written. */
@@ -705,7 +677,7 @@ public final class WorkflowState {
       record.setAgenda(storedAgenda);
     }
     children.forEach(record::addChildren);
-    receipts.forEach(record::addReceipts);
+    receipts.writeTo(record);
     phase.writeTo(record);
     operatorFence.writeTo(record);
     chronicle.writeTo(record);

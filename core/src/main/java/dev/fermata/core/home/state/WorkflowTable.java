@@ -321,12 +321,12 @@ public final class WorkflowTable {
 
   /** Lets a post that has repeated its call's response be acknowledged after the purge too. */
   public void keepReceiptOfRepeat(WorkflowState workflow, Answer repeat) {
-    var missing = workflow.missingReceipt(repeat);
+    var missing = workflow.receipts.missingFor(repeat, workflow.calls());
     if (missing.isEmpty()) {
       return;
     }
     if (!workflow.archived) {
-      workflow.keepReceipt(missing.getAsLong());
+      workflow.receipts.keep(missing.getAsLong());
       return;
     }
     // The cached workflow stays as its history has it. The purge evicts it.
