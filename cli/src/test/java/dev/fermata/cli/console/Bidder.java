@@ -5,8 +5,9 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
+import java.time.Duration;
 
-/** Answers a message, and then pays for a lot that can change under it. */
+/** Answers a message, pays for a lot that can change under it, and reserves another. */
 final class Bidder {
   record Text(String text) {}
 
@@ -20,7 +21,8 @@ final class Bidder {
   @Workflow
   static void bid(Flow flow, Text name) {
     flow.reply(flow.receive(GREET), new Text("hello from " + name.text()));
-    flow.call(Operation.of("office", "pay", Paid.class), flow.take(LOTS.at("today")));
-    flow.take(LOTS.at("never"));
+    flow.call(Operation.of("office", "pay", Paid.class), flow.read(LOTS.at("today")));
+    var _ = flow.reserve(LOTS.at("tomorrow"), 1, Duration.ofDays(1));
+    flow.take(Channels.named("signals", Text.class).at("never"));
   }
 }

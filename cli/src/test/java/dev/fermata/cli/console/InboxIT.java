@@ -220,10 +220,11 @@ class InboxIT {
   }
 
   @Test
-  void theConsoleShowsMessagesAndWaivesAConflict() throws IOException {
+  void theConsoleShowsMessagesAndReservationsAndWaivesAConflict() throws IOException {
     assumeTrue(Browser.isInstalled(), "needs chromium and chromium-driver, which .ci/run installs");
     var vase = new Bidder.Text("vase");
-    client.transact("lot", new Transaction().put("lots", "today", vase, 1));
+    client.transact(
+        "lot", new Transaction().put("lots", "today", vase, 1).put("lots", "tomorrow", vase, 1));
     client.start("bidder", "bid", new Bidder.Text("ann"));
     client.send("bidder", Bidder.GREET, "m1", new Bidder.Text("anybody there?"));
     Await.require("the payment", () -> client.status("bidder").events() >= 4);
@@ -238,7 +239,12 @@ class InboxIT {
           .open(url + "/#/workflow?id=bidder")
           .shows("anybody there?", "replied", "hello from ann");
       browser.shows("it owes", "vase").photograph("conflict");
-      browser.click("Waive").confirm().hides("it owes").shows("lots/never");
+      browser
+          .click("Waive")
+          .confirm()
+          .hides("it owes")
+          .shows("signals/never", "Reservations", "Until about")
+          .photograph("reserved");
     }
   }
 }
