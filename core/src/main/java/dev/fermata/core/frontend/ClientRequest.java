@@ -30,6 +30,7 @@ final class ClientRequest<T> {
   private final Loop.Timer deadline;
   private @Nullable PendingRequest pending;
   private Runnable atEnd = () -> {};
+  private Runnable release = () -> {};
   private Door.@Nullable Window place;
   private boolean over;
 
@@ -81,7 +82,14 @@ final class ClientRequest<T> {
   /** Counts its body against its home's bound, until it completes. */
   void hold(Door.Window window, Priority priority, int bytes) {
     window.hold(priority, bytes);
-    atEnd(() -> window.hold(priority, -bytes));
+    release = () -> window.hold(priority, -bytes);
+  }
+
+  /** Ends that sooner, for a request that only waits from here on. */
+  void releaseBody() {
+    var held = release;
+    release = () -> {};
+    held.run();
   }
 
   /** Like {@link #ask}, with a place in the window until the home answers. */
@@ -172,6 +180,7 @@ final class ClientRequest<T> {
     if (!over) {
       over = true;
       deadline.cancel();
+      releaseBody();
       atEnd.run();
       stopAsking();
       if (place != null) {

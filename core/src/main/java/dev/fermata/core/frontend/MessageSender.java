@@ -77,6 +77,8 @@ public final class MessageSender {
     void onResponse(HomeResponse response) {
       if (response.hasMessage()) {
         onStatus(response.getMessage(), response.hasDeedRule());
+      } else if (response.getUnreadable().equals(Mail.NOT_CHECKED)) {
+        request.refuseForOverload(Mail.NOT_CHECKED);
       } else if (response.hasUnreadable()) {
         request.refuse(Why.INVALID, "The message is not recorded: " + response.getUnreadable());
       } else if (response.getRefusal() == HomeResponse.Refusal.NO_SUCH_WORKFLOW) {
@@ -106,6 +108,9 @@ public final class MessageSender {
             request.refuse(Why.CONFLICT, "That id was used for another message. Choose a new one.");
         case FULL -> request.refuseForOverload(FULL);
         case EXHAUSTED -> request.refuseForOverload(EXHAUSTED);
+        case MIGRATING ->
+            request.refuseForOverload(
+                "The workflow is being migrated. Send the message again shortly.");
         case MIGRATED, UNRECOGNIZED -> request.refuseForOverload();
       }
     }
@@ -117,6 +122,7 @@ public final class MessageSender {
       } else if (leftMillis <= 0) {
         request.done(status);
       } else {
+        request.releaseBody();
         // A poll that is sent again to a new leader would wait for all of its time again.
         long slackMillis = loop.timings().request().waitSlackMillis;
         var over = loop.after(leftMillis + slackMillis, () -> request.done(status));

@@ -233,6 +233,7 @@ final class Migration {
         response -> {
           if (response.getMigrated() && pieces.hasNext()) {
             var rest = MigrationVerdict.newBuilder().setUntil(piece.getAt());
+            rest.setMessages(migrate.getVerdict().getMessages());
             send(migrate.setRevision(migrate.getRevision() + 1).setVerdict(rest), pieces);
           } else {
             onApplied(migrate.getProgram(), response);

@@ -10,6 +10,7 @@ import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
 import dev.fermata.core.workflow.CheckpointPieces;
+import dev.fermata.core.workflow.Mail;
 import dev.fermata.core.workflow.MigrationCheck;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
@@ -85,20 +86,28 @@ public final class Supervisor {
   public Optional<String> problemWith(Program program, StartOrBuilder start) {
     return program.jar().isEmpty()
         ? program.problemWith(start)
-        : check(start, "input", () -> program.problemWith(start));
+        : check(start, "input", Optional.empty(), () -> program.problemWith(start));
   }
 
   /** The same for a reply, with {@link Program#problemWithAnswer}. */
   public Optional<String> problemWithAnswer(
       Program program, StartOrBuilder start, String answerType, Answer answer) {
-    return check(start, "reply", () -> program.problemWithAnswer(answerType, answer));
+    Supplier<Optional<String>> check = () -> program.problemWithAnswer(answerType, answer);
+    return answer.hasEnvelope()
+        ? check(start, "message", Optional.of(Mail.NOT_CHECKED), check)
+        : check(start, "reply", Optional.empty(), check);
   }
 
   private Optional<String> check(
-      StartOrBuilder start, String what, Supplier<Optional<String>> check) {
+      StartOrBuilder start,
+      String what,
+      Optional<String> ifOverrun,
+      Supplier<Optional<String>> check) {
     var type = start.getType();
-    if (strikesOf(type) == MAX_STRIKES || suspects.contains(start.getWorkflow())) {
+    if (suspects.contains(start.getWorkflow())) {
       return Optional.empty();
+    } else if (strikesOf(type) == MAX_STRIKES) {
+      return ifOverrun;
     }
     try {
       return isolation
@@ -110,7 +119,7 @@ public final class Supervisor {
     } catch (Overrun overrun) {
       LOG.warn("{}: its {} is not checked. {}.", start.getWorkflow(), what, overrun.getMessage());
       addStrike(type);
-      return Optional.empty();
+      return ifOverrun;
     } catch (RuntimeException bug) {
       LOG.error("{}: the check of its {} failed", start.getWorkflow(), what, bug);
       return Optional.of("A bug in Fermata stopped the check of this " + what + ": " + bug);

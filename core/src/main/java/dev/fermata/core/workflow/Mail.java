@@ -18,6 +18,10 @@ public final class Mail {
   /** The status of a reply that refuses its message. */
   public static final int REFUSED = 422;
 
+  /** A message that does not fit would throw in its workflow, so none is let in on trust. */
+  public static final String NOT_CHECKED =
+      "The program's code is taking too long, so the message could not be checked. Send it again.";
+
   private Mail() {}
 
   /** The key of a message in its workflow's call table, from which it is never evicted. */

@@ -21,6 +21,7 @@ final class Desk {
   static final Channel<Text> OFFERS = Channels.named("offers", Text.class).at("");
   static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class);
   static final Operation<Text, Text> GATE = Operation.of("gate", "pass", Text.class);
+  static final Operation<Text, Text> VOTE = Operation.of("books", "post", Text.class).prepares();
 
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
@@ -121,6 +122,12 @@ final class Desk {
         flow.spawn(branch -> branch.reply(branch.receive(NOTES), branch.call(GATE, input)));
     flow.receive(BELL);
     listener.cancel();
+    return flow.receive(NOTES).id();
+  }
+
+  @Workflow
+  static String needsAVote(Flow flow, Text input) {
+    flow.atCommit(VOTE, input);
     return flow.receive(NOTES).id();
   }
 

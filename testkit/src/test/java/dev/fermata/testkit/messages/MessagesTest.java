@@ -140,6 +140,29 @@ class MessagesTest {
   }
 
   @Test
+  void aMessageThatComesAfterTheReturnEndsUnread() {
+    var books = cluster.stub(Desk.VOTE, Text.class);
+    var run = start("needsAVote");
+    note(run, "1", "");
+    var vote = books.next();
+    var late = note(run, "2", "");
+    cluster.skip(ofSeconds(5));
+    cluster.failOver();
+    vote.answer(new Text(""));
+
+    assertThat(run.result(String.class)).isEqualTo("1");
+    assertThatThrownBy(late::reply).hasMessageContaining("without reading");
+  }
+
+  @Test
+  void aMailboxThatNoClientCouldBeCheckedAgainstIsRefused() {
+    assertThatThrownBy(() -> TestCluster.of(LoudDesk.class, NumberDesk.class, VagueDesk.class))
+        .hasMessageContaining("another mailbox 'notes' takes another record")
+        .hasMessageContaining("as literals")
+        .hasMessageContaining("a mailbox's name is a letter");
+  }
+
+  @Test
   void onlyAMessageThatWasReceivedCanBeAnsweredAndOnlyOnce() {
     var run = start("repliesTwice");
     note(run, "1", "").reply();

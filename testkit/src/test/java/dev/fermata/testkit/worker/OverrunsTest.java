@@ -11,7 +11,11 @@ import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.sandbox.Sandbox;
 import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.sandbox.Usage;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Envelope;
 import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.workflow.Mail;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.Scheduler;
 import java.util.function.Supplier;
@@ -61,5 +65,17 @@ class OverrunsTest {
     assertThatThrownBy(() -> openAnew("b")).isInstanceOf(ExecutionHandle.Lost.class);
     scheduler.runFor(60_000);
     assertThatThrownBy(() -> openAnew("a")).isInstanceOf(ExecutionHandle.Lost.class);
+  }
+
+  @Test
+  void aMessageWhoseCheckOverrunsIsNotLetIn() {
+    var message = Answer.newBuilder().setEnvelope(Envelope.getDefaultInstance()).build();
+    var start = Start.getDefaultInstance();
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(supervisor.problemWithAnswer(Program.TRANSACTIONS, start, "", message))
+          .hasValue(Mail.NOT_CHECKED);
+    }
+    assertThat(overruns).isLessThan(10);
   }
 }

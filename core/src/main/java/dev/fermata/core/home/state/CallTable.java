@@ -207,7 +207,17 @@ public final class CallTable {
     return (entry != null && entry.isDetached()) || hasAnswer(answer);
   }
 
-  boolean isRecorded(Seen seen) {
+  /** Whether its worker has acted only on answers that are recorded, in an order that will do. */
+  boolean hasAllSeenBy(Append append) {
+    for (var seen : append.getSeenList()) {
+      if (!isRecorded(seen)) {
+        return false;
+      }
+    }
+    return !MessageLog.isOvertakenIn(this, append);
+  }
+
+  private boolean isRecorded(Seen seen) {
     var entry = find(seen.getCall());
     return entry != null && entry.answer != null && answers.checksumOf(entry) == seen.getChecksum();
   }

@@ -2,6 +2,7 @@ package dev.fermata.core.home.state;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Envelope;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MessageReport;
@@ -12,6 +13,7 @@ import dev.fermata.core.schema.TakenMessages;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.Descriptions;
 import dev.fermata.core.workflow.Mail;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,8 @@ public record MessageLog(WorkflowState workflow) {
           : notRecorded(State.ID_TAKEN);
     } else if (workflow.hasEnded()) {
       return notRecorded(workflow.isPurged() ? State.FORGOTTEN : State.TOO_LATE);
+    } else if (workflow.phase() instanceof Phase.Held(var why) && why.equals(Phase.MIGRATING)) {
+      return notRecorded(State.MIGRATING);
     }
     int unread = 0;
     long bytes = send.getBody().size();
@@ -112,6 +116,29 @@ public record MessageLog(WorkflowState workflow) {
       message.reply = entry.call;
       table.changed(message);
     }
+  }
+
+  /**
+   * Whether the worker has had a timer before a message that the log has first, since a wake was
+   * lost or overtaken. A wait would then time out on a message that had come in time.
+   */
+  static boolean isOvertakenIn(CallTable table, Append append) {
+    if (table.answers.messages().isEmpty()) {
+      return false;
+    }
+    var missed = new LinkedHashSet<>(table.answers.unseen());
+    missed.removeIf(entry -> entry.kind != Intent.Kind.MESSAGE);
+    for (var seen : append.getSeenList()) {
+      var entry = Objects.requireNonNull(table.find(seen.getCall()));
+      missed.remove(entry);
+      if (entry.kind == Intent.Kind.TIMER
+          && !entry.seen
+          && !missed.isEmpty()
+          && missed.getFirst().answeredAs < entry.answeredAs) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** After a rewind, fewer may be taken than before. */

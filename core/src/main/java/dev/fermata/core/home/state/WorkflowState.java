@@ -339,12 +339,8 @@ public final class WorkflowState {
     if (append.getProgress().getSegment().getFrom() > journal.length()) {
       return false;
     }
-    for (var seen : append.getSeenList()) {
-      if (!calls.isRecorded(seen)) {
-        return false;
-      }
-    }
-    return calls.participants.canConfirm(append.getEnding().getCommitActions());
+    return calls.hasAllSeenBy(append)
+        && calls.participants.canConfirm(append.getEnding().getCommitActions());
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.home.state.Answers;
 import dev.fermata.core.home.state.MessageLog;
+import dev.fermata.core.home.state.Phase;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
@@ -76,6 +77,30 @@ class MessageRacesTest {
     send(message("1"));
 
     assertThat(isAccepted(append().addSeen(Answers.seen(foreseen)))).isFalse();
+  }
+
+  @Test
+  void aTimerDoesNotOvertakeAMessageThatCameInTime() {
+    var waiting = append();
+    waiting.getProgressBuilder().addIntentsBuilder().setKind(Intent.Kind.TIMER).setCall(NEW);
+    assertThat(isAccepted(waiting)).isTrue();
+    send(message("1"));
+    apply(HomeCommand.newBuilder().setExpire("w"));
+    var logged = replica.workflow("w").calls().unseen().stream().map(Answers::seen).toList();
+
+    assertThat(isAccepted(append().addSeen(logged.get(1)))).isFalse();
+    assertThat(isAccepted(append().addAllSeen(logged.reversed()))).isFalse();
+    assertThat(isAccepted(append().addAllSeen(logged))).isTrue();
+  }
+
+  @Test
+  void messagesCannotStarveAMigration() {
+    var pause = HomeCommand.newBuilder();
+    pause.getPauseBuilder().setWorkflow("w").setPaused(Phase.MIGRATING);
+    apply(pause);
+
+    assertThat(send(message("1")).getState()).isEqualTo(State.MIGRATING);
+    assertThat(migrates(0)).isTrue();
   }
 
   @Test
