@@ -197,7 +197,7 @@ final class RemoteExecution implements ExecutionHandle {
   @Override
   public List<Intent> undrainedMemos() {
     return undrained.getIntentsList().stream()
-        .filter(it -> it.getKind() == Intent.Kind.MEMO)
+        .filter(it -> it.getKind() == Intent.Kind.MEMO && !it.getWithItsCalls())
         .toList();
   }
 

@@ -48,7 +48,8 @@ final class AppendPieces {
     pieces.getFirst().addAllGivenFailures(progress.getGivenFailuresList());
     calls.clearGivenFailures();
     for (var intent : progress.getIntentsList()) {
-      (intent.getKind() == Intent.Kind.MEMO ? pieces.getFirst() : calls).addIntents(intent);
+      boolean goesFirst = intent.getKind() == Intent.Kind.MEMO && !intent.getWithItsCalls();
+      (goesFirst ? pieces.getFirst() : calls).addIntents(intent);
     }
     for (var facts : progress.getFactsList()) {
       (facts.getCutOff() ? pieces.getFirst() : calls).addFacts(facts);

@@ -155,10 +155,13 @@ final class FollowUps {
         // Another run's call may have been awaited by this one.
         boolean awaited = old.getAwaited() || (old.hasLateness() && !isOwn(pattern, old));
         write(memo.key(), fresh.setAwaited(awaited));
+        calls.tieToTheDrain(memo.key());
         return;
       }
     }
-    write(keyOf(pattern, memos.size()), fresh);
+    var key = keyOf(pattern, memos.size());
+    write(key, fresh);
+    calls.tieToTheDrain(key);
   }
 
   private boolean isOwn(Pattern pattern, FollowUp followUp) {

@@ -49,7 +49,7 @@ final class Correspondents {
       var wish = random.pick(List.of(Correspondence.Wish.values()));
       var letter = new Correspondence.Letter(wish, "x".repeat(random.chance(0.2) ? 600 : 0));
       var body = ByteString.copyFromUtf8(Json.canonical(Json.write(letter)));
-      at += random.chance(0.4) ? 0 : random.between(1, (int) habit.patienceMillis());
+      at += random.chance(0.4) ? 0 : random.between(1, 2 * (int) habit.patienceMillis());
       order.hold();
       clients.later("a letter", at, () -> send(new Letter(order, id, body, world.micros()), 0));
     }
