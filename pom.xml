@@ -35,6 +35,7 @@
     <module>examples/tidewell-stubs</module>
     <module>examples/classics</module>
     <module>examples/recipes</module>
+    <module>examples/requisition</module>
     <module>examples/postgres-mirror</module>
     <module>verification</module>
     <module>cli</module>
