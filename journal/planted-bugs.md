@@ -26,6 +26,7 @@ A rule in brackets is the one that a restored cluster broke.
 | `grant-ignores-other-claims` | A hold is granted though it could make the claims of an earlier one false. | `INVARIANT` | 183 |
 | `last-decision-stands` | A later decision replaces an earlier one. | `INVARIANT` | 7 |
 | `new-leader-forgets-reads` | A new leader forgets that earlier ones have answered reads. | `SERIAL_ORDER` | 112 |
+| `members-end-together` | The first decision for a combined hold ends it for its undecided members too. | `SERIAL_ORDER` | 8 |
 | `no-inquiries` | A shard never asks about a hold whose home has given up on it. | `FINISHES` | 82 |
 | `position-before-prepare` | A commit keeps the position that it took before it had its holds, whatever the shards say. | `EXACT_BACKUP` (`SERIAL_ORDER`) | 2 |
 | `prepare-after-settlement` | A shard does not remember the attempts that it has settled. | `SERIAL_ORDER` | 170 |

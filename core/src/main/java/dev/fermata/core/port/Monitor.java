@@ -101,6 +101,9 @@ public interface Monitor {
   /** A check has found a speculative read wrong, and its workflow is rewound. */
   default void speculatedWrongly() {}
 
+  /** So many requests about a hot channel have been sent as one. */
+  default void combined(int requests) {}
+
   /** This node has become the leader of a group. */
   default void elected(ElectionCause cause) {}
 

@@ -1,6 +1,7 @@
 package dev.fermata.core.rpc;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import java.util.ArrayDeque;
@@ -9,12 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one lane's requests about a hot channel, and sends those of each window as one. The
  * channel's leader says how long a window is ({@link HotChannels}). Gathering ends with the first
  * window that stays empty, and requests about other channels never wait.
+ *
+ * <p>A window also lasts until the last one has been answered. So a leader that falls behind gets
+ * larger requests, and no more of them.
  *
  * <p>Invariant: no request joins one that has been sent, since its answer could then be too old.
  */
@@ -32,14 +37,18 @@ final class Combiner {
   private static final class Window {
     final Queue<PendingRequest> gathered = new ArrayDeque<>();
     long millis;
+    int unanswered;
+    boolean isOverdue;
   }
 
   private final Loop loop;
+  private final Monitor monitor;
   private final OpenRequests requests;
   private final Map<Key, Window> windows = new HashMap<>();
 
-  Combiner(Loop loop, OpenRequests requests) {
+  Combiner(Loop loop, Monitor monitor, OpenRequests requests) {
     this.loop = loop;
+    this.monitor = monitor;
     this.requests = requests;
   }
 
@@ -71,18 +80,23 @@ final class Combiner {
   }
 
   private void close(Key key, Window window) {
+    window.isOverdue = window.unanswered > 0;
+    if (window.isOverdue) {
+      return;
+    }
     window.gathered.removeIf(ask -> ask.cancelled);
     if (window.gathered.isEmpty()) {
       windows.remove(key);
       return;
     }
     while (!window.gathered.isEmpty()) {
-      sendFirstOf(window.gathered, key);
+      sendFirstOf(window, key);
     }
     loop.after(window.millis, () -> close(key, window));
   }
 
-  private void sendFirstOf(Queue<PendingRequest> gathered, Key key) {
+  private void sendFirstOf(Window window, Key key) {
+    var gathered = window.gathered;
     Combination combination =
         switch (key.kind) {
           case PREPARE -> new CombinedPrepare();
@@ -98,13 +112,20 @@ final class Combiner {
       return;
     }
     var request = Request.newBuilder().setSpace(combination.request()).build();
-    requests.send(
-        requests.open(key.group, request, 0, it -> onResponse(key, combination, members, it)));
+    Consumer<Response> answered =
+        response -> {
+          advise(key, response);
+          passOn(response, combination, members);
+          if (--window.unanswered == 0 && window.isOverdue) {
+            close(key, window);
+          }
+        };
+    window.unanswered++;
+    monitor.combined(members.size());
+    requests.send(requests.open(key.group, request, 0, answered));
   }
 
-  private void onResponse(
-      Key key, Combination combination, List<PendingRequest> members, Response response) {
-    advise(key, response);
+  private void passOn(Response response, Combination combination, List<PendingRequest> members) {
     boolean answersAll = combination.answersAll(response.getSpace());
     for (var member : members) {
       if (member.cancelled) {

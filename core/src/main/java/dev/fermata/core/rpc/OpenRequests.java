@@ -1,6 +1,7 @@
 package dev.fermata.core.rpc;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Elected;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
@@ -63,6 +64,7 @@ final class OpenRequests {
       Owner self,
       int lane,
       Loop loop,
+      Monitor monitor,
       Pinger pinger,
       LeaderCache leaders,
       FlowControl flow,
@@ -75,7 +77,7 @@ final class OpenRequests {
     this.leaders = leaders;
     this.flow = flow;
     this.hosted = hosted;
-    this.combiner = new Combiner(loop, this);
+    this.combiner = new Combiner(loop, monitor, this);
     this.post = post;
     // A random first id keeps responses to an earlier process of this node from matching a request.
     this.nextId = loop.random().nextLong();

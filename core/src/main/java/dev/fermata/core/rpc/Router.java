@@ -69,7 +69,8 @@ public final class Router {
     this.leaders = new LeaderCache(self.getNode(), shared);
     var flow = new FlowControl(loop, network);
     this.hosted = new HostedGroups(self, loop, shared, leaders, flow, this::send);
-    this.requests = new OpenRequests(self, lane, loop, pinger, leaders, flow, hosted, this::send);
+    this.requests =
+        new OpenRequests(self, lane, loop, monitor, pinger, leaders, flow, hosted, this::send);
     loop.every(RpcTimings.TICK_MILLIS, requests::tick);
   }
 

@@ -68,6 +68,7 @@ final class Metrics implements Monitor {
   private final Counter refusedTickets;
   private final Counter speculativeReads;
   private final Counter wrongSpeculativeReads;
+  private final Counter combinedRequests;
   private final Map<NodeEvent, Counter> events = new EnumMap<>(NodeEvent.class);
   private final List<LongSupplier> counted = new ArrayList<>();
   private final Map<String, Counters> types = new ConcurrentHashMap<>();
@@ -106,6 +107,10 @@ final class Metrics implements Monitor {
     speculativeReads =
         Counter.builder("fermata.speculative.reads")
             .description("Reads that a worker answered without asking the shard")
+            .register(registry);
+    combinedRequests =
+        Counter.builder("fermata.combined.requests")
+            .description("Requests about a hot channel that were sent as one with others")
             .register(registry);
     wrongSpeculativeReads =
         Counter.builder("fermata.speculative.reads.wrong")
@@ -269,6 +274,11 @@ final class Metrics implements Monitor {
   @Override
   public void speculatedWrongly() {
     wrongSpeculativeReads.increment();
+  }
+
+  @Override
+  public void combined(int requests) {
+    combinedRequests.increment(requests);
   }
 
   @Override

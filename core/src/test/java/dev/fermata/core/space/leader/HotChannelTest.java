@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.commit.Attempts;
 import dev.fermata.core.commit.Coordinator;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Check;
@@ -14,9 +15,11 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.Verdict;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +121,29 @@ class HotChannelTest {
 
     assertThat(rig.space(shard).knownVerdict(quiet)).isNotNull();
     assertThat(rig.space(shard).knownVerdict(hot)).isNull();
+  }
+
+  @Test
+  void aLeaderThatFallsBehindGetsLargerRequestsAndNoMoreOfThem() {
+    heatPrepares();
+    var sizes = new ArrayList<Integer>();
+    var granted = SpaceResponse.newBuilder().setVerdict(Verdict.GRANTED);
+    var response = Response.newBuilder().setSpace(granted).setGatherMillis(10).build();
+    rig.router.host(
+        Groups.ofShard(shard),
+        (request, reply) -> {
+          if (request.getSpace().hasPrepare()) {
+            sizes.add(request.getSpace().getPrepare().getMembersCount());
+            rig.loop.after(500, () -> reply.accept(response));
+          }
+        });
+    for (int i = 0; i < 100; i++) {
+      begin(purchase(1));
+      rig.loop.runFor(2);
+    }
+    rig.runUntil(() -> decisions.size() == 100);
+
+    assertThat(sizes).hasSize(2);
   }
 
   @Test
