@@ -40,6 +40,17 @@ A call's row in `fermata_votes` commits with its work, and a release commits the
 - Prepares that wait for a row can take the whole pool, and the confirm that would free the row then finds no connection. So only five run at once.
 - The method runs in a Spring transaction. With a bare connection, a `JdbcClient` in it would have committed by itself.
 
+One run, with three nodes, the application, PostgreSQL and the clients all on three cores of a crowded machine. All 7,701 sales committed on both sides, and nothing stayed prepared.
+
+| Clients | Accounts | Sales a second | Median, s | Slowest, s |
+| --- | --- | --- | --- | --- |
+| 1 | 200 | 77 | 0.012 | under 0.05 |
+| 1,000 | 2,000 | 290 | 0.78 | 3.4 |
+| 50 | 1 | 68 | 0.71 | 1.2 |
+| 1,000 | 1 | 37 | 5.4 | 26.3 |
+
+A crowd on one row gets 503s, and the row then idles during their backoff. A larger one would outlast the 30 s of a vote.
+
 ## What checks it
 
 | Race | Test |

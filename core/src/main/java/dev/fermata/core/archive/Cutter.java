@@ -188,6 +188,8 @@ final class Cutter {
     if (draft.getManifest().getShards() != opened.size()
         || opened.stream().anyMatch(shard -> shard.getShards() > opened.size())) {
       end("a shard is splitting");
+    } else if (view.getArchive().getState() != State.RUNNING) {
+      end(""); // Its lease could outlast the wait before a stop by force.
     } else if (view.getDeployedIn() != draft.getManifest().getDeployedIn()) {
       end("a program was deployed just then"); // A tail could need a program that the cut lacks.
     } else {
