@@ -30,6 +30,7 @@ import java.util.function.Predicate;
 final class MassApproval implements Scenario {
   private static final int CROWD = 50_000;
   private static final int BRANCHES = 20;
+  private static final int MAX_EXAMPLES = 5;
   private static final List<Purchase.Supplier> SUPPLIERS = Purchase.suppliers(BRANCHES - 2, 0);
   private static final Duration AFTER_RESTART = Duration.ofSeconds(30);
   private static final double ANSWERED_SECONDS = 45;
@@ -169,7 +170,17 @@ final class MassApproval implements Scenario {
     card.note("bystandersRefused", figures.refused());
     var accepted =
         Figures.dueIn(history, new Window(0, Long.MAX_VALUE)).stream().filter(it -> !it.refused());
-    card.atMost("bystandersTimedOut", accepted.filter(it -> !hasEveryQuote(it)).count(), 0);
+    var late = accepted.filter(it -> !hasEveryQuote(it)).toList();
+    card.atMost("bystandersTimedOut", late.size(), 0);
+    late.stream().limit(MAX_EXAMPLES).forEach(it -> card.say(timeline(it, rush.beganAt())));
+  }
+
+  private static String timeline(WorkflowHistory purchase, long releasedAt) {
+    return "    In ms from the release: submitted at %d, calls arrived at %s, ended at %s"
+        .formatted(
+            (purchase.submission().orElseThrow().beganAt() - releasedAt) / 1000,
+            purchase.calls().stream().map(it -> (it.arrivedAt() - releasedAt) / 1000).toList(),
+            purchase.outcomes().stream().map(it -> (it.seenAt() - releasedAt) / 1000).toList());
   }
 
   private static long lastAnswerAt(WorkflowHistory purchase) {
