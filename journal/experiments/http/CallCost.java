@@ -16,6 +16,7 @@ import one.profiler.AsyncProfiler;
 /**
  * What a call costs its lane, from the transport to the socket and back. Calls come in bursts of
  * twelve, as a purchase makes them, with four bursts under way. See the script call-cost.
+ * With -Dserver=true it measures the other end.
  */
 public class CallCost {
   public static void main(String[] args) throws Exception {
@@ -49,7 +50,7 @@ public class CallCost {
     var posts = new Post[1200];
     Arrays.setAll(posts, i -> new Post("s", url, "quote", text(27), text(16), text(52), "", body, 30_000));
     var beans = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long lane = CompletableFuture.supplyAsync(() -> Thread.currentThread().threadId(), loop).join();
+    long lane = CompletableFuture.supplyAsync(() -> Thread.currentThread().threadId(), Boolean.getBoolean("server") ? far : loop).join();
     if (delay > 0) {
       var waits = new long[bursts];
       var all = new CountDownLatch(bursts);

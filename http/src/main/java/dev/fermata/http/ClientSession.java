@@ -68,7 +68,7 @@ public final class ClientSession extends Http2ConnectionHandler {
   private final ConnectionLoop loop;
   private final OldestFirst bodies;
   private final Listener listener;
-  private final RequestWriter writer = new RequestWriter(this);
+  private final FrameWriter writer = new FrameWriter(this, (_, _) -> {});
   private final Runnable flush = this::flushNow;
 
   /** The streams that still wait for their responses. */
@@ -237,7 +237,8 @@ public final class ClientSession extends Http2ConnectionHandler {
     streams.put(stream.id, stream);
     unflushedBodyBytes += body.size();
     try {
-      writer.send(stream.id, headers, body);
+      var opened = connection().local().createStream(stream.id, false);
+      writer.send(opened, headers, body, context().voidPromise());
     } catch (Http2Exception fault) {
       breakOff(stream.id, String.valueOf(fault.getMessage()));
       onError(context(), true, fault);

@@ -5,7 +5,6 @@ import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -68,7 +67,10 @@ final class Http2Exchange implements Request {
     }
     body = connection.handler().begin(this);
     if (!whole && written == null && headers.contains(EXPECT, HttpHeaderValues.CONTINUE, true)) {
-      var _ = send(CONTINUE, ByteString.EMPTY, false);
+      var out = codec.context();
+      var _ = codec.encoder().writeHeaders(out, stream.id(), CONTINUE, 0, false, out.newPromise());
+      codec.countControlFrame();
+      codec.flushSoon();
     }
   }
 
@@ -162,24 +164,10 @@ final class Http2Exchange implements Request {
       refuseForLackOfRoom();
     } else {
       var bytes = method.equals("HEAD") ? ByteString.EMPTY : response.body();
-      written = send(response.fields(), bytes, true);
+      written = codec.respond(stream, response.fields(), bytes);
+      connection.holdUntil(
+          written, (long) STREAM_OVERHEAD_BYTES + method.length() + target.length() + bytes.size());
     }
-  }
-
-  private ChannelFuture send(Http2Headers fields, ByteString bytes, boolean last) {
-    var context = codec.context();
-    var encoder = codec.encoder();
-    var sent =
-        encoder.writeHeaders(
-            context, stream.id(), fields, 0, last && bytes.isEmpty(), context.newPromise());
-    if (!bytes.isEmpty()) {
-      var data = Unpooled.wrappedBuffer(bytes.asReadOnlyByteBuffer());
-      sent = encoder.writeData(context, stream.id(), data, 0, last, context.newPromise());
-    }
-    codec.flushSoon();
-    connection.holdUntil(
-        sent, (long) STREAM_OVERHEAD_BYTES + method.length() + target.length() + bytes.size());
-    return sent;
   }
 
   /** Resets the stream, but only after any response is written, which a reset would cancel. */

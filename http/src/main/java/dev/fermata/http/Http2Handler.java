@@ -9,8 +9,10 @@ import static io.netty.handler.codec.http2.Http2Exception.connectionError;
 import static io.netty.handler.codec.http2.Http2Exception.streamError;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
@@ -61,6 +63,7 @@ final class Http2Handler extends Http2ConnectionHandler {
   private static final long RESET_WINDOW_NANOS = SECONDS.toNanos(10);
 
   private final Connection connection;
+  private final FrameWriter writer;
   private final Http2Connection.PropertyKey exchanges = connection().newKey();
   private final Runnable flush = this::flushNow;
   private @Nullable ChannelHandlerContext context;
@@ -75,6 +78,7 @@ final class Http2Handler extends Http2ConnectionHandler {
       Connection connection) {
     super(decoder, encoder, settings);
     this.connection = connection;
+    this.writer = new FrameWriter(this, connection::holdUntil);
     decoder.frameListener(new Frames());
     connection()
         .addListener(
@@ -129,6 +133,7 @@ final class Http2Handler extends Http2ConnectionHandler {
   @Override
   public void handlerAdded(ChannelHandlerContext added) throws Exception {
     context = added;
+    added.pipeline().addBefore(added.name(), null, writer);
     super.handlerAdded(added);
     // Netty would apply the limit only once the client has acknowledged it.
     connection().remote().maxActiveStreams(MAX_STREAMS);
@@ -151,6 +156,19 @@ final class Http2Handler extends Http2ConnectionHandler {
 
   ChannelHandlerContext context() {
     return Objects.requireNonNull(context);
+  }
+
+  /** Returns a future that ends once the body is no longer held. */
+  ChannelFuture respond(Http2Stream stream, Http2Headers fields, ByteString body) {
+    var over = context().newPromise();
+    try {
+      writer.send(stream, fields, body, over);
+    } catch (Http2Exception fault) {
+      var _ = over.tryFailure(fault);
+      onError(context(), true, fault);
+    }
+    flushSoon();
+    return over;
   }
 
   /** Flushes at the end of the turn, so that all of the turn's output shares one write. */

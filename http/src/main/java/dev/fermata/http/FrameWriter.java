@@ -5,6 +5,8 @@ import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -17,33 +19,48 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2RemoteFlowController.FlowControlled;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.ReferenceCountUtil;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the frames of a session's requests into one buffer. Netty's own writer takes four buffers,
- * four writes and their promises for each request. Netty still keeps the streams' states, the
- * windows and HPACK's table.
+ * Writes the requests or responses of one turn of an HTTP/2 session into one buffer. Netty's own
+ * writer takes four buffers, four writes and their promises for each. Netty still keeps the
+ * streams' states, the windows and HPACK's table.
  *
  * <p>Invariant: frames leave in the order in which they were written, here or by Netty. So this
  * stands between the session and the socket, and empties its buffer before any other write.
  */
-final class RequestWriter extends ChannelOutboundHandlerAdapter {
+final class FrameWriter extends ChannelOutboundHandlerAdapter {
+  private static final int INITIAL_BYTES = 4 << 10;
+
   private final Http2ConnectionHandler session;
   private final Http2HeadersEncoder hpack;
   private final ByteBuf block = Unpooled.buffer();
-  private final ByteBuf frames = Unpooled.buffer();
+  private final ObjLongConsumer<ChannelFuture> onWrite;
+  private @Nullable ByteBuf gathered;
   private @Nullable ChannelHandlerContext context;
 
-  RequestWriter(Http2ConnectionHandler session) {
+  /**
+   * @param onWrite is called with every write and the memory that it holds
+   */
+  FrameWriter(Http2ConnectionHandler session, ObjLongConsumer<ChannelFuture> onWrite) {
+    this.onWrite = onWrite;
     this.session = session;
     // This is the encoder to which Netty applies the server's settings.
     this.hpack = (Http2HeadersEncoder) session.encoder().configuration().headersConfiguration();
   }
 
-  /** Opens a stream. Its body follows at the session's flushes, as the windows allow. */
-  void send(int id, Http2Headers headers, ByteString body) throws Http2Exception {
-    var stream = session.connection().local().createStream(id, body.isEmpty());
+  /**
+   * Writes all that this end says on a stream. The body follows at the session's flushes, as the
+   * windows allow.
+   *
+   * @param over succeeds once the body is no longer held, since it was copied or dropped
+   */
+  void send(Http2Stream stream, Http2Headers headers, ByteString body, ChannelPromise over)
+      throws Http2Exception {
+    int id = stream.id();
     hpack.encodeHeaders(id, headers, block.clear());
     do {
       boolean isFirst = block.readerIndex() == 0;
@@ -53,22 +70,35 @@ final class RequestWriter extends ChannelOutboundHandlerAdapter {
               .endOfStream(isFirst && body.isEmpty())
               .endOfHeaders(bytes == block.readableBytes());
       byte type = isFirst ? Http2FrameTypes.HEADERS : Http2FrameTypes.CONTINUATION;
-      Http2CodecUtil.writeFrameHeader(frames, bytes, type, flags, id);
-      frames.writeBytes(block, bytes);
+      beginFrame(type, flags, id, bytes).writeBytes(block, bytes);
     } while (block.isReadable());
     stream.headersSent(false);
     passOnIfLarge();
-    if (!body.isEmpty()) {
-      session.encoder().flowController().addFlowControlled(stream, new Body(stream, body));
+    var rest = new Body(stream, body, over);
+    if (body.isEmpty()) {
+      rest.writeComplete();
+    } else {
+      session.encoder().flowController().addFlowControlled(stream, rest);
     }
+  }
+
+  /** Returns the buffer for its payload. */
+  private ByteBuf beginFrame(byte type, Http2Flags flags, int id, int payloadBytes) {
+    if (gathered == null) {
+      gathered = context().alloc().ioBuffer(INITIAL_BYTES);
+    }
+    Http2CodecUtil.writeFrameHeader(gathered, payloadBytes, type, flags, id);
+    return gathered;
   }
 
   private final class Body implements FlowControlled {
     private final Http2Stream stream;
+    private final ChannelPromise over;
     private ByteString left;
 
-    Body(Http2Stream stream, ByteString bytes) {
+    Body(Http2Stream stream, ByteString bytes, ChannelPromise over) {
       this.stream = stream;
+      this.over = over;
       this.left = bytes;
     }
 
@@ -81,22 +111,22 @@ final class RequestWriter extends ChannelOutboundHandlerAdapter {
     public void write(ChannelHandlerContext out, int allowedBytes) {
       int bytes = Math.min(size(), Math.min(allowedBytes, DEFAULT_MAX_FRAME_SIZE));
       var flags = new Http2Flags().endOfStream(bytes == size());
-      Http2CodecUtil.writeFrameHeader(frames, bytes, Http2FrameTypes.DATA, flags, stream.id());
-      int at = frames.ensureWritable(bytes).writerIndex();
-      left.substring(0, bytes).copyTo(frames.array(), frames.arrayOffset() + at);
-      frames.writerIndex(at + bytes);
+      var payload = left.substring(0, bytes).asReadOnlyByteBuffer();
+      beginFrame(Http2FrameTypes.DATA, flags, stream.id(), bytes).writeBytes(payload);
       left = left.substring(bytes);
       passOnIfLarge();
     }
 
     @Override
     public void writeComplete() {
+      var _ = over.trySuccess();
       session.closeStreamLocal(stream, context().newSucceededFuture());
     }
 
     /** A body is dropped when its stream closes, and the session hears of that by itself. */
     @Override
     public void error(ChannelHandlerContext out, Throwable cause) {
+      var _ = over.trySuccess();
       if (stream.state() != Http2Stream.State.CLOSED) {
         session.onError(out, true, cause);
       }
@@ -114,6 +144,12 @@ final class RequestWriter extends ChannelOutboundHandlerAdapter {
   }
 
   @Override
+  public void handlerRemoved(ChannelHandlerContext removed) {
+    ReferenceCountUtil.release(gathered);
+    gathered = null;
+  }
+
+  @Override
   public void write(ChannelHandlerContext out, Object message, ChannelPromise promise) {
     passOn();
     var _ = out.write(message, promise);
@@ -127,17 +163,19 @@ final class RequestWriter extends ChannelOutboundHandlerAdapter {
 
   /** Only what the channel has counts towards its being full. */
   private void passOnIfLarge() {
-    if (frames.readableBytes() >= DEFAULT_MAX_FRAME_SIZE) {
+    if (gathered != null && gathered.readableBytes() >= DEFAULT_MAX_FRAME_SIZE) {
       passOn();
     }
   }
 
-  /** A failure goes to the pipeline, whose last handler closes the connection. */
   private void passOn() {
-    if (frames.isReadable()) {
-      var bytes = context().alloc().ioBuffer(frames.readableBytes()).writeBytes(frames);
-      frames.clear();
-      var _ = context().write(bytes, context().voidPromise());
+    var frames = gathered;
+    gathered = null;
+    if (frames != null) {
+      int bytes = frames.capacity();
+      onWrite.accept(
+          context().write(frames).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE),
+          bytes);
     }
   }
 

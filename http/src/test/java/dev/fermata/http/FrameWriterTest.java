@@ -19,7 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Netty's reader is given what a session has written. */
-class RequestWriterTest implements ClientSession.Listener {
+class FrameWriterTest implements ClientSession.Listener {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final ClientSession session =
       ClientSession.of(ConnectionLoop.on(channel.eventLoop()), (_, _) -> false, this);
