@@ -675,3 +675,9 @@ These rows have had no second reader.
 | --- | --- | --- |
 | `ArchiveTest.aBurstOfCommitsIsCutIntoSegmentsOfOneMebibyte` | `…IntoSmallSegments` | The same tolerance around [the new size](width.md). |
 | `StoreWorkTest`: 4,000 to 4,010 writes for 1,000 purchases | 4,010 to 4,020 | The same tolerance. Their changes now fill several segments, of two writes each. |
+
+## Messages in the simulation
+
+`Correspondents.askAgain` demanded each old reply of a promoted cluster. That was wrong for a workflow whose journal had been purged, a second after its end, in seeds -1, -8, -19, -20 and -29.
+It now also accepts "no longer kept", and nothing else. It still catches the planted `reply-before-its-cut`.
+The gaps between letters were doubled, since too few came after a silence for `late-message-goes-to-earlier-wait` to be caught.

@@ -55,15 +55,24 @@ final class Correspondents {
     }
   }
 
-  /** A promoted cluster must have every reply that was handed out before the loss. */
+  /**
+   * A promoted cluster must have every reply that was handed out before the loss, until it purges
+   * the journal.
+   */
   void askAgain(Clients promoted, long lostAt) {
     for (var it : answered.stream().filter(it -> it.seenAt() < lostAt).toList()) {
       promoted.retryUntilKnown(
           "an old letter",
           it.letter().request(0),
           outcome -> {
-            if (!(outcome instanceof Outcome.Done<MessageStatus>(var status)
-                && status.getReply().equals(it.reply()))) {
+            boolean isKept =
+                switch (outcome) {
+                  case Outcome.Done<MessageStatus>(var status) ->
+                      status.getReply().equals(it.reply());
+                  case Outcome.Refused<MessageStatus>(_, var why) -> fateIn(why) == Fate.FORGOTTEN;
+                  case Outcome.Unknown<MessageStatus> _ -> false;
+                };
+            if (!isKept) {
               world.fail(
                   Check.EXACT_BACKUP,
                   "the archive lacks the reply of %s to %s: %s"
