@@ -342,9 +342,10 @@ final class Run {
           }
           append(how.setProgress(execution.drain()));
         };
-    if (always || execution.needsCheck() || spaceReads.hasUncheckedSpeculation()) {
-      boolean forTimers =
-          !always && !spaceReads.hasUncheckedSpeculation() && execution.onlyStartsTimers();
+    // A reservation's guess makes no claim until its ticket is granted.
+    boolean hasGuessed = spaceReads.hasUncheckedSpeculation() && !execution.claims().isEmpty();
+    if (always || execution.needsCheck() || hasGuessed) {
+      boolean forTimers = !always && !hasGuessed && execution.onlyStartsTimers();
       check(execution, forTimers ? Purpose.TIMERS : Purpose.EFFECT, _ -> append.run());
     } else {
       append.run();
