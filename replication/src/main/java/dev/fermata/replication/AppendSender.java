@@ -56,8 +56,7 @@ final class AppendSender {
 
   /**
    * Sends entries in place of the snapshot that MicroRaft offers to a follower that is behind its
-   * short in-memory log. Only committed entries are sent, because MicroRaft counts the leader's own
-   * sync only for entries that it sends itself.
+   * short in-memory log. Only committed entries are sent, since it sends the others itself.
    */
   void onOffer(FollowerProgress follower, InstallSnapshotRequest offer) {
     int count =

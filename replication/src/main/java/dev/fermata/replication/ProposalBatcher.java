@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 /**
  * Takes the proposals and read confirmations of a state machine that leads, and batches them.
  *
- * <p>All commands that arrive while the leader syncs one entry share the next. The log is
- * pipelined, so no command waits for the round trip of the entry before it.
+ * <p>All commands that arrive while the leader syncs one entry share the next, unless that sync is
+ * slow. The log is pipelined, so no command waits for the round trip of the entry before it.
  */
 final class ProposalBatcher<C extends MessageLite, R> {
   /**
@@ -128,6 +128,9 @@ final class ProposalBatcher<C extends MessageLite, R> {
   private void pipeline() {
     // Spaces entries out, so that those of one round trip fill only half of the pipeline.
     long gapMillis = 2 * commitMillis / AppendSender.MAX_AHEAD;
+    if (!isAllDurable()) {
+      gapMillis = Math.max(gapMillis, guard.host.timings.raft().slowSyncMillis);
+    }
     long waitMillis = appendedAtMillis + gapMillis - guard.host.loop.millis();
     if (waitMillis <= 0) {
       appendIfAny();
@@ -144,17 +147,20 @@ final class ProposalBatcher<C extends MessageLite, R> {
   }
 
   /**
-   * Whether another entry may be appended while earlier ones are uncommitted. The log must be
-   * durable, because MicroRaft counts the leader's own copy only when all of it is. Membership
-   * changes and leadership transfers need an empty pipeline.
+   * Whether another entry may be appended while earlier ones are uncommitted. Membership changes
+   * and leadership transfers need an empty pipeline.
    */
   private boolean mayPipeline() {
     int inFlight = proposals.entriesInFlight();
     return !awaitingGap
         && inFlight < AppendSender.MAX_AHEAD
         && inFlight == guard.log.last() - applier.index()
-        && guard.log.durableIndex() == guard.log.last()
+        && (isAllDurable() || !guard.host.isSyncWorthAwaiting())
         && leadership.membershipChanger.isIdle();
+  }
+
+  private boolean isAllDurable() {
+    return guard.log.durableIndex() == guard.log.last();
   }
 
   private boolean isAllCommitted() {

@@ -50,14 +50,9 @@ final class ReadIndexQueue {
         && confirmedRound() > earlierPingAfterRound;
   }
 
-  /**
-   * Whether an entry is to stand in for a ping. Its answers confirm leadership too, but only after
-   * a sync. The packets that this saves are worth a quick sync, and any sync once the lane lags.
-   */
+  /** An entry's answers confirm leadership as a ping's do, but come only after a sync. */
   private boolean usesEntries() {
-    var host = guard.host;
-    return host.writer.syncMillis() < host.timings.raft().slowSyncMillis
-        || host.loop.lagMillis() > 0;
+    return guard.host.isSyncWorthAwaiting();
   }
 
   /** Notes that an entry is about to be sent. */

@@ -40,6 +40,20 @@ class PipelineTest {
     assertThat(new Run(4, 0).write(WRITES)).isBetween(8.0, 12.0);
   }
 
+  /** With a follower down, the leader's copy must count though its log is never all durable. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteDoesNotWaitForTheSlowSyncOfTheOneBefore(boolean oneFollowerIsDown) {
+    var run = new Run(4, 0);
+    run.servers.forEach(server -> server.disk.setSyncMillis(20));
+    if (oneFollowerIsDown) {
+      run.server("C").stop(MemoryDisk::crash);
+    }
+    run.write(20);
+
+    assertThat(run.write(WRITES)).isBetween(18.0, 33.0);
+  }
+
   @Test
   void aReadBesideAWriteDoesNotWaitForASlowSync() {
     var run = new Run(4, 0);

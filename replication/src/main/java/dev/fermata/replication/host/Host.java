@@ -80,6 +80,14 @@ public final class Host {
     now += RaftTimings.TICK_MILLIS;
   }
 
+  /**
+   * Whether to save packets by waiting for a sync that is not strictly needed. They are worth a
+   * quick one, and any once the lane lags.
+   */
+  public boolean isSyncWorthAwaiting() {
+    return writer.syncMillis() <= timings.raft().slowSyncMillis || loop.lagMillis() > 0;
+  }
+
   public boolean enforces(Rule rule) {
     return settings.rules().contains(rule);
   }

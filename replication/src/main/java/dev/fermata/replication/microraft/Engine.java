@@ -1,5 +1,6 @@
 package dev.fermata.replication.microraft;
 
+import dev.fermata.replication.host.Rule;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.port.Invariants;
@@ -14,6 +15,7 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftGroupMembers;
 import io.microraft.statemachine.StateMachine;
@@ -25,9 +27,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wraps one MicroRaft node, through its public interfaces only. Every call is synchronous.
- * MicroRaft only advances the commit index and applies nothing, because its handlers would swallow
- * a state machine's exceptions.
+ * Wraps one MicroRaft node, through its public interfaces except in {@link #countOwnLog}. Every
+ * call is synchronous. MicroRaft only advances the commit index and applies nothing, because its
+ * handlers would swallow a state machine's exceptions.
  */
 public final class Engine {
   /** The most entries in one append. */
@@ -113,7 +115,6 @@ public final class Engine {
 
   public void append(Entry.Builder entry) {
     expectAccepted(node.replicate(wrap(entry)));
-    tasks.requestFlush();
   }
 
   public void changeMembers(String member, MembershipChangeMode mode) {
@@ -140,14 +141,29 @@ public final class Engine {
   }
 
   /**
-   * Runs MicroRaft's pending flush, and rethrows any failure. Call it after each use of the engine.
+   * Commits what a sync has completed, and rethrows any failure. Call it after each use of the
+   * engine.
    */
   public void finishCall() {
-    tasks.runFlushIfDurable();
+    countOwnLog();
     if (failure != null) {
       throw new IllegalStateException("replication failed inside MicroRaft", failure);
     }
     invariant(!RaftNodeStatus.isTerminal(node.getStatus()), "MicroRaft has stopped itself");
+  }
+
+  /**
+   * Tells a leader how much of its log is durable. MicroRaft's own flush can only say that all of
+   * it is, which a log that takes entries during its syncs may never be.
+   */
+  private void countOwnLog() {
+    var raft = (RaftNodeImpl) node;
+    var leading = raft.state().leaderState();
+    long durable = host.enforces(Rule.LEADER_COUNTS_ONLY_SYNCED) ? log.durableIndex() : log.last();
+    if (leading != null && durable > leading.flushedLogIndex()) {
+      leading.flushedLogIndex(durable);
+      raft.tryAdvanceCommitIndex();
+    }
   }
 
   /**

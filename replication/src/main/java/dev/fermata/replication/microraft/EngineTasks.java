@@ -2,7 +2,6 @@ package dev.fermata.replication.microraft;
 
 import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.host.Host;
-import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.executor.RaftNodeExecutor;
 import java.time.Clock;
@@ -14,10 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs MicroRaft's tasks: calls at once, timers on the loop's tick, and its flush once the log is
- * durable.
- */
+/** Runs MicroRaft's tasks: calls at once, and timers on the loop's tick. */
 final class EngineTasks implements RaftNodeExecutor {
   /**
    * MicroRaft's clock runs this many times too fast, because it sets heartbeats in whole seconds.
@@ -35,8 +31,6 @@ final class EngineTasks implements RaftNodeExecutor {
   private final DurableLog log;
   private final List<Timer> timers = new ArrayList<>();
   private @Nullable Timer election;
-  private @Nullable Runnable flush;
-  private @Nullable Runnable lastFlush;
   private int attempts;
   private int termOfLastLeader;
   private long skippedMillis;
@@ -53,31 +47,11 @@ final class EngineTasks implements RaftNodeExecutor {
   }
 
   /**
-   * Defers the task until the log is durable. MicroRaft submits only its flush, after which a
-   * leader counts its whole log as durable.
+   * Drops the task. MicroRaft submits only its flush, after which a leader would count its whole
+   * log as durable. The {@link Engine} tells it how much is.
    */
   @Override
-  public void submit(Runnable task) {
-    flush = task;
-    lastFlush = task;
-  }
-
-  /**
-   * Has the flush run again. MicroRaft asks for it only when it sends entries itself. An entry that
-   * reaches the only live follower by pipelining would otherwise never count on the leader.
-   */
-  void requestFlush() {
-    flush = lastFlush;
-  }
-
-  void runFlushIfDurable() {
-    while (flush != null
-        && (log.durableIndex() == log.last() || !host.enforces(Rule.LEADER_COUNTS_ONLY_SYNCED))) {
-      Runnable task = flush;
-      flush = null;
-      task.run();
-    }
-  }
+  public void submit(Runnable task) {}
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {

@@ -49,7 +49,7 @@ public final class RaftTimings extends TimingGroup {
   /** An empty append is skipped this soon after another append, since the commit index can wait. */
   public final long emptyAppendGapMillis = HEARTBEAT_MILLIS - TICK_MILLIS;
 
-  /** A read does not wait for a sync that takes this long, though it then needs a ping. */
+  /** The longest that a read or a command should wait for the sync of an earlier entry. */
   public final long slowSyncMillis = vary(2);
 
   /**
