@@ -681,3 +681,9 @@ These rows have had no second reader.
 `Correspondents.askAgain` demanded each old reply of a promoted cluster. That was wrong for a workflow whose journal had been purged, a second after its end, in seeds -1, -8, -19, -20 and -29.
 It now also accepts "no longer kept", and nothing else. It still catches the planted `reply-before-its-cut`.
 The gaps between letters were doubled, since too few came after a silence for `late-message-goes-to-earlier-wait` to be caught.
+## Combining
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `SpaceModelTest` compared the number of holds with the model's | It compares the attempts that hold | Equal sets have equal sizes. One hold can now be that of several attempts. |
+| `TransactionModel` knew only the abort `no-match` | It also accepts `reserved`, for a take of an item that some purchase reserves | That abort is documented, and no checked transaction could meet it before the rush took stock. Purchases are judged by the same rule. |

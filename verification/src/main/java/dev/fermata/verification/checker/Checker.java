@@ -53,8 +53,9 @@ public final class Checker {
   /** Checks a history that also has other types of workflow, given a model for each. */
   public static Verdict check(History history, Limits limits, Map<String, Model> others) {
     var models = new TreeMap<>(others);
-    models.put(Submission.TRANSACTION, new TransactionModel());
-    models.put("purchase", new PurchaseModel(history));
+    var purchases = new PurchaseModel(history);
+    models.put(Submission.TRANSACTION, new TransactionModel(purchases.reservedItems));
+    models.put("purchase", purchases);
     return new Checker(history, models, limits).judge(history);
   }
 

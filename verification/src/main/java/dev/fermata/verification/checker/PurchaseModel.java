@@ -18,7 +18,7 @@ import java.util.Set;
 
 /** Tidewell's purchase, as its contract describes it. */
 final class PurchaseModel implements Model {
-  private final Set<String> reservedItems = new HashSet<>();
+  final Set<String> reservedItems = new HashSet<>();
 
   PurchaseModel(History history) {
     for (var story : history.stories()) {

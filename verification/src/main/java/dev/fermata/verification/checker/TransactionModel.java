@@ -1,5 +1,6 @@
 package dev.fermata.verification.checker;
 
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.verification.checker.WorkflowEffects.AnyOf;
 import dev.fermata.verification.checker.WorkflowEffects.Count;
@@ -13,7 +14,7 @@ import java.util.LinkedHashMap;
  * A transaction. Its status doesn't say which tuples its takes chose, so a checked run must spell
  * out the whole tuple in each match.
  */
-final class TransactionModel implements Model {
+record TransactionModel(Set<String> reservedItems) implements Model {
 
   @Override
   public WorkflowEffects judge(WorkflowEvidence ended) {
@@ -28,6 +29,11 @@ final class TransactionModel implements Model {
 
     if (ended.outcome().committed()) {
       return WorkflowEffects.changing(deltas);
+    }
+    if ("reserved".equals(ended.outcome().reason())
+        && taken.keySet().stream()
+            .anyMatch(it -> it.channel().equals("stock") && reservedItems.contains(it.key()))) {
+      return WorkflowEffects.NONE;
     }
     if (!"no-match".equals(ended.outcome().reason())) {
       return ended.abortedWithoutReason();
