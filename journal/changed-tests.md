@@ -686,4 +686,5 @@ The gaps between letters were doubled, since too few came after a silence for `l
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `SpaceModelTest` compared the number of holds with the model's | It compares the attempts that hold | Equal sets have equal sizes. One hold can now be that of several attempts. |
+| `RandomTimingsTest` listed one threshold that is only drawn low | It lists `hotChannelPerSecond` too | It is a new threshold of the same kind. |
 | `TransactionModel` knew only the abort `no-match` | It also accepts `reserved`, for a take of an item that some purchase reserves | That abort is documented, and no checked transaction could meet it before the rush took stock. Purchases are judged by the same rule. |
