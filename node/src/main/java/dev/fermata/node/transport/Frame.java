@@ -27,7 +27,9 @@ record Frame(Kind kind, byte[] body) {
     /** A keep-alive, sent in reply to packets when there is nothing else to send. */
     KEEP_ALIVE,
     /** The sender will send no more, and nothing was lost. */
-    BYE
+    BYE,
+    /** See {@link CompressedFrames}. */
+    COMPRESSED
   }
 
   static final int MAX_HELLO_BYTES = 2 << 10;
@@ -69,17 +71,30 @@ record Frame(Kind kind, byte[] body) {
 
   static void write(ByteBuf heap, Kind kind, MessageLite body) {
     int length = body.getSerializedSize();
-    heap.ensureWritable(HEAD_BYTES + length + Integer.BYTES);
-    int start = heap.arrayOffset() + heap.writerIndex();
-    heap.writeByte(VERSION).writeByte(kind.ordinal()).writeInt(length);
+    int start = begin(heap, kind, length);
+    int at = heap.arrayOffset() + heap.writerIndex();
     try {
-      body.writeTo(CodedOutputStream.newInstance(heap.array(), start + HEAD_BYTES, length));
+      body.writeTo(CodedOutputStream.newInstance(heap.array(), at, length));
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
+    end(heap.writerIndex(heap.writerIndex() + length), start);
+  }
+
+  /** Writes a head, makes room for a body of up to this length, and returns the frame's start. */
+  static int begin(ByteBuf heap, Kind kind, int maxLength) {
+    int start = heap.ensureWritable(HEAD_BYTES + maxLength + Integer.BYTES).writerIndex();
+    heap.writeByte(VERSION).writeByte(kind.ordinal()).writeInt(0);
+    return start;
+  }
+
+  /** Completes a frame whose body has been written. */
+  static void end(ByteBuf heap, int start) {
+    int length = heap.writerIndex() - start - HEAD_BYTES;
+    heap.setInt(start + HEAD_BYTES - Integer.BYTES, length);
     var checksum = new CRC32C();
-    checksum.update(heap.array(), start, HEAD_BYTES + length);
-    heap.writerIndex(heap.writerIndex() + length).writeInt((int) checksum.getValue());
+    checksum.update(heap.array(), heap.arrayOffset() + start, HEAD_BYTES + length);
+    heap.writeInt((int) checksum.getValue());
   }
 
   private static String whyNotSpoken(int version) {

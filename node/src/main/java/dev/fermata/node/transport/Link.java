@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ final class Link extends ByteToMessageDecoder {
   private String sender;
   private boolean dialled = true;
   private boolean greeted;
+  private boolean compresses;
   private boolean closed;
   private boolean owesKeepAlive;
   private boolean awaitsReply = true;
@@ -104,12 +106,20 @@ final class Link extends ByteToMessageDecoder {
       return;
     }
     channel = connected;
+    compresses = !isWithinOneHost(connected);
     connected.pipeline().addLast(this);
     var greeting = connected.alloc().heapBuffer();
     Frame.write(greeting, Kind.HELLO, ours);
     connected.writeAndFlush(greeting, connected.voidPromise());
     awaitsReply = dialled;
     silentTicks = 0;
+  }
+
+  /** Bytes cost less than compressing them where they cross no network. */
+  private static boolean isWithinOneHost(Channel channel) {
+    return channel.localAddress() instanceof InetSocketAddress local
+        && channel.remoteAddress() instanceof InetSocketAddress remote
+        && local.getAddress().equals(remote.getAddress());
   }
 
   boolean wasJustDialled() {
@@ -178,7 +188,7 @@ final class Link extends ByteToMessageDecoder {
   private void flush() {
     flushIsDue = false;
     if (greeted && channel != null && unsent != null) {
-      var bytes = unsent;
+      var bytes = compresses ? CompressedFrames.ifShorter(unsent) : unsent;
       unsent = null;
       owesKeepAlive = false;
       writes++;
@@ -245,12 +255,23 @@ final class Link extends ByteToMessageDecoder {
           owner.received(sender, packet);
         }
       }
+      case COMPRESSED -> receiveAll(CompressedFrames.expand(frame.body()));
       case KEEP_ALIVE -> {}
       case BYE -> {
         owner.retired(this);
         flush();
         close(new IOException("it closed the idle link"));
       }
+    }
+  }
+
+  private void receiveAll(ByteBuf frames) throws IOException {
+    while (frames.isReadable() && !closed) {
+      var frame = Frame.read(frames, Frame.MAX_PACKET_BYTES);
+      if (frame == null || frame.kind() == Kind.COMPRESSED) {
+        throw new ProtocolException("it compressed something other than whole, plain frames");
+      }
+      receive(frame);
     }
   }
 

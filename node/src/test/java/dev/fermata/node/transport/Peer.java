@@ -101,6 +101,10 @@ final class Peer implements AutoCloseable {
     }
   }
 
+  long bytesSent() {
+    return transport.counters().bytes().sum();
+  }
+
   void send(String node, Packet packet) {
     on(0, network -> network.send(node, packet));
   }

@@ -1,11 +1,11 @@
 package dev.fermata.replication.microraft;
 
-import dev.fermata.replication.host.Rule;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.schema.Entry;
 import dev.fermata.replication.schema.Members;
 import dev.fermata.replication.schema.Point;

@@ -1,6 +1,5 @@
 package dev.fermata.verification.checker;
 
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.verification.checker.WorkflowEffects.AnyOf;
 import dev.fermata.verification.checker.WorkflowEffects.Count;
@@ -9,6 +8,7 @@ import dev.fermata.verification.history.Event.Query;
 import dev.fermata.verification.history.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.Set;
 
 /**
  * A transaction. Its status doesn't say which tuples its takes chose, so a checked run must spell

@@ -26,7 +26,8 @@ class RandomTimingsTest {
     assertThat(neverBelow).containsExactly("raft.emptyAppendGapMillis"); // Derived from ticks.
     // A threshold of load is only drawn low, since no simulated run reaches its production value.
     assertThat(neverAbove)
-        .containsExactly("control.busyCounterPerSecond", "raft.emptyAppendGapMillis", "rpc.hotChannelPerSecond");
+        .containsExactly(
+            "control.busyCounterPerSecond", "raft.emptyAppendGapMillis", "rpc.hotChannelPerSecond");
   }
 
   @Test
