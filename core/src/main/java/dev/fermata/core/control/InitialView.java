@@ -1,5 +1,7 @@
 package dev.fermata.core.control;
 
+import static java.util.Comparator.comparingInt;
+
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.NodeInfo;
@@ -22,9 +24,12 @@ public final class InitialView {
     var draft = new ViewBuilder(blank.build());
     var layout = new ReplicaLayout(draft);
     // Shards come first, so that they fall on the same sets of nodes again and again. A node then
-    // replicates with two others, and its shards share their writes.
+    // replicates with two others, and its shards share their writes. They are dealt lane by lane,
+    // so that keeping the nodes even keeps each of their lanes even too.
+    var holder = nodes.stream().filter(ViewBuilder::takesReplicas).findFirst().orElseThrow();
     IntStream.range(0, shards)
-        .map(Groups::ofShard)
+        .mapToObj(Groups::ofShard)
+        .sorted(comparingInt(group -> draft.laneOf(group, holder.getId())))
         .forEach(group -> layout.want(group, lightest(layout, group)));
     var control = new ControlPlacement(draft, layout);
     var voters = lightest(layout, Groups.CONTROL);

@@ -73,7 +73,7 @@ final class LeaderBalancer {
           comparingInt((String node) -> canLead(node, group) ? 0 : 1)
               .thenComparingInt(node -> lane(node, group).load)
               .thenComparingInt(node -> node(node).load)
-              .thenComparing(this::isLastAmongEquals)
+              .thenComparing(node -> node(node).groups.contains(Groups.CONTROL))
               .thenComparingInt(this::loadInZoneOf);
       give(group, draft.group(group).getWantedList().stream().min(best).orElseThrow());
     }
@@ -84,7 +84,7 @@ final class LeaderBalancer {
     boolean moved = false;
     for (int group = 0; group < draft.groups().size(); group++) {
       var from = binOf.apply(draft.group(group).getPreferredLeader(), group);
-      int weight = draft.weight(group);
+      int weight = weight(group);
       if (from.load > weight) {
         moved |= passOn(from, weight, from.load - weight - 1, binOf, new HashSet<>(Set.of(from)));
       }
@@ -101,7 +101,7 @@ final class LeaderBalancer {
     for (boolean directly : List.of(true, false)) {
       for (int group : from.groups) {
         for (var voter : draft.group(group).getWantedList()) {
-          if (draft.weight(group) != weight || !canLead(voter, group)) {
+          if (weight(group) != weight || !canLead(voter, group)) {
             continue;
           }
           var to = binOf.apply(voter, group);
@@ -124,15 +124,15 @@ final class LeaderBalancer {
 
   private boolean keepsLanesEven(int group, String to) {
     var from = draft.group(group).getPreferredLeader();
-    return lane(to, group).load + draft.weight(group) <= lane(from, group).load;
+    return lane(to, group).load + weight(group) <= lane(from, group).load;
   }
 
   /**
-   * Breaks a tie. The control group is less work than a shard, so its leader takes a full share of
-   * shards if they divide evenly. Otherwise it is one of the nodes that lead fewer.
+   * In halves of a usual shard. The control group is less work than a shard, so its leader takes a
+   * full share of shards if they divide evenly. Otherwise it is one of the nodes that lead fewer.
    */
-  private boolean isLastAmongEquals(String node) {
-    return node(node).groups.contains(Groups.CONTROL) != divideEvenly;
+  private int weight(int group) {
+    return group == Groups.CONTROL && divideEvenly ? 1 : 2 * draft.weight(group);
   }
 
   private boolean canLead(String node, int group) {
@@ -153,14 +153,14 @@ final class LeaderBalancer {
     var leader = draft.group(group).getPreferredLeader();
     for (var bin : List.of(node(leader), lane(leader, group))) {
       bin.groups.remove(Integer.valueOf(group));
-      bin.load -= draft.weight(group);
+      bin.load -= weight(group);
     }
   }
 
   private void give(int group, String leader) {
     for (var bin : List.of(node(leader), lane(leader, group))) {
       bin.groups.add(group);
-      bin.load += draft.weight(group);
+      bin.load += weight(group);
     }
     draft.prefer(group, leader);
   }

@@ -22,9 +22,6 @@ import java.util.stream.Stream;
  * has compiled a leader's code, and it has connections to the other leaders.
  */
 final class ReplicaLayout {
-  /** How many equally light nodes of a zone are compared by their lanes. */
-  private static final int MAX_TIES = 16;
-
   private final ViewBuilder draft;
 
   /** How many replicas of shards fill a node. */
@@ -133,10 +130,7 @@ final class ReplicaLayout {
         group == Groups.CONTROL ? zone.stream().sorted(comparingInt(this::load)).toList() : zone;
     int least =
         sorted.stream().filter(eligible).findFirst().map(node -> cost(group, node)).orElse(0);
-    return sorted.stream()
-        .takeWhile(node -> cost(group, node) <= least)
-        .filter(eligible)
-        .limit(MAX_TIES);
+    return sorted.stream().takeWhile(node -> cost(group, node) <= least).filter(eligible);
   }
 
   void want(int group, List<String> voters) {

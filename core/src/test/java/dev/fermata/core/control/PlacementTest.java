@@ -90,6 +90,12 @@ class PlacementTest implements RebalancePlanner.SavedViews {
 
   @ParameterizedTest
   @CsvSource({
+    "3, 3, 9",
+    "6, 2, 12",
+    "6, 3, 18",
+    "9, 3, 27",
+    "12, 3, 36",
+    "75, 3, 225",
     "3, 4, 12",
     "6, 4, 24",
     "12, 4, 48",
