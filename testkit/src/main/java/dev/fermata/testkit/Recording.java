@@ -2,7 +2,6 @@ package dev.fermata.testkit;
 
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.schema.Export;
-import dev.fermata.core.workflow.Program;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +36,7 @@ public final class Recording {
    * the same order as the recorded program did, stage the same effects and end the same way.
    */
   public void replaysWith(Class<?>... workflows) {
-    var difference = Replay.of(export, Program.pack(List.of(workflows)), 0).difference();
+    var difference = Replay.of(export, TestCluster.pack(List.of(workflows)), 0).difference();
     if (difference.isPresent()) {
       throw new AssertionError(
           export.getStatus().getWorkflow() + " does not replay. " + difference.get());

@@ -78,7 +78,7 @@ public final class TestCluster {
   }
 
   private ByteString load(List<Class<?>> classes) {
-    var jar = Program.pack(classes);
+    var jar = pack(classes);
     try {
       var program = Program.load(jar);
       var objections = new ArrayList<>(program.objections());
@@ -92,6 +92,12 @@ public final class TestCluster {
     } catch (Program.Refused refused) {
       throw new AssertionError("The program is refused.\n" + refused.getMessage(), refused);
     }
+  }
+
+  /** A workflow that is written inside its test would reach all of Fermata through the kit. */
+  static ByteString pack(List<Class<?>> classes) {
+    return Program.pack(
+        classes, TestCluster.class, Recording.class, Run.class, Sent.class, Stub.class);
   }
 
   /** Deploys these classes with all that they use. */

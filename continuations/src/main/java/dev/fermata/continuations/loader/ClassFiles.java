@@ -12,9 +12,13 @@ import java.security.NoSuchAlgorithmException;
 import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -37,6 +41,8 @@ public final class ClassFiles {
 
   /** The other files, which a library may read while it initializes. */
   private final SortedMap<String, byte[]> resources = new TreeMap<>();
+
+  private final Set<String> leftOut = new HashSet<>();
 
   private ClassFiles() {}
 
@@ -81,7 +87,16 @@ public final class ClassFiles {
    * Collects the given classes and all they use from the class path, except the JDK and the host.
    */
   public static ClassFiles reachableFrom(Collection<? extends Class<?>> roots, Host host) {
+    return reachableFrom(roots, host, List.of());
+  }
+
+  /** The same, less these classes, their nests, and all that is used only through them. */
+  public static ClassFiles reachableFrom(
+      Collection<? extends Class<?>> roots, Host host, Collection<Class<?>> leftOut) {
     var result = new ClassFiles();
+    leftOut.stream()
+        .flatMap(type -> Stream.of(type.getNestMembers()))
+        .forEach(type -> result.leftOut.add(Type.getInternalName(type)));
     roots.forEach(root -> result.collect(root, host, true));
     return result;
   }
@@ -178,7 +193,10 @@ public final class ClassFiles {
           }
         };
     for (String name = Type.getInternalName(root); name != null; name = pending.poll()) {
-      if (files.containsKey(name) || Allowlist.isReserved(name) || host.offers(name)) {
+      if (files.containsKey(name)
+          || leftOut.contains(name)
+          || Allowlist.isReserved(name)
+          || host.offers(name)) {
         continue;
       }
       try (var in = root.getClassLoader().getResourceAsStream(name + SUFFIX)) {

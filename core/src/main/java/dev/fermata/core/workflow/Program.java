@@ -147,9 +147,12 @@ public final class Program {
     return new Program(Digests.sha256(jar), jar, code, workflows, false);
   }
 
-  /** A JAR of these classes from the class path, with all that they use. For tests. */
-  public static ByteString pack(Collection<? extends Class<?>> classes) {
-    return ByteString.copyFrom(ClassFiles.reachableFrom(classes, HOST).toJar());
+  /**
+   * A JAR of these classes from the class path, with all that they use but {@code leftOut}. For
+   * tests.
+   */
+  public static ByteString pack(Collection<? extends Class<?>> classes, Class<?>... leftOut) {
+    return ByteString.copyFrom(ClassFiles.reachableFrom(classes, HOST, List.of(leftOut)).toJar());
   }
 
   /** Is the same for a record of two programs only if it accepts the same tuples in both. */
