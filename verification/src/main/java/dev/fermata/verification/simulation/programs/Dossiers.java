@@ -47,6 +47,7 @@ public final class Dossiers {
       flow.publish(desk);
     }
     flow.read(DESKS.at("closing"));
+    flow.put(DESKS.at(matter.team()), desk);
     flow.startAfterCommit("digest-" + matter.team(), "digest", matter);
     return matter;
   }

@@ -28,6 +28,7 @@ public final class SideEffects {
 
   @Workflow
   public static Rested doze(Flow flow, Nap nap) {
+    flow.label("nap", nap.millis() + " ms");
     Oracle.ask(flow, Oracle.ASK, "before");
     flow.sleep(Duration.ofMillis(nap.millis()));
     Oracle.ask(flow, Oracle.ASK, "after");
@@ -48,6 +49,7 @@ public final class SideEffects {
 
   @Workflow
   public static Note note(Flow flow, Note note) {
+    flow.label("parent", note.parent());
     flow.put(NOTES.at(note.key()), note);
     return note;
   }
