@@ -100,3 +100,7 @@ After 9,901 it took 5 ms. A limit on skipped entries would need a change of the 
 
 Three runs in ten have `DossierLoad`, which rewinds, migrates, cancels and retries labelled workflows. Every run compares each shard's index with its records.
 Its first 8 failures in 150 seeds were its own: restored dossiers waited for a tuple that had been put after the backup. It now puts that again.
+Later seeds showed that it also left them paused there, which keeps a shard's clock and so its log going. It now resumes them. No check was changed for either.
+
+Seven flaws are planted for it. Two were missed at first, by 100 seeds each. Dossiers changed no tuple, so they had no attempt whose proposal could be told too early.
+And a workflow with an `onEnd` keeps its history in its record, so no labelled one was deleted from its locator. With a put, and labels in two plain programs, seeds 2 and 8 caught them.

@@ -106,7 +106,8 @@ public final class DossierLoad {
     }
     for (int n = 0; n < DOSSIERS; n++) {
       var id = idOf(n);
-      var matter = new Dossiers.Case(teamOf(n), random.chance(0.2));
+      // While ids are freed by purges, nobody could tell how many children to wait for.
+      var matter = new Dossiers.Case(teamOf(n), random.chance(0.2) && !purging);
       unjudged.add(id);
       clients.later("a dossier", random.between(0, millis), () -> start(id, matter));
     }
@@ -126,15 +127,38 @@ public final class DossierLoad {
     awaitReports();
   }
 
-  /** A restored cluster may have dossiers that still wait for the closing. */
+  /** A restored cluster may have dossiers that wait for the closing, or for an operator. */
   public void closeAt(Clients restored) {
     if (takesPart) {
       restored.<Status>expectSuccess(
           "the closing",
           (lane, then) ->
               lane.clientService().transact("closing", LargeChannel.canonical(CLOSING), then),
-          _ -> {});
+          _ -> keepRepairing(restored));
     }
+  }
+
+  /** It never stops, since a child may be started, and be paused, at any later time. */
+  private void keepRepairing(Clients restored) {
+    var paused = Browse.newBuilder().setPaused(true).setNewestFirst(true).setLimit(250).build();
+    restored.<Page>ask(
+        (lane, then) -> lane.inspector().list(paused, then),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<Page>(var page)) {
+            page.workflows().stream()
+                .filter(it -> List.of("dossier", "digest").contains(it.getType()))
+                .forEach(it -> ask(restored, cureFor(it)));
+          }
+        });
+    world.scheduler.after(POLL_MILLIS, () -> keepRepairing(restored));
+  }
+
+  private static Intervention cureFor(Status paused) {
+    var id = paused.getWorkflow();
+    var reason = paused.getPaused().getReason();
+    var cure =
+        reason.equals("failed") ? Intervention.retry(id, Registry.NAME) : Intervention.resume(id);
+    return cure.ifPausedAs(reason);
   }
 
   private void start(String id, Dossiers.Case matter) {
@@ -155,7 +179,7 @@ public final class DossierLoad {
             clients.later(
                 "a cancel",
                 random.scale(1, 1_000),
-                () -> ask(Intervention.cancel(id).ifLabelled(LODGING)));
+                () -> ask(clients, Intervention.cancel(id).ifLabelled(LODGING)));
           }
         });
   }
@@ -294,20 +318,18 @@ public final class DossierLoad {
     list(Browse.newBuilder().setPaused(true), paused -> paused.values().forEach(this::repair));
   }
 
-  /**
-   * While purging, a child with a taken id stays paused, since nobody would release its outcome.
-   */
   private void repair(Status status) {
     var id = status.getWorkflow();
     var reason = status.getPaused().getReason();
-    if (reason.equals("id-taken") && !purging) {
+    if (reason.equals("id-taken")) {
       world.reach(CoveragePoint.CHILD_ID_TAKEN);
-      ask(Intervention.resume(id));
-    } else if (unjudged.contains(id) && reason.equals("failed")) {
-      world.reach(CoveragePoint.RETRIED_BY_HAND);
-      ask(Intervention.retry(id, Registry.NAME));
-    } else if (unjudged.contains(id) && List.of("migrating", "key-expired").contains(reason)) {
-      ask(Intervention.resume(id).ifPausedAs(reason));
+      ask(clients, cureFor(status));
+    } else if (unjudged.contains(id)
+        && List.of("failed", "migrating", "key-expired").contains(reason)) {
+      if (reason.equals("failed")) {
+        world.reach(CoveragePoint.RETRIED_BY_HAND);
+      }
+      ask(clients, cureFor(status));
     } else if (unjudged.contains(id)) {
       world.fail(
           Check.HONEST_ANSWERS, "%s was paused: %s".formatted(id, status.getPaused().getDetail()));
@@ -345,7 +367,7 @@ public final class DossierLoad {
         });
   }
 
-  private void ask(Intervention intervention) {
+  private static void ask(Clients clients, Intervention intervention) {
     clients.<Status>ask(
         (lane, then) -> lane.clientService().intervene(intervention, then), _ -> {});
   }
