@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.FollowUp;
 import dev.fermata.core.schema.journal.Lateness;
@@ -57,7 +58,7 @@ final class FollowUps {
   }
 
   /** Notes the calls that the drain which is under way will send. */
-  void draining(Tree tree, Ledger ledger) {
+  void draining(Tree tree, Ledger ledger, Mailroom mail) {
     var leaving = unfollowed.isEmpty() ? List.<ByteString>of() : calls.newCalls(ledger);
     if (leaving.isEmpty()) {
       return;
@@ -66,7 +67,7 @@ final class FollowUps {
       var next = each.next();
       var branch = tree.find(next.getValue());
       var own = leaving.stream().filter(it -> branch != null && makes(branch, it)).findFirst();
-      note(next.getKey(), own.orElse(ByteString.EMPTY));
+      note(next.getKey(), own.orElse(ByteString.EMPTY), mail.deliveredTo(next.getKey()));
       if (branch == null || own.isPresent()) {
         each.remove();
       }
@@ -101,29 +102,32 @@ final class FollowUps {
   }
 
   /** Those that a message came after, and that are open. */
-  List<Open> openFor(Pattern pattern, ByteString message) {
-    var pinned = calls.answerTo(keyOfPins(message));
+  List<Open> openFor(Pattern pattern, Answer message) {
+    var key = keyOfPins(message.getCall());
+    var pinned = calls.answerTo(key);
     if (pinned == null) {
-      return open(pattern).stream().filter(it -> it.place() < calls.placeOf(message)).toList();
+      return open(pattern).stream().filter(it -> precedes(it.followUp(), message)).toList();
     }
     var before = Stored.parse(PinnedFollowUps.parser(), pinned.getBody().toByteArray());
     return before.getFollowUpsList().stream()
         .filter(it -> isOpen(pattern, it))
-        .map(it -> new Open(it, calls.placeOf(keyOfPins(message))))
+        .map(it -> new Open(it, calls.placeOf(key)))
         .toList();
   }
 
   /** Keeps those that a message came after, since later ones will replace them. */
-  void pin(Pattern pattern, ByteString message) {
-    var before = PinnedFollowUps.newBuilder();
-    for (var memo : load(pattern)) {
-      if (calls.placeOf(memo.key()) < calls.placeOf(message) || isOwn(pattern, memo.followUp())) {
-        before.addFollowUps(memo.followUp());
-      }
+  void pin(Pattern pattern, Answer message) {
+    var key = keyOfPins(message.getCall());
+    var before =
+        load(pattern).stream().map(Memo::followUp).filter(it -> precedes(it, message)).toList();
+    if (!before.isEmpty() && calls.answerTo(key) == null) {
+      calls.replaceMemo(
+          key, PinnedFollowUps.newBuilder().addAllFollowUps(before).build().toByteString());
     }
-    if (before.getFollowUpsCount() > 0 && calls.answerTo(keyOfPins(message)) == null) {
-      calls.replaceMemo(keyOfPins(message), before.build().toByteString());
-    }
+  }
+
+  private static boolean precedes(FollowUp followUp, Answer message) {
+    return followUp.hasLateness() && followUp.getMessages() <= message.getEnvelope().getNumber();
   }
 
   private ByteString keyOfPins(ByteString message) {
@@ -136,9 +140,9 @@ final class FollowUps {
   }
 
   /** Replaces a follow-up that this run has got past. One that is open stays beside the new. */
-  private void note(Pattern pattern, ByteString call) {
+  private void note(Pattern pattern, ByteString call, int messages) {
     var lateness = timeouts.of(pattern).named().setWaivers(lateMemos.waivers());
-    var fresh = FollowUp.newBuilder().setLateness(lateness).setCall(call);
+    var fresh = FollowUp.newBuilder().setLateness(lateness).setCall(call).setMessages(messages);
     var memos = load(pattern);
     for (var memo : memos) {
       var old = memo.followUp();

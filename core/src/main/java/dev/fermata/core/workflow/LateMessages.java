@@ -26,7 +26,7 @@ record LateMessages(KnownCalls calls, TimeoutLog timeouts, FollowUps followUps, 
 
   /** A run is given the message, other than in a replay. */
   void delivering(Answer message) {
-    followUps.pin(patternOf(message), message.getCall());
+    followUps.pin(patternOf(message), message);
   }
 
   /**
@@ -61,7 +61,7 @@ record LateMessages(KnownCalls calls, TimeoutLog timeouts, FollowUps followUps, 
   }
 
   private List<FollowUps.Open> openFollowUps(Answer message) {
-    return followUps.openFor(patternOf(message), message.getCall()).stream()
+    return followUps.openFor(patternOf(message), message).stream()
         .filter(it -> !memos.isTimeoutWaived(it.lateness().getTimers()))
         .toList();
   }

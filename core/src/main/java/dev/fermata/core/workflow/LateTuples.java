@@ -178,13 +178,13 @@ final class LateTuples {
   }
 
   /** The workflow goes on past its timeouts, which a check has confirmed. */
-  void drained(Tree tree) {
+  void drained(Tree tree, Mailroom mail) {
     mustDrain = mustAppend = false;
     if (!undrained.isEmpty() && journal.expected() == null) {
       undrained.forEach(this::noteSilence);
       undrained.clear();
     }
-    followUps.draining(tree, ledger);
+    followUps.draining(tree, ledger, mail);
   }
 
   void returned() {

@@ -65,6 +65,16 @@ final class Mailroom {
         : calls.mailboxes().stream().map(this::nextOf).filter(Objects::nonNull).toList();
   }
 
+  /**
+   * How many messages this run has been given on the pattern's channel. 0 if that is no mailbox.
+   */
+  int deliveredTo(Pattern pattern) {
+    var channel = pattern.getChannel();
+    return channel.getName().equals(Mailbox.CHANNEL)
+        ? delivered.getOrDefault(channel.getKey(), 0)
+        : 0;
+  }
+
   /** Null also if a later one has overtaken it on the way to this worker. */
   @Nullable Answer nextOf(String mailbox) {
     return calls.message(mailbox, delivered.getOrDefault(mailbox, 0));

@@ -1,0 +1,49 @@
+package dev.fermata.core.workflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
+import org.junit.jupiter.api.Test;
+
+class LateMessagesTest {
+  /** The home logs the message while the second wait's append is on its way. Then it is rewound. */
+  @Test
+  void aReplyThatNoRunWasGivenIsLateWhereverTheLogHasIt() {
+    var program = ExecutionHarness.load(Interview.class);
+    var first =
+        new ExecutionHarness(
+            program, "interview", new Interview.Text("insurance?"), new FakeSpace());
+    for (int answers = 0; answers < 3; answers++) {
+      first.settle();
+      first.answer(first.open.values().iterator().next());
+    }
+    int logged = first.history().getAnswersCount();
+    first.settle();
+
+    var rewound =
+        withoutJournalAndTimers(first.history().toBuilder().addAnswers(logged - 1, yes()));
+
+    assertThat(new ExecutionHarness(program, rewound, new FakeSpace()).result())
+        .isEqualTo("\"none yes\"");
+  }
+
+  private static Answer yes() {
+    var message = Answer.newBuilder().setCall(Mail.keyOf(ByteString.EMPTY, "replies", "1"));
+    message.getEnvelopeBuilder().setMailbox("replies").setId("1");
+    return message.setBody(ByteString.copyFromUtf8("{\"text\":\"yes\"}")).build();
+  }
+
+  private static History withoutJournalAndTimers(History.Builder old) {
+    var history = History.newBuilder().setStart(old.getStart());
+    old.getAnswersList().stream()
+        .filter(it -> it.getKind() == Answer.Kind.VALUE)
+        .forEach(history::addAnswers);
+    old.getFactsList().stream()
+        .filter(it -> it.getKind() != Intent.Kind.TIMER)
+        .forEach(history::addFacts);
+    return history.build();
+  }
+}
