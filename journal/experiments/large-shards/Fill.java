@@ -42,6 +42,7 @@ public class Fill {
     tuning.state.setCompactionStyle(org.rocksdb.CompactionStyle.LEVEL).setTargetFileSizeBase(64 << 20).setWriteBufferSize(128 << 20).setMaxBytesForLevelBase(1L << 30);
     var db = new Database(Path.of(a[1]), tuning.state, new DamageReports());
     long generation = Long.parseUnsignedLong(a[1].substring(a[1].lastIndexOf('-') + 1), 16);
+    Objects.requireNonNull(db.get(Keys.head(1)));
     var unsaved = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
     var store = new Store() {
       byte[] full(byte[] key) { return Keys.of(1, generation, key); }
@@ -58,11 +59,14 @@ public class Fill {
     var home = new Home(store); home.limitCache(() -> 32L << 20);
     var random = new SplittableRandom(1); var noise = new byte[text.length() * 3 / 4];
     long time = 0, began = System.currentTimeMillis();
-    for (int n = 0; n < Integer.parseInt(a[2]) && (n % 10_000 > 0 || db.bytes() < 27e9); n++) {
+    for (int n = 0; n < Integer.parseInt(a[2]) && (n % 10_000 > 0 || db.bytes() < 26e9); n++) {
       random.nextBytes(noise); time = 60_000 + n / 10;
       var id = "w" + Integer.toString(100_000_000 + n).substring(1);
-      for (var template : templates.get(n % 10 == 0 ? 1 : 0))
-        home.apply(HomeCommand.parseFrom(template.replace("w########", id).replace(text, Base64.getEncoder().encodeToString(noise)).getBytes(ISO_8859_1)), time);
+      for (var template : templates.get(n % 10 == 0 ? 1 : 0)) {
+        var command = HomeCommand.parseFrom(template.replace("w########", id).replace(text, Base64.getEncoder().encodeToString(noise)).getBytes(ISO_8859_1)).toBuilder();
+        if (command.hasAppend()) command.getAppendBuilder().setRevision(time << 16 | command.getAppend().getRevision() & 0xffff); // Revisions begin at the start's time.
+        home.apply(command.build(), time);
+      }
       if (n % 500 == 499) { home.save(); store.save(); }
       if (n % 1_000_000 == 999_999) System.out.printf("%d parked, %.1f GB, %d s%n", n + 1, db.bytes() / 1e9, (System.currentTimeMillis() - began) / 1000);
     }

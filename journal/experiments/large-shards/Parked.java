@@ -9,7 +9,7 @@ public final class Parked {
   public record Input(String text) {}
   public record Ask(int n) {}
 
-  static final Operation<Ask, Ask> ASK = Operation.of("service", "ask", Ask.class).keyed().timeout(Duration.ofDays(7));
+  static final Operation<Ask, Ask> ASK = Operation.of("service", "ask", Ask.class).keyed().within(Duration.ofDays(7));
 
   @Workflow
   public static int calls(Flow flow, Input input) {

@@ -45,12 +45,13 @@ def load(seconds, done=lambda: False):
     for s in range(10, seconds + 1, 10):
         time.sleep(10); v = sorted(times) or [0]; times.clear()
         say(f'{s} s: {len(v) // 10}/s, p50 {v[len(v) // 2] * 1e3:.1f}, p99 {v[len(v) * 99 // 100] * 1e3:.0f}, worst {v[-1] * 1e3:.0f} ms; {len(shards())} shards, {size():.1f} GB, memory {memory()} MB, errors {len(errors)} {errors[:1]}')
-        if done(): break
+        if done() or size() > 28.5: break
     on = False; [t.join() for t in threads]
 
 fill = lambda *a: subprocess.check_call([*BASIC, '-Xmx2g', '-Xmn1g', '-XX:+UseParallelGC', *CP, 'dev.fermata.node.storage.Fill', run + '/p.jar', *a])
 fill(); start(1); until(lambda: ask('GET', '/health/live')[0] == 200)
-cli('init', '--peers', peer(1), '--shards', 1, '--replicas', 1); cli('deploy', run + '/p.jar', '--service', 'service=http://127.0.0.1:18099')
+cli('init', '--peers', peer(1), '--shards', 1, '--replicas', 1); say(cli('deploy', run + '/p.jar', '--service', 'service=http://127.0.0.1:18099'))
+for i in range(80): ask('PUT', f'/v1/transactions/big{i}', {'put': [{'channel': 'big', 'key': 'k', 'tuple': {'text': os.urandom(200_000).hex()}}]}); time.sleep(.1)  # Until the state has been flushed.
 nodes[1].terminate(); nodes[1].wait(); fill(glob.glob(run + '/n1/state/1-*')[0], str(count), chars)
 KEY = base64.urlsafe_b64decode(open(run + '/p.jar.token').read() + '==')[:16]
 for _ in range(3):
