@@ -42,7 +42,7 @@ public class BigMerge {
     System.out.printf("opened %.1f GB in %d ms%n", dbs.get(0).bytes() / 1e9, (System.nanoTime() - began) / 1000000);
     var worst = new AtomicLong(); var written = new AtomicLong(); double rate = Double.parseDouble(a[4]) * 1e6;
     Thread.ofPlatform().daemon().start(() -> { // One thread writes all of a node's states.
-      var random = new SplittableRandom(); var threads = new CompactionThreads(() -> dbs);
+      var random = new SplittableRandom(); var threads = new BackgroundPace(() -> dbs, tuning, big.toFile());
       for (long due = System.nanoTime(); ; due += (long) (2000 * (VALUE + 40) / rate * 1e9)) {
         LockSupport.parkNanos(due - System.nanoTime());
         if (System.getenv("ONE_THREAD") == null) threads.adjust(); else Env.getDefault().setBackgroundThreads(1, Priority.LOW);

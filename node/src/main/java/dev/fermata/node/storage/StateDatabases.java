@@ -78,7 +78,6 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
   private final Options options;
   private final DamageReports damageReports;
   private final BackgroundDeleter deleter;
-  private final CompactionThreads compactionThreads = new CompactionThreads(this::all);
 
   /** Youngest first. The lists are replaced, and never changed. */
   private final Map<Integer, List<Generation>> groups = new ConcurrentHashMap<>();
@@ -194,7 +193,6 @@ final class StateDatabases implements Disk.Reader, AutoCloseable {
   }
 
   void write(List<Change> changes) {
-    compactionThreads.adjust();
     var batches = new LinkedHashMap<Database, List<Change>>();
     for (Change change : changes) {
       if (change instanceof Change.DeleteRange range && isOfWholeGenerations(range)) {

@@ -66,6 +66,12 @@ final class Tuning implements AutoCloseable {
     state = forState();
   }
 
+  /** Beyond this many bytes of them, obsolete files are deleted at once. */
+  void limitObsoleteFiles(long bytes) {
+    files.setMaxTrashDBRatio(
+        Math.min(MAX_TRASH, (double) bytes / Math.max(1, files.getTotalSize())));
+  }
+
   private Options forState() {
     return common()
         .setWriteBufferManager(memtables)
@@ -116,7 +122,7 @@ final class Tuning implements AutoCloseable {
           .setCreateIfMissing(true)
           .setMaxWriteBufferNumber(3)
           .setAllowConcurrentMemtableWrite(false)
-          // One flush for the whole node, and three compactions: see CompactionThreads.
+          // One flush for the whole node, and three compactions: see BackgroundPace.
           .setMaxBackgroundJobs(4)
           .setMaxFileOpeningThreads(1)
           .setTableCacheNumshardbits(2)

@@ -1,34 +1,44 @@
 package dev.fermata.node.storage;
 
+import java.io.File;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.rocksdb.Env;
 import org.rocksdb.Priority;
 
-/**
- * Sizes the pool that runs the compactions of all databases. One thread keeps them from coming in
- * storms. But merging a large state takes minutes, in which all states' new files would pile up,
- * slow each lookup, and at last stall the writes. So the pool grows while files pile up.
- */
-final class CompactionThreads {
+/** Keeps RocksDB's background work from disturbing the log's syncs, unless it is falling behind. */
+final class BackgroundPace {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
   private static final int MAX_THREADS = 8;
 
   private final Supplier<List<Database>> databases;
+  private final Tuning tuning;
+  private final File disk;
   private long nextLookNanos = System.nanoTime();
   private int threads = 1;
 
-  CompactionThreads(Supplier<List<Database>> databases) {
+  BackgroundPace(Supplier<List<Database>> databases, Tuning tuning, File disk) {
     this.databases = databases;
+    this.tuning = tuning;
+    this.disk = disk;
   }
 
   /** Call it with each write, from one thread. */
   void adjust() {
-    if (System.nanoTime() - nextLookNanos < 0) {
-      return;
+    if (System.nanoTime() - nextLookNanos >= 0) {
+      nextLookNanos = System.nanoTime() + BETWEEN_LOOKS.toNanos();
+      sizeThePool();
+      tuning.limitObsoleteFiles(disk.getUsableSpace() / 4);
     }
-    nextLookNanos = System.nanoTime() + BETWEEN_LOOKS.toNanos();
+  }
+
+  /**
+   * One thread for all compactions keeps them from coming in storms. But merging a large state
+   * takes minutes, in which all states' new files would pile up, slow each lookup, and stall the
+   * writes.
+   */
+  private void sizeThePool() {
     var env = Env.getDefault();
     if (databases.get().stream().allMatch(it -> it.newestFiles() <= Tuning.MERGED_RUNS + 1)) {
       threads = 1;
