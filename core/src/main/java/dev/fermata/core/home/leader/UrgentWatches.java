@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * the index by channel. So the time until a workflow wakes does not grow with the workflows that
  * wait on other channels.
  *
+ * <p>Between scans it does the same for watches that the shard had no room for. The shard then
+ * names their channels by itself.
+ *
  * <p>This only makes wakes earlier. Whatever it misses, the scan sends.
  */
 final class UrgentWatches {
@@ -79,6 +82,14 @@ final class UrgentWatches {
     scheduleSlice();
   }
 
+  /** Sends a channel's watches again. A crowd is sent only once, or it would be at every commit. */
+  void sendAgain(int hash) {
+    if (!remembered.contains(hash) && queue.size() < MAX_REMEMBERED) {
+      queue.putIfAbsent(hash, "");
+      scheduleSlice();
+    }
+  }
+
   void close() {
     closed = true;
     if (asking != null) {
@@ -111,11 +122,16 @@ final class UrgentWatches {
     }
   }
 
-  private void scheduleSlice() {
+  void scheduleSlice() {
     if (!sliceIsDue && !queue.isEmpty() && sender.hasRoom()) {
       sliceIsDue = true;
       slices.next(this::slice);
     }
+  }
+
+  private void requeue(int hash, String lastSent) {
+    remembered.add(hash);
+    queue.put(hash, lastSent);
   }
 
   private void slice() {
@@ -132,13 +148,13 @@ final class UrgentWatches {
           bytes += wait.getSerializedSize();
         }
         if (bytes > MAX_TURN_BYTES) {
-          queue.put(channel.getKey(), id);
+          requeue(channel.getKey(), id);
           goOn();
           return;
         }
       }
       if (workflows.size() == TURN) {
-        queue.put(channel.getKey(), workflows.getLast());
+        requeue(channel.getKey(), workflows.getLast());
       }
       work++;
     }

@@ -24,13 +24,16 @@ final class WatchStream {
   /** Receives the events of a stream. After {@code lost} or {@code idle} the stream is closed. */
   interface Listener {
     /** These watches have fired. No more are fetched until {@code next} is run. */
-    void fired(List<Watch> watches, Runnable next);
+    void fired(int shard, List<Watch> watches, Runnable next);
 
     /** The shard's leader no longer has the watches that were sent. */
     void lost(int shard);
 
     /** The shard has no watch of this home, and none is on its way. */
     void idle(int shard);
+
+    /** Whether all watches for the shard are being sent. */
+    boolean isScanningFor(int shard);
   }
 
   private final int shard;
@@ -82,6 +85,7 @@ final class WatchStream {
       return;
     }
     var batch = identity.toBuilder().setToken(token).setSequence(batches++);
+    batch.setScanning(listener.isScanningFor(shard));
     for (int bytes = 0;
         !unsent.isEmpty() && batch.getWatchesCount() < BATCH && bytes < MAX_BATCH_BYTES; ) {
       var watch = unsent.pollFirstEntry().getValue();
@@ -129,7 +133,7 @@ final class WatchStream {
       listener.idle(shard);
     } else {
       received += state.getFiredCount();
-      listener.fired(state.getFiredList(), this::poll);
+      listener.fired(shard, state.getFiredList(), this::poll);
     }
   }
 

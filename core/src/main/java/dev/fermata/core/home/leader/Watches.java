@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,9 @@ final class Watches implements LeaderTask, WatchStream.Listener {
 
   /** For each shard that waits for a long scan to end. */
   private final Map<Integer, UrgentWatches> urgent = new TreeMap<>();
+
+  /** For each shard that has no room for all watches. */
+  private final Map<Integer, UrgentWatches> overflowed = new TreeMap<>();
 
   /** The batches of fired watches that wait until more workflows can be woken. */
   private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
@@ -155,16 +159,25 @@ final class Watches implements LeaderTask, WatchStream.Listener {
       awaitingScan.forEach(shard -> urgent.computeIfAbsent(shard, this::newUrgentWatches));
     }
     urgent.values().forEach(UrgentWatches::advance);
+    overflowed.values().forEach(UrgentWatches::scheduleSlice);
   }
 
   @Override
   public void close() {
     urgent.values().forEach(UrgentWatches::close);
+    overflowed.values().forEach(UrgentWatches::close);
     streams.values().forEach(WatchStream::close);
   }
 
   @Override
-  public void fired(List<Watch> watches, Runnable next) {
+  public void fired(int shard, List<Watch> watches, Runnable next) {
+    for (var watch : watches) {
+      if (watch.hasChannelHash()) {
+        overflowed
+            .computeIfAbsent(shard, _ -> newUrgentWatches(shard, () -> ""))
+            .sendAgain(watch.getChannelHash());
+      }
+    }
     wakeFrom(0, watches, next);
   }
 
@@ -177,7 +190,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
         return;
       }
       var watch = watches.get(i);
-      var workflow = workflows.find(watch.getWorkflow());
+      var workflow = watch.hasChannelHash() ? null : workflows.find(watch.getWorkflow());
       // A later revision has a watch of its own.
       if (workflow != null
           && workflow.blocked() != null
@@ -195,7 +208,8 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   @Override
   public void lost(int shard) {
     streams.remove(shard);
-    closeUrgent(shard);
+    close(urgent.remove(shard));
+    close(overflowed.remove(shard));
     scanning.remove(shard);
     awaitingScan.add(shard);
     scanIfNeeded();
@@ -204,6 +218,11 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   @Override
   public void idle(int shard) {
     streams.remove(shard);
+  }
+
+  @Override
+  public boolean isScanningFor(int shard) {
+    return scanning.contains(shard);
   }
 
   /** Schedules a scan for each new shard, since a shard that a split has created has no watches. */
@@ -240,7 +259,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
     if (page.isEmpty()) {
       scannedUpTo = null;
       scannedPages = 0;
-      scanning.forEach(this::closeUrgent);
+      scanning.forEach(shard -> close(urgent.remove(shard)));
       scanning.clear();
       return;
     }
@@ -267,11 +286,16 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   }
 
   private UrgentWatches newUrgentWatches(int shard) {
+    return newUrgentWatches(
+        shard, () -> scannedUpTo != null && scanning.contains(shard) ? scannedUpTo : "");
+  }
+
+  private UrgentWatches newUrgentWatches(int shard, Supplier<String> sentUpTo) {
     var sender =
         new UrgentWatches.Sender() {
           @Override
           public String sentUpTo() {
-            return scannedUpTo != null && scanning.contains(shard) ? scannedUpTo : "";
+            return sentUpTo.get();
           }
 
           @Override
@@ -288,10 +312,9 @@ final class Watches implements LeaderTask, WatchStream.Listener {
     return new UrgentWatches(shard, workflows.suspendedIndex(), router, slices, sender);
   }
 
-  private void closeUrgent(int shard) {
-    var closed = urgent.remove(shard);
-    if (closed != null) {
-      closed.close();
+  private static void close(@Nullable UrgentWatches watches) {
+    if (watches != null) {
+      watches.close();
     }
   }
 

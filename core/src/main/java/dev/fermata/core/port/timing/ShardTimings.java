@@ -2,6 +2,9 @@ package dev.fermata.core.port.timing;
 
 /** Timings of a shard's leader: its log, its long polls, and its splits. */
 public final class ShardTimings extends TimingGroup {
+  /** How long a shard gathers the changes that may concern watches which it has no room for. */
+  public static final long GATHER_UNWATCHED_MILLIS = 100;
+
   /** Covers the commits whose wakes may have been on their way when a leader failed. */
   public static final long LATELY_MILLIS = 5_000;
 

@@ -374,6 +374,7 @@ public final class SpaceLeader {
       }
       if (release.committed()) {
         watchers.committed(release.hold());
+        subscribers.committed(release.hold());
         changeWaiters.committed(release.hold());
       }
     }

@@ -1,16 +1,22 @@
 package dev.fermata.core.space.leader;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.AwaitFired;
+import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Subscribe;
 import dev.fermata.core.schema.SubscriptionState;
 import dev.fermata.core.schema.Watch;
+import dev.fermata.core.space.Hold;
+import dev.fermata.core.tuple.ChannelHashes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +32,19 @@ public final class Subscribers {
 
   private static final SubscriptionState UNKNOWN = SubscriptionState.getDefaultInstance();
 
+  /** Further changes are left to the polling. */
+  private static final int MAX_QUEUED_CHANGES = 4_096;
+
   private final Watchers watchers;
   private final DeadlineQueue deadlines;
   private final Loop loop;
   private final Map<Integer, Subscriber> byHome = new HashMap<>();
+
+  /**
+   * Those with claims that found no room. Each is told when such a channel changes, and then sends
+   * its watches there again. Its subscription is also ended at a lease check, which polls them all.
+   */
+  private final Set<Subscriber> overflowed = new LinkedHashSet<>();
 
   Subscribers(Watchers watchers, DeadlineQueue deadlines, Loop loop) {
     this.watchers = watchers;
@@ -47,6 +62,17 @@ public final class Subscribers {
       reply.accept(UNKNOWN);
     } else {
       subscriber.poll(poll.getReceived(), reply);
+    }
+  }
+
+  void committed(Hold hold) {
+    if (!overflowed.isEmpty()) {
+      for (var part : hold.channelParts()) {
+        if (!part.changes().isEmpty()) {
+          int channelHash = ChannelHashes.of(part.channel());
+          overflowed.forEach(subscriber -> subscriber.noteChange(channelHash));
+        }
+      }
     }
   }
 
@@ -71,10 +97,7 @@ public final class Subscribers {
       @Override
       void fire() {
         entries.remove(workflow);
-        if (fired.isEmpty()) {
-          loop.soon(Subscriber.this::answerPollIfFired);
-        }
-        fired.add(this);
+        queue(Watch.newBuilder().setWorkflow(workflow).setRevision(revision).build());
       }
     }
 
@@ -83,7 +106,9 @@ public final class Subscribers {
     /** By workflow, in the order of their registration. */
     final SequencedMap<String, Entry> entries = new LinkedHashMap<>();
 
-    final Deque<Entry> fired = new ArrayDeque<>();
+    final Deque<Watch> fired = new ArrayDeque<>();
+    final Set<Integer> untoldChanges = new LinkedHashSet<>();
+    UnwatchedChannels unwatched = new UnwatchedChannels(0);
     @Nullable HeldPoll held;
     long term;
     long number = -1;
@@ -95,11 +120,7 @@ public final class Subscribers {
     long acknowledged;
     boolean renewed;
 
-    /**
-     * Whether a claim was refused for lack of room. The subscription is then ended at the next
-     * lease check, so the home sends its watches again, which amounts to polling.
-     */
-    boolean overflowed;
+    long scannedAtMillis = Long.MIN_VALUE;
 
     Subscriber(int home) {
       this.home = home;
@@ -118,6 +139,7 @@ public final class Subscribers {
       }
       if (batch.getSequence() == batches) {
         batches++;
+        scannedAtMillis = batch.getScanning() ? loop.millis() : Long.MIN_VALUE;
         batch.getWatchesList().forEach(this::replace);
       }
       return state().build();
@@ -159,7 +181,9 @@ public final class Subscribers {
       token = 0;
       batches = 0;
       acknowledged = 0;
-      overflowed = false;
+      if (overflowed.remove(this)) {
+        unwatched = new UnwatchedChannels(unwatched.claims());
+      }
       answerPoll(state());
     }
 
@@ -171,28 +195,48 @@ public final class Subscribers {
       if (watch.getClaimsCount() > 0) {
         var entry = new Entry(watch);
         entries.put(entry.workflow, entry);
-        if (!watchers.add(entry, watch.getClaimsList())) {
-          overflowed = true;
-          if (!entry.isWatching()) {
-            entries.remove(entry.workflow);
-          }
+        watchers.add(entry, watch.getClaimsList(), this::noteUnwatched);
+        if (!entry.isWatching()) {
+          entries.remove(entry.workflow);
         }
       }
     }
 
+    private void noteUnwatched(Claim claim) {
+      overflowed.add(this);
+      unwatched.add(ChannelHashes.of(claim.getPattern().getChannel()));
+    }
+
+    /** Changes are gathered, or a busy channel would cost every home a round trip a commit. */
+    void noteChange(int channelHash) {
+      if (unwatched.mayHave(channelHash)
+          && fired.size() + untoldChanges.size() < MAX_QUEUED_CHANGES
+          && untoldChanges.add(channelHash)
+          && untoldChanges.size() == 1) {
+        deadlines.after(ShardTimings.GATHER_UNWATCHED_MILLIS, this::tellChanges);
+      }
+    }
+
+    private void tellChanges() {
+      untoldChanges.forEach(hash -> queue(Watch.newBuilder().setChannelHash(hash).build()));
+      untoldChanges.clear();
+    }
+
+    private void queue(Watch watch) {
+      if (fired.isEmpty()) {
+        loop.soon(this::answerPollIfFired);
+      }
+      fired.add(watch);
+    }
+
     private void answerPollIfFired() {
       if (held != null && !fired.isEmpty()) {
-        var state = state();
-        fired.stream()
-            .limit(Watchers.SLICE)
-            .forEach(
-                it -> state.addFiredBuilder().setWorkflow(it.workflow).setRevision(it.revision));
-        answerPoll(state);
+        answerPoll(state().addAllFired(fired.stream().limit(Watchers.SLICE).toList()));
       }
     }
 
     private void timeOut() {
-      boolean empty = entries.isEmpty() && fired.isEmpty() && !overflowed;
+      boolean empty = entries.isEmpty() && fired.isEmpty() && !overflowed.contains(this);
       answerPoll(state().setEmptyAfter(empty ? batches : 0));
     }
 
@@ -215,11 +259,14 @@ public final class Subscribers {
         return;
       }
       removeEarlierEntries();
-      if (!renewed || overflowed) {
+      // A scan that was cut short would begin again, and so never reach its last workflows.
+      long leaseMillis = loop.timings().shard().subscriptionLeaseMillis;
+      boolean isScanning = scannedAtMillis > loop.millis() - leaseMillis / 4;
+      if (!renewed || (overflowed.contains(this) && !isScanning)) {
         end();
       }
       renewed = false;
-      deadlines.after(loop.timings().shard().subscriptionLeaseMillis, this::checkLease);
+      deadlines.after(leaseMillis, this::checkLease);
     }
 
     private void removeEarlierEntries() {

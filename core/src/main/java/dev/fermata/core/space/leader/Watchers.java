@@ -10,6 +10,7 @@ import dev.fermata.core.space.Bounds;
 import dev.fermata.core.space.Hold;
 import dev.fermata.core.space.PatternMap;
 import dev.fermata.core.space.Space;
+import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,6 +136,10 @@ final class Watchers {
   private boolean sliceIsDue;
   private int firesLeft;
   private long nextNumber;
+
+  /** What counting the claims that found no room has cost in this batch. */
+  private long costOfUnwatched;
+
   private final MemoryBudget.Account memory;
 
   Watchers(Space space, DeadlineQueue deadlines, Indexer indexer, MemoryBudget budget) {
@@ -145,19 +151,18 @@ final class Watchers {
 
   /**
    * Fires at once if a claim without conditions is false already. The others are counted from
-   * {@link #wakeUnlessDue} on. Returns false if there was no room for some claims. The rest are
-   * watched.
+   * {@link #wakeUnlessDue} on. Claims for which there is no room go to {@code unwatched}, unless a
+   * cheap count shows that they are false already.
    */
-  boolean add(Watcher watcher, List<Claim> claims) {
-    if (claims.stream().anyMatch(it -> it.getPattern().getConditionsCount() == 0 && isFalse(it))) {
+  void add(Watcher watcher, List<Claim> claims, Consumer<Claim> unwatched) {
+    if (claims.stream().anyMatch(it -> isCountedAtOnce(it) && isFalse(it))) {
       watcher.fire();
-      return true;
+      return;
     }
-    boolean complete = true;
     var added = new ArrayList<Interest>(claims.size());
     for (var claim : claims) {
-      if (claim.getSerializedSize() > SMALL_CLAIM_BYTES ? memory.isHalfSpent() : memory.isSpent()) {
-        complete = false;
+      if (lacksRoomFor(claim)) {
+        unwatched.accept(claim);
         continue;
       }
       var bounds = Bounds.of(claim);
@@ -170,7 +175,22 @@ final class Watchers {
       }
     }
     watcher.interests = List.copyOf(added);
-    return complete;
+  }
+
+  private boolean lacksRoomFor(Claim claim) {
+    return claim.getSerializedSize() > SMALL_CLAIM_BYTES ? memory.isHalfSpent() : memory.isSpent();
+  }
+
+  private boolean isCountedAtOnce(Claim claim) {
+    if (claim.getPattern().getConditionsCount() == 0) {
+      return true;
+    }
+    if (costOfUnwatched >= Limits.MAX_SCAN_COST || !lacksRoomFor(claim)) {
+      return false;
+    }
+    var cost = indexer.countingCost(claim.getPattern());
+    costOfUnwatched += cost.orElse(2 * SLICE);
+    return cost.isPresent();
   }
 
   void close() {
@@ -203,6 +223,7 @@ final class Watchers {
   }
 
   void wakeUnlessDue() {
+    costOfUnwatched = 0;
     if (!sliceIsDue) {
       wakeSlice();
     }
