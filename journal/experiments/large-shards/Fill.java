@@ -38,7 +38,7 @@ public class Fill {
     Files.writeString(Path.of(a[0] + ".token"), tokens.getFirst());
 
     NativeLibrary.load();
-    var tuning = new Tuning(1L << 30);
+    var tuning = new Tuning(1L << 30); tuning.limitObsoleteFiles(0);
     tuning.state.setCompactionStyle(org.rocksdb.CompactionStyle.LEVEL).setTargetFileSizeBase(64 << 20).setWriteBufferSize(128 << 20).setMaxBytesForLevelBase(1L << 30);
     var db = new Database(Path.of(a[1]), tuning.state, new DamageReports());
     long generation = Long.parseUnsignedLong(a[1].substring(a[1].lastIndexOf('-') + 1), 16);
