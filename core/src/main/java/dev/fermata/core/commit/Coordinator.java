@@ -18,7 +18,6 @@ import dev.fermata.core.schema.Inquiry;
 import dev.fermata.core.schema.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -113,8 +112,6 @@ public final class Coordinator {
     for (var open : resumed) {
       if (open.attempt.getDecided()) {
         decided(open.attempt);
-        // Its holds are old, and may be in the way of the prepares that follow.
-        Arrays.stream(open.participants).forEach(participant -> participant.sender.sendNext());
       } else {
         startPreparing(open, true);
       }

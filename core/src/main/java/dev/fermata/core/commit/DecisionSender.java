@@ -67,10 +67,12 @@ final class DecisionSender {
 
   /** Sends the decision of an attempt that has one. */
   void send(Participant participant) {
-    if (sending == null && unsent.isEmpty()) {
-      router.soon(this::sendNext); // The other decisions of this log entry then go with it.
-    }
     unsent.add(participant);
+    if (!router.isCombining()) {
+      sendNext();
+    } else if (sending == null && unsent.size() == 1) {
+      router.soon(this::sendNext); // The same log entry may decide the rest of its hold.
+    }
   }
 
   void stop() {
@@ -80,7 +82,7 @@ final class DecisionSender {
     }
   }
 
-  void sendNext() {
+  private void sendNext() {
     if (sending != null || unsent.isEmpty()) {
       return;
     }

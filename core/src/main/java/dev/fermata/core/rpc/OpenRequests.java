@@ -35,6 +35,8 @@ final class OpenRequests {
 
   private static final int PROMPT_REDIRECTS = 2;
 
+  final Combiner combiner;
+
   private final Owner self;
   private final int lane;
   private final Loop loop;
@@ -42,7 +44,6 @@ final class OpenRequests {
   private final LeaderCache leaders;
   private final FlowControl flow;
   private final HostedGroups hosted;
-  private final Combiner combiner;
   private final BiConsumer<String, Packet> post;
   private final Map<Long, PendingRequest> asking = new LinkedHashMap<>();
 
