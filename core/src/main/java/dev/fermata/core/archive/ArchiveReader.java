@@ -34,7 +34,7 @@ public final class ArchiveReader {
         readAll(shard, known);
         return;
       } catch (Archive.Damaged e) {
-        var now = archive.restorable(archive.latest()); // The retention goes on meanwhile.
+        var now = latest(); // The retention goes on meanwhile.
         if (now.getOldest() <= known.getOldest()) {
           throw e;
         }
@@ -61,10 +61,14 @@ public final class ArchiveReader {
 
   private static LoadProgress drain(PieceFeed feed, LoadProgress from, ArchiveCut goal) {
     var progress = from.toBuilder();
-    for (Piece piece; (piece = feed.next(progress.build(), goal, null)) != null; ) {
+    for (Piece piece; (piece = feed.nextOrDamage(progress.build(), goal, null)) != null; ) {
       progress.setPieces(piece.getNumber() + 1).setBookmark(piece.getBookmark());
     }
     return progress.build();
+  }
+
+  ArchiveCut latest() {
+    return archive.restorable(archive.latest());
   }
 
   ArchiveCut cut(long number) {

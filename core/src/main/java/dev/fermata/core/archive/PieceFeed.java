@@ -59,6 +59,17 @@ public final class PieceFeed {
    *     tail, and this says which of its workflows pause
    */
   public @Nullable Piece next(LoadProgress progress, ArchiveCut goal, @Nullable Piece closing) {
+    try {
+      return nextOrDamage(progress, goal, closing);
+    } catch (Archive.Damaged e) {
+      if (closing != null || reader.latest().getOldest() <= goal.getOldest()) {
+        throw e;
+      }
+      return null; // The retention has overtaken this goal, and a later one leads the standby on.
+    }
+  }
+
+  @Nullable Piece nextOrDamage(LoadProgress progress, ArchiveCut goal, @Nullable Piece closing) {
     var stage = nextStage(progress, goal, closing != null);
     if (stage == null) {
       return null;

@@ -1,6 +1,7 @@
 package dev.fermata.core.archive;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ArchivedImage;
@@ -52,13 +53,31 @@ final class Pruner {
     long from = latest.getWallMillis() - settings.getRetentionMillis();
     run(
         url,
-        archive ->
-            Optional.ofNullable(archive.lastThat(latest, cut -> cut.getWallMillis() <= from)),
+        unlessOvertaken(
+            latest,
+            archive ->
+                Optional.ofNullable(archive.lastThat(latest, cut -> cut.getWallMillis() <= from))),
         found -> {
           oldest = found.map(ArchiveCut::getNumber).orElse(0L);
           settingsSince = settings.getSince();
         });
-    run(url, archive -> archive.cut(latest.getOldest()), kept -> deleteBefore(url, kept));
+    run(
+        url,
+        unlessOvertaken(latest, archive -> archive.cut(latest.getOldest())),
+        kept -> deleteBefore(url, kept));
+  }
+
+  /** A read that is slow may miss what a later pass has deleted, and that is no damage. */
+  private static <T> Function<Archive, T> unlessOvertaken(
+      ArchiveCut known, Function<Archive, T> read) {
+    return archive -> {
+      try {
+        return read.apply(archive);
+      } catch (Archive.Damaged e) {
+        boolean overtaken = archive.latest().getOldest() > known.getOldest();
+        throw overtaken ? new ObjectStore.Unavailable("A later pass has overtaken it.", e) : e;
+      }
+    };
   }
 
   private void deleteBefore(String url, ArchiveCut kept) {

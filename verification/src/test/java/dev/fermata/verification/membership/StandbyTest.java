@@ -43,6 +43,19 @@ class StandbyTest {
     assertThat(standby.promoted().rows("done")).containsOnlyKeys("first");
   }
 
+  @Test
+  void oneWhoseGoalTheRetentionDeletesGoesOnFromALaterCut() {
+    old.startArchive(it -> it.setRetentionMillis(10_000));
+    var standby = Region.standby(2, outside);
+    old.finish("first");
+    var goal = old.archive.latest();
+    old.fleet.awaitThat("its goal is deleted", () -> !old.archive.has(goal));
+
+    standby.fleet.<Boolean>await(then -> standby.loader.follow(goal, () -> then.accept(true)));
+
+    assertThat(standby.promoted().rows("done")).containsOnlyKeys("first");
+  }
+
   /** The new archive numbers its cuts from 1 again, and has fewer or more than the old one. */
   @ParameterizedTest
   @ValueSource(ints = {0, 30_000})
