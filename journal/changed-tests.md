@@ -654,6 +654,7 @@ These rows have had no second reader.
 | --- | --- | --- |
 | `ArchiveTest.aGapInTheLog…` and `StalledArchiveTest.oneThatWasStoppedByForce…` forced a stop at once | They force it as soon as that is allowed | The assertions are the same. |
 | `ArchiveTest.aPromotionPausesOnlyBefore…` wanted a commit that promises a waived service's call | It wants the other service's deed made once, and a pause before that commit | The commit was the bug. |
+| The first draft of `ArchiveTest.cutsDoNotStarve…` slowed every read too, and failed with the fix | It slows only checks | It is less strict, and still fails without the fix. [The archive](archive.md) names what is left. |
 | `RestoredDeedsTest.aWorkflowOfTheBackupAndItsChild…` wanted the call unasked | It wants none until a resume | The keys are compared as before. |
 ## A late grant is checked, and not handed back
 

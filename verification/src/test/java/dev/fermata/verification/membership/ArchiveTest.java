@@ -20,6 +20,7 @@ import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -137,6 +138,24 @@ class ArchiveTest {
     old.finish("deed");
     assertThat(outside.keysOf("deed", "once")).hasSize(1);
     assertThat(outside.keysOf("prepare", "hold")).hasSize(1);
+  }
+
+  /** A check at another shard needs a second try, which takes longer than a cut. */
+  @Test
+  void cutsDoNotStarveAWorkflowThatEndsWithASlowCheck() {
+    var old = Region.archived(1, outside, it -> it.setCutMillis(50));
+    var seen = new HashSet<Long>();
+    old.fleet.dropped =
+        (_, packet) ->
+            packet.getRequest().hasSpace()
+                && !packet.getRequest().getSpace().hasFind()
+                && seen.add(packet.getId());
+
+    old.<Status>done(then -> old.submit("slow", "glance", 0, then));
+    old.fleet.scheduler.runFor(30_000);
+
+    assertThat(seen).isNotEmpty();
+    assertThat(old.status("slow").getEnding().getCommitted()).isTrue();
   }
 
   @Test

@@ -53,6 +53,13 @@ final class Errands {
   }
 
   @Workflow
+  public static void glance(Flow flow, Errand errand) {
+    for (int key = 0; key < 8; key++) {
+      flow.tryRead(Channels.named("done", Empty.class).at("k" + key));
+    }
+  }
+
+  @Workflow
   public static void harmless(Flow flow, Errand errand) {
     flow.call(QUESTION, order(flow));
     flow.call(BUSINESS, new Order(flow.id(), 0));

@@ -146,6 +146,10 @@ public final class Home {
     workflows.limitCache(maxBytes);
   }
 
+  public BackupFence fence() {
+    return fence;
+  }
+
   public Retention retention() {
     return retention;
   }
