@@ -27,7 +27,8 @@ public final class Transaction {
   public Transaction() {}
 
   /**
-   * Adds a take of so many copies. The transaction aborts as {@code no-match} if there are fewer.
+   * Adds a take of so many copies. The transaction aborts as {@code no-match} if there are fewer,
+   * and as {@code reserved} if workflows have reserved too many of them.
    *
    * @param match the fields that must be equal; an empty map matches any tuple
    */

@@ -27,7 +27,8 @@ import java.util.function.ToLongFunction;
  * <p>Invariant: no tuple has fewer copies than are reserved, whichever holds commit.
  */
 public final class Tickets {
-  private static final int MAX_EXPIRED_AT_ONCE = 64;
+  /** An expiry ends once it has passed so many tickets, or tuples in them. */
+  private static final int MAX_EXPIRED_AT_ONCE = 32;
 
   public final TicketTable table;
   private final Channels channels;
@@ -93,8 +94,13 @@ public final class Tickets {
 
   /** Ends some of the tickets whose time is up, and forgets some that have ended long ago. */
   void expire(long time) {
+    int tuples = 0;
     for (var id : table.due(time, MAX_EXPIRED_AT_ONCE)) {
+      if (tuples >= MAX_EXPIRED_AT_ONCE) {
+        return;
+      }
       var ticket = requireNonNull(table.get(id));
+      tuples += ticket.getRowsCount();
       invariant(ticket.getDeadline() <= time, "ticket %s expires early", id);
       if (ticket.getRowsCount() > 0) {
         end(ticket, time);

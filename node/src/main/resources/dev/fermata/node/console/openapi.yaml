@@ -102,7 +102,7 @@ paths:
     put:
       operationId: transact
       summary: Take and put tuples, all or nothing
-      description: It never waits for tuples, but aborts with the reason `no-match`.
+      description: It never waits for tuples, but aborts with the reason `no-match`, or `reserved` if workflows have reserved what it takes.
       parameters:
         - $ref: '#/components/parameters/Id'
       requestBody:

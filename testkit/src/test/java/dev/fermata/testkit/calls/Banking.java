@@ -127,4 +127,10 @@ public final class Banking {
       default -> KEYED;
     };
   }
+
+  @Workflow
+  public static void holdAStop(Flow flow, Order order) {
+    var _ = flow.reserve(STOPS.at(""), 1, Duration.ofHours(1));
+    flow.sleep(Duration.ofDays(9));
+  }
 }

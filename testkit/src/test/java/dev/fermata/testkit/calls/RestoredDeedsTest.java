@@ -56,6 +56,22 @@ class RestoredDeedsTest {
   }
 
   @Test
+  void aReservationComesBackWithTheTimeThatItHadLeft() {
+    bank.put("stop", "stops", "{'id': 'o1', 'how': ''}", 1);
+    bank.start("w", "holdAStop", "o1", "");
+    bank.cluster.pass(ofMinutes(40));
+    restoreAfter(Duration.ofDays(1));
+
+    bank.cluster.pass(ofMinutes(19));
+    bank.take("early", "stops");
+    assertThat(bank.cluster.status("early").getEnding().getReason()).isEqualTo("reserved");
+    bank.cluster.pass(ofMinutes(2));
+    bank.take("late", "stops");
+
+    assertThat(bank.cluster.status("late").getEnding().getCommitted()).isTrue();
+  }
+
+  @Test
   void aNewWorkflowDoesNotPause() {
     restoreAfter(Duration.ZERO);
     bank.start("w", "pay", "o1", "once");
