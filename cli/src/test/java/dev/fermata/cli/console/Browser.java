@@ -44,11 +44,15 @@ final class Browser implements AutoCloseable {
     driver.manage().timeouts().implicitlyWait(TIMEOUT);
   }
 
-  static Browser firefox() {
+  /**
+   * @param home Firefox will not start in a home folder that belongs to another user
+   */
+  static Browser firefox(Path home) {
     var options = new FirefoxOptions().setBinary(FIREFOX).addArguments("--headless");
     var service =
         new GeckoDriverService.Builder()
             .usingDriverExecutable(geckodriver().orElseThrow().toFile())
+            .withEnvironment(Map.of("HOME", home.toString()))
             .withTimeout(TIMEOUT);
     return new Browser(new FirefoxDriver(service.build(), options)).resize(1360);
   }

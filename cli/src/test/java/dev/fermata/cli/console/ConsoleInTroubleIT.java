@@ -27,14 +27,14 @@ class ConsoleInTroubleIT {
   @AutoClose private Client client;
   @AutoClose private LocalCluster cluster;
 
-  Browser newBrowser() {
+  Browser newBrowser(Path home) {
     assumeTrue(Browser.isInstalled(), "needs chromium and chromium-driver, which .ci/run installs");
     return new Browser();
   }
 
   @BeforeAll
-  void start(@TempDir Path dir) {
-    browser = newBrowser();
+  void start(@TempDir Path dir, @TempDir Path home) {
+    browser = newBrowser(home);
     cluster = LocalCluster.up(Plan.of(dir).nodes(1).replicas(1).shards(2).port(0));
     client = Client.of(cluster.urls());
     client.admin().deploy(Program.pack(List.of(Bulky.class)).toByteArray(), Map.of());

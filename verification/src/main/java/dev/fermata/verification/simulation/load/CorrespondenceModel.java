@@ -46,7 +46,7 @@ final class CorrespondenceModel implements Model {
     for (var one : ended.messages()) {
       for (var other : ended.messages()) {
         boolean agree =
-            one.fate().isFinal() && other.fate().isFinal()
+            (one.fate().isFinal() && other.fate().isFinal())
                 ? one.fate() == other.fate() && one.answer().equals(other.answer())
                 : one.fate() != Fate.RECORDED || other.fate() != Fate.TOO_LATE;
         if (one.id().equals(other.id()) && !agree) {
