@@ -23,6 +23,7 @@ import java.util.zip.GZIPOutputStream;
  * The members of a gzip file, inflated on many cores at once. That is possible where a member's
  * header has its length, as in BGZF. From the first that has none, the rest is read as one.
  */
+@SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing else.
 final class GzipMembers implements Enumeration<InputStream> {
   interface Content {
     void writeTo(OutputStream out) throws IOException;
