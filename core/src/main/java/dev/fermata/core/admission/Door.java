@@ -208,7 +208,7 @@ public final class Door {
   private void expireSoon() {
     if (!timerIsSet && !memory.isEmpty()) {
       timerIsSet = true;
-      loop.after(timings.limitStepMillis, this::expire);
+      loop.after(timings.doorSweepMillis, this::expire);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.core.admission;
 
+import dev.fermata.core.schema.Party;
 import java.util.Locale;
 
 /**
@@ -46,6 +47,14 @@ public enum Priority {
     this.laneShare = laneShare;
     this.flowShare = flowShare;
     this.maxWaitMillis = maxWaitMillis;
+  }
+
+  /**
+   * The class of this party's reads or scans. A trigger has few open, and they are steps of work
+   * that the cluster has taken on.
+   */
+  public Priority readBy(Party party) {
+    return party == Party.TRIGGERS ? RESUME : this;
   }
 
   public long maxWaitMillis() {

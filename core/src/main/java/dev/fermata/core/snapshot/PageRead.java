@@ -7,6 +7,7 @@ import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.KeyRange;
 import dev.fermata.core.schema.Page;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
@@ -53,6 +54,7 @@ final class PageRead {
   private final Loop loop;
   private final Sequencer sequencer;
   private final ReadMemory memory;
+  private final Party party;
   private final List<Query> queries;
   private final int limit;
   private final Consumer<Outcome<Snapshots.Reading>> then;
@@ -86,6 +88,7 @@ final class PageRead {
       Loop loop,
       Sequencer sequencer,
       ReadMemory memory,
+      Party party,
       List<Query> queries,
       int limit,
       long deadlineMillis,
@@ -97,6 +100,7 @@ final class PageRead {
     this.limit = limit;
     this.then = then;
     this.memory = memory;
+    this.party = party;
     this.deadlineMillis = deadlineMillis;
     this.cutOffCheck = loop.after(loop.timings().request().cutOffCheckMillis, this::checkCutOff);
   }
@@ -218,6 +222,7 @@ final class PageRead {
             .setPosition(SerialOrder.previous(position)) // A client may name a commit's own.
             .setQuery(queries.get(shardQuery.query))
             .setLimit(Math.max(rows, 1))
+            .setParty(party)
             .setAfter(shardQuery.range.getAfter());
     var request = SpaceRequest.newBuilder().setRead(read);
     shards.ask(

@@ -52,8 +52,7 @@ final class ReadQueue {
   ReadQueue(Loop loop, LaneScheduler scheduler, Party party, Reader reader) {
     this.loop = loop;
     this.tenant = scheduler.tenant(party);
-    // A trigger has few reads open, and they are steps of work that the cluster has taken on.
-    this.priority = party == Party.TRIGGERS ? Priority.RESUME : Priority.READ;
+    this.priority = Priority.READ.readBy(party);
     this.reader = reader;
   }
 

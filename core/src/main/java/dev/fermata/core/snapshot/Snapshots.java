@@ -49,6 +49,7 @@ public final class Snapshots {
   private final Loop loop;
   private final LaneScheduler scheduler;
   private final ReadMemory memory;
+  private final Party party;
   private final ReadQueue reads;
   private final Sequencer sequencer;
   private int readsAwaitingPositions;
@@ -58,6 +59,7 @@ public final class Snapshots {
     this.scheduler = scheduler;
     this.memory = new ReadMemory(scheduler);
     this.router = router;
+    this.party = party;
     this.loop = loop;
     this.sequencer = sequencer;
     this.reads = new ReadQueue(loop, scheduler, party, this::readPage);
@@ -199,6 +201,7 @@ public final class Snapshots {
             loop,
             this::nextForRead,
             memory,
+            party,
             request.queries(),
             request.limit(),
             deadline,

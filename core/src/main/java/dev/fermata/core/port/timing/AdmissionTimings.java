@@ -38,6 +38,9 @@ public final class AdmissionTimings extends TimingGroup {
   /** The same once its home is known to be flooded. It outlasts a failover. */
   public final long floodedWaitMillis = doorWaitMillis / 10;
 
+  /** How often the door refuses the starts whose time is over. */
+  public final long doorSweepMillis = floodedWaitMillis / 4;
+
   /** A home whose starts wait for longer than this asks the doors for fewer. */
   public final long startQueueMillis = vary(50);
 

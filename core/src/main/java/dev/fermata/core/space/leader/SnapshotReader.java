@@ -11,6 +11,7 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Page;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
@@ -61,6 +62,7 @@ final class SnapshotReader {
    */
   private record Scan<P>(
       LongUnaryOperator awaitedUpTo,
+      Party party,
       Query query,
       long deadline,
       Supplier<@Nullable P> slice,
@@ -141,6 +143,7 @@ final class SnapshotReader {
     scan(
         new Scan<>(
             mark -> space.holds.youngestOverlapping(read.getQuery(), mark, known),
+            read.getParty(),
             read.getQuery(),
             deadline(timeoutMillis),
             pageBuilder::advance,
@@ -167,6 +170,7 @@ final class SnapshotReader {
     scan(
         new Scan<>(
             mark -> space.holds.youngestOverlapping(query, mark),
+            Party.CLIENTS,
             query,
             deadline(timeoutMillis),
             () -> changes.advance(new Slice(budgets.sliceTuples(), budgets.sliceBytes())),
@@ -272,24 +276,26 @@ final class SnapshotReader {
    * undone with the other later commits.
    */
   private <P> void sliceSoon(Scan<P> scan) {
-    scheduler.submit(
-        Priority.SCAN,
-        ChannelHashes.of(scan.query),
-        Math.max(1, scan.deadline - deadlines.millis()),
-        scan.query.getSerializedSize(),
-        permit -> {
-          permit.release();
-          if (closed) {
-            return;
-          }
-          var page = scan.slice.get();
-          if (page == null) {
-            sliceSoon(scan);
-          } else {
-            scan.reply.accept(page);
-          }
-        },
-        _ -> scan.reply.accept(scan.refusal));
+    scheduler
+        .tenant(scan.party)
+        .submit(
+            Priority.SCAN.readBy(scan.party),
+            ChannelHashes.of(scan.query),
+            Math.max(1, scan.deadline - deadlines.millis()),
+            scan.query.getSerializedSize(),
+            permit -> {
+              permit.release();
+              if (closed) {
+                return;
+              }
+              var page = scan.slice.get();
+              if (page == null) {
+                sliceSoon(scan);
+              } else {
+                scan.reply.accept(page);
+              }
+            },
+            _ -> scan.reply.accept(scan.refusal));
   }
 
   /**

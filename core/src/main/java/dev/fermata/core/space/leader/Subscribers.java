@@ -258,11 +258,14 @@ public final class Subscribers {
         byHome.remove(home);
         return;
       }
+      if (!renewed) {
+        end(); // Its home has had a whole lease in which to send its watches again.
+      }
       removeEarlierEntries();
       // A scan that was cut short would begin again, and so never reach its last workflows.
       long leaseMillis = loop.timings().shard().subscriptionLeaseMillis;
       boolean isScanning = scannedAtMillis > loop.millis() - leaseMillis / 4;
-      if (!renewed || (overflowed.contains(this) && !isScanning)) {
+      if (overflowed.contains(this) && !isScanning) {
         end();
       }
       renewed = false;
