@@ -32,6 +32,9 @@ and then asks a question about it, would pause whenever a rival took one of its 
 With one memo for a rewind in vain, `aChoiceGetsItsSpareAlternativeAndNotTheOneThatCameLate` paused: keeping the spare tuple used up the choice's one chance to pass over the late one.
 So keeping has a memo of its own, and a spare copy costs one more rewind, which sends nothing.
 
+The simulation then found two needless pauses. A call that the timed-out wait had followed, and that was still open, counted as a newer one.
+And a sandbox drains before its check, so a rewind carried over a memo about a call that never left.
+
 ## Cost
 
 - A loop that asks between its polls gets its tuple late after a rewind, by at most as many polls as it had made. If its question has changed, it is paused.

@@ -45,10 +45,10 @@ final class CorrespondenceModel implements Model {
   public void judgeRequests(WorkflowEvidence ended) {
     for (var one : ended.messages()) {
       for (var other : ended.messages()) {
-        boolean agree =
-            (one.fate().isFinal() && other.fate().isFinal())
-                ? one.fate() == other.fate() && one.answer().equals(other.answer())
-                : one.fate() != Fate.RECORDED || other.fate() != Fate.TOO_LATE;
+        boolean areFinal = one.fate().isFinal() && other.fate().isFinal();
+        boolean areEqual = one.fate() == other.fate() && one.answer().equals(other.answer());
+        boolean isLost = one.fate() == Fate.RECORDED && other.fate() == Fate.TOO_LATE;
+        boolean agree = areFinal ? areEqual : !isLost;
         if (one.id().equals(other.id()) && !agree) {
           ended.violates(Rule.MESSAGES, "its sender saw both %s and %s", one, other);
         }

@@ -1,0 +1,42 @@
+# Messages
+
+## The problem
+
+A client could reach a running workflow only through a tuple. That is not checked against a record, gets no reply, stays behind if the workflow ends, and needs a commit of its own.
+So an amendment that must be refused once a purchase is approved needed a second store.
+
+## Where a message lives
+
+| As | Verdict |
+| --- | --- |
+| A tuple on a channel of the workflow's own | A take reserves nothing, and a choice that passes over the channel is rewound by each later message. The reply has no way back. |
+| An event of the journal | A rewind cuts the journal, and would erase what a client was told is durable. |
+| A table of its own at the home | Wakes, loads, the fencing of workers, splits, backups and purges would each have to learn it. |
+| The answer to a call that `receive` makes | A wait has one call or timer, so a choice could not have both. And a cancelled call would lose its message. |
+| An entry of the call table that is born with its answer | Chosen. All of the above knows answers already, and the order among them survives a rewind. |
+
+Only the last was built. Its delivery is an event that puts a private tuple, whether or not a branch waits, so joins, choices and timeouts needed no change.
+The tuple is only the message's number, which keeps bodies out of checkpoints. `Fork.ended()` is a private tuple too, put only for a branch that somebody watches.
+
+The price is that messages stay for the workflow's life, so there is a limit of 5,000.
+
+## A reply is a call
+
+`flow.reply` waits for an intent that the home answers at once with its own request. So the ledger, the check before a call, migrations and the pause after a restore treat it as any deed, with no new rule.
+A reply that did not wait would have needed a second gate, since the ledger holds back only what a branch waits for. Waiting costs one wake, and limits one branch to a reply for each replicated write.
+
+Its key hashes its text, so another reply to the same message is a new deed while the old one is owed: a conflict.
+
+The client's request is two: the send, which takes a permit as an answer does, and a long poll, which takes none. The first message that is on its way to the log is shown to the worker early,
+so it and its reply share one write. Later ones are not, since their numbers depend on whether the first is refused.
+
+## What went wrong
+
+- **A rewind gave the reply to a second question to the first wait**, as [with tuples](bugs/422-reply-to-a-question-during-a-rewind.md). The design had said that order after a rewind comes free, but a restarted timer has no place among the old answers.
+  `LateMessages` applies the same follow-ups, by holding back the delivery.
+- **Places cannot say which came first.** That rule first compared the message's place with the memo's. A memo moves whenever it is rewritten, and one seed of several hundred committed a wrong answer. A follow-up now counts the messages that its run had been given.
+- **A timer could overtake a message**, if the wake with the message was lost. The home now refuses such an append. Found by reading.
+- **Each message voids a migration's check**, so a stream of them could do that for ever. A workflow that is paused as `migrating` takes none.
+- **A check that overran let the body in**, as it does for an input. But a message that does not fit throws in a workflow that may be days old. It gets 429 now.
+  A workflow that is suspected of having killed a node still gets its messages unchecked, since no code of it may run on a lane.
+
