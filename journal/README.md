@@ -44,7 +44,7 @@ that was busy with other work; the pages say which.
 | [Failover](failover.md) | Detours round broken links, slow elections, and warming a node that returns |
 | [Takeover](takeover.md) | A new leader with a million sleeping workflows |
 | [Combining](combining.md) | One hold for a lane's purchases of a hot item, without a new role |
-| [Round trips](round-trips.md) | Why a commit keeps its two writes, and what a check waits for |
+| [Round trips](round-trips.md) | Slow syncs, compression between hosts, and why a commit keeps its two writes |
 | [Hot tuples](hot-tuples.md) | Escrow, turns and steering |
 | [Crowds](crowds.md) | Letting other purchases pass 5,000 of one item |
 | [Overload](overload.md) | Accepted work before new work |
