@@ -17,6 +17,7 @@ that was busy with other work; the pages say which.
 | [Simulating rewinds](simulating-rewinds.md) | Judging deeds and timers by what services saw |
 | [Retries](retries.md) | One key for all attempts, a retry budget that stopped a working service, odd responses, and two attempts at the p99 with unfriendly suppliers |
 | [Participants](participants.md) | Two-phase commit with outside services, and with PostgreSQL |
+| [Reservations](reservations.md) | Tickets on exact tuples, with the shard as a participant |
 | [After-commit calls](after-commit-calls.md) | An outbox on disk, and what an outage costs |
 | [A workflow's stored form](stored-form.md) | Pages and separate keys, so that no value grows with the answers |
 | [Replay cost](replay-cost.md) | The interpreter, and long histories |
