@@ -67,7 +67,7 @@ public final class SendCommand implements Callable<Integer> {
       if (refusal.status() != RefusedException.BY_THE_WORKFLOW) {
         throw refusal;
       }
-      Output.tell("%s refuses it: %s", workflow, Table.text(refusal.getMessage()));
+      Output.tell("%s refuses it: %s", workflow, Table.text(String.valueOf(refusal.getMessage())));
       return 1;
     }
   }

@@ -4,12 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.Intervention;
+import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Label;
+import dev.fermata.core.schema.ListCalls;
+import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Labels;
@@ -26,6 +29,7 @@ import dev.fermata.verification.simulation.world.PurgeLimit;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.World;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -125,11 +129,13 @@ public final class DossierLoad {
         random.between(0, millis),
         () -> transact("next-desk", change, () -> deskHasChanged = true));
     awaitReports();
+    keepResending(clients);
   }
 
   /** A restored cluster may have dossiers that wait for the closing, or for an operator. */
   public void closeAt(Clients restored) {
     if (takesPart) {
+      keepResending(restored);
       restored.<Status>expectSuccess(
           "the closing",
           (lane, then) ->
@@ -151,6 +157,28 @@ public final class DossierLoad {
           }
         });
     world.scheduler.after(POLL_MILLIS, () -> keepRepairing(restored));
+  }
+
+  /**
+   * A notice fails, and waits for an operator, if jumps of the clocks make its key seem expired.
+   */
+  private void keepResending(Clients at) {
+    if (world.clockJumpsMillis() > Duration.ofHours(23).toMillis()) {
+      var failed = ListCalls.newBuilder().setFailed(true).setService(Registry.NAME).setLimit(250);
+      at.<CallList>ask(
+          (lane, then) -> lane.inspector().calls(failed.build(), then),
+          outcome -> {
+            if (outcome instanceof Outcome.Done<CallList>(var page)) {
+              for (var call : page.calls()) {
+                ask(
+                    at,
+                    Intervention.resolve(
+                        ResolveCalls.newBuilder().setWorkflow(call.getWorkflow()).build()));
+              }
+            }
+          });
+    }
+    world.scheduler.after(POLL_MILLIS, () -> keepResending(at));
   }
 
   private static Intervention cureFor(Status paused) {
