@@ -40,3 +40,17 @@ so it and its reply share one write. Later ones are not, since their numbers dep
 - **A check that overran let the body in**, as it does for an input. But a message that does not fit throws in a workflow that may be days old. It gets 429 now.
   A workflow that is suspected of having killed a node still gets its messages unchecked, since no code of it may run on a lane.
 
+## Times
+
+[`run`](experiments/messages/run) sends one message at a time to three nodes with eight shards. The nodes and the client shared three cores of a crowded machine. Each row has three rounds of 500, and every reply was checked.
+
+| Workflows | Through | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 10 | HTTP, to any node | 4.0, 3.9, 5.8 | 10, 9, 15 |
+| 10 | The Java client | 4.7, 3.7, 2.9 | 10, 12, 9 |
+| 1,000,000 parked | HTTP, to any node | 11.7, 11.6, 12.7 | 14, 14, 18 |
+| 1,000,000 parked | The Java client | 11.0, 11.9, 11.9 | 14, 17, 19 |
+
+The command takes 1.1 s, nearly all of it the start of a JVM. A workflow's fifth thousand of messages is no slower than its first. A thousand at once to one workflow are answered in 0.9 s.
+
+[`faults.py`](experiments/messages/faults.py) froze and killed each of three nodes, and split four shards into eight, under twelve senders. All 5,138 replies were right, and in the order of real time.
