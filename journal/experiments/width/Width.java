@@ -27,6 +27,7 @@ public class Width {
     pid = args[1];
     only = args[2];
     serveStubs(Integer.parseInt(args[3]));
+    ask("GET", "/health/ready", null);
     for (int i = 0; i < 1_000_000; i++) BY_MONTH[month(i)]++;
     transact("stock", "put", 1_000, i -> op("stock", "i" + i, "tuple", "{}", 1L << 40));
     transact("escrow", "put", 1_000, i -> op("escrow", "b" + i, "tuple", "{}", 1L << 40));
