@@ -670,13 +670,6 @@ These rows have had no second reader.
 | `TimedOutWaitsTest.anEarlierWaitThatHasLostItsTimeoutWaitsForAReplyOfItsOwn`, `aTupleStaysLateThoughTheRunThatTookItLastHadNoTimeout` | The same results, after a conflict and a waiver | Their "no" could as well have been the reply to a later call, so the old results were guesses. They are weaker on progress only. |
 | `ImprovisationModel.judgeSignals` counted a later take only in a run in which the earlier wait had timed out | It counts any later take that came first. A wait may also not have a signal from after its timeout before some run has got past the last wait, which the listener now reports | Seed 67's wait had been the first to take its signal, and that alone is excused. The second rule is new, and is the one that sees 422. |
 
-## Smaller segments of changes
-
-| Old | New | Why it is as strict |
-| --- | --- | --- |
-| `ArchiveTest.aBurstOfCommitsIsCutIntoSegmentsOfOneMebibyte` | `…IntoSmallSegments` | The same tolerance around [the new size](width.md). |
-| `StoreWorkTest`: 4,000 to 4,010 writes for 1,000 purchases | 4,010 to 4,020 | The same tolerance. Their changes now fill several segments, of two writes each. |
-
 ## Messages in the simulation
 
 `Correspondents.askAgain` demanded each old reply of a promoted cluster. That was wrong for a workflow whose journal had been purged, a second after its end, in seeds -1, -8, -19, -20 and -29.

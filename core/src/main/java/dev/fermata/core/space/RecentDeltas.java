@@ -42,8 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecentDeltas {
 
-  /** A page of the feed reads at least one whole segment of each shard, however little it takes. */
-  private static final int MAX_SEGMENT_BYTES = 128 << 10;
+  private static final int MAX_SEGMENT_BYTES = 1 << 20;
 
   /**
    * The size of the cache of segments that were read back, which covers seconds of a busy shard.

@@ -130,11 +130,11 @@ class ArchiveTest {
   }
 
   @Test
-  void aBurstOfCommitsIsCutIntoSmallSegments() {
+  void aBurstOfCommitsIsCutIntoSegmentsOfOneMebibyte() {
     var name = "n".repeat(4_000);
     IntStream.rangeClosed(1, 1_000).forEach(number -> commit(number, name));
     space.save();
-    assertThat(store.largestValueBytes()).isBetween(128 << 10, (128 << 10) + 2 * name.length());
+    assertThat(store.largestValueBytes()).isBetween(1 << 20, (1 << 20) + 2 * name.length());
   }
 
   /** Most commits come a little out of order, and a few very late. The replica often restarts. */

@@ -42,7 +42,7 @@ class StoreWorkTest {
     space.save();
 
     assertThat(store.gets - gets).isEqualTo(2_000);
-    assertThat(store.writes - writes).isBetween(4_010L, 4_020L);
+    assertThat(store.writes - writes).isBetween(4_000L, 4_010L);
     assertThat(store.steps).isZero();
   }
 
