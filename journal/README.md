@@ -9,6 +9,7 @@ that was busy with other work; the pages say which.
 | [Continuations](continuations.md) | How a branch resumes in another JVM |
 | [Claims against locks](claims-against-locks.md) | How a workflow waits for a day and locks nothing |
 | [Never fetched twice](never-fetched-twice.md) | What that promise can mean |
+| [Width](width.md) | Each interface on small and large inputs; wide joins; late readers |
 | [Late requests](late-requests.md) | Why no sender can rule them out, and the one rule that bounds them |
 | [Rewinds](rewinds.md) | One rule in place of 4,000 lines of guesses: deeds, questions, pasts and conflicts |
 | [Timed-out waits](timed-out-waits.md) | What they claim, and why a late reply stays with the later wait |

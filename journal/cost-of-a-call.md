@@ -58,3 +58,28 @@ Before these changes, one run each:
 | `http`, the same | 171 | 206,242 |
 
 A third to a half of the last two is the benchmark's own comparison of the answer. A large answer is copied onto the heap once, so nothing was changed for those.
+
+## Beneath Netty's frame writer
+
+Joining Netty's writes had saved nothing, because their cost is in making them. For each request it allocates four pooled buffers, a queue for the body and several promises.
+`FrameWriter` writes HEADERS and DATA frames itself, for both ends, into one buffer a turn. It uses Netty's HPACK encoder, its `FlowControlled` interface and its streams, and all reading and all guards are still Netty's.
+
+With call-cost, in three alternating runs each:
+
+| | µs before | After | Bytes |
+| --- | --- | --- | --- |
+| A call | 6.6, 5.7, 6.3 | 3.9, 4.3, 4.6 | 2,800 to 2,230 |
+| A served exchange (`-Dserver=true`) | 5.8, 6.0, 6.1 | 4.0, 4.2, 4.4 | 3,750 to 2,880 |
+
+That would be 28 µs and 9.5 KB a purchase. In a profile of one node at 700 a second, one run each, the module `http` went from **152 to 83 µs, and from 21 to 11 KB**, with its system calls.
+Storage took 30% less in the second run too, so part of that is the machine.
+
+| Tried | Result |
+| --- | --- |
+| Netty's pooled allocator, in place of the adaptive one | 4.5, 4.6, 3.9 µs: nothing |
+| A pooled buffer on the heap, in place of a direct one | The same time, and 600 bytes more |
+| `OldestFirst` keyed by ids | 4.6, 5.0, 5.4 for 4.1, 4.6, 5.0: worse |
+| Scanning an input once, not three times | Not built. A scan is 2.6 µs of the 38 that an input costs. The rest is putting it in order, and running its constructors twice. Sharing the tokens would save 5 µs, and only where one lane does all three. |
+
+What is left of HTTP, the gateway and `Caller` is about 260 µs at that rate. About 60 are the kernel's, and 67 are reading frames and what they start.
+Opening a connection every 675 calls took 16 in the first profile. That stays, since nginx loses calls beyond 1,000.

@@ -67,6 +67,8 @@ So JSON is a twentieth of it. By those sizes, an answer goes to each follower tw
 - Of 100 clients that each read a page of 1 MB two seconds late, some are still cut off at a heap of 1.6 GB. Sparing them for some seconds would let clients that never read keep out all who do.
   Large reads would have to wait for room before they begin.
 
+The last two have [since been done](width.md).
+
 ## Wrong guesses
 
 - That the tree was most of the time, as it was most of the bytes. Much of it is going through characters, and reading and constructing records by reflection.

@@ -1,0 +1,88 @@
+# Each interface, on small and large inputs
+
+Only the usual purchase had been tuned. We timed everything else first, and then took the worst gap.
+
+## The table
+
+[`experiments/width/run`](experiments/width/run) starts one node with 12 shards. One client repeats a case for 3 s, and then takes its median over 2 s. It checks each outcome, and the number of rows.
+Node, client and stubs shared three cores of a crowded machine, and the JIT was still at work, so **a difference under a half shows nothing**. There is no network between nodes here, which flatters whatever needs many round trips.
+The order was c80dc072, this build, c80dc072. The middle column ran before them, with a profiler on.
+
+| ms | c80dc072, two runs | Before this work | Now, one run |
+| --- | --- | --- | --- |
+| Read one key | 0.11, 0.35 | 0.28 | 0.19 |
+| The same, 16 at once | 0.50, 0.68 | 0.77 | 0.72 |
+| Read 100 keys | 0.61, 0.78 | 0.83 | 0.65 |
+| Read 5,000 rows | 6.5, 8.9 | 7.4 | 7.2 |
+| Transaction of one put | 1.5, 2.2 | 2.0 | 2.1 |
+| 100 puts | 2.9, 4.3 | 4.6 | 3.5 |
+| 2,000 puts | 28, 26 | 31 | 20 |
+| One take | 1.9, 2.2 | 2.3 | 1.7 |
+| 100 takes | 13, 17 | 21 | **7.7** |
+| 1,000 takes | 571, 631 | 1,115 | **21** |
+| 100 jobs put, then taken by a field | 18, 19 | 23 | **12** |
+| Purchase of one line, start to ack, calls over HTTP/1.1 | 3.8, 4.1 | 4.9 | 5.6 |
+| 8 lines | 4.2, 4.5 | 4.3 | 3.5 |
+| 200 lines | 23, 32 | 24 | **8.7** |
+| Ten quotes of 4 KB | 4.5, 5.6 | 4.8 | 2.7 |
+| Ten quotes of 100 KB | 23, 26 | 19 | 16 |
+| Java client: read one row | 0.80, 1.16 | 0.56 | 0.49 |
+| 5,000 rows | 66, 53 | 21 | 19 |
+| One put | 1.6, 2.5 | 1.5 | 1.8 |
+| 2,000 puts | 26, 26 | 28 | 24 |
+
+The purchase of one line is the first to run a program, so it also pays for compiling the interpreter.
+
+| A million orders, seconds, over all passes | c80dc072 | Before | Now |
+| --- | --- | --- | --- |
+| Put, a thousand at a time | 21, 21 | 25 | 18 |
+| Report on a month | 8.7 to 10.8 | 2.1 to 2.3 | 1.5 to 1.8 |
+| Read all | 7.9 to 10.1 | 4.1 to 4.3 | 3.7 to 3.8 |
+| Feed, pages of 10,000 | 3.1 to 5.0 | 4.9 to 5.7 | 3.8 to 3.9 |
+| Feed, pages of 1,000 | 4.6 to 5.9 | | 4.4 to 4.7 |
+
+A call costs its lane 3 to 4.7 µs over `h2c`, 5.8 over `h2`, 12.6 over `http` and 15.8 over `https` ([call-cost](experiments/http/call-cost)). HTTP/1.1 pays two system calls for each.
+
+Three nodes were timed once each, on a quiet machine: `bench --rate 1000`, but with only 6 cores for the nodes and 25 s of warm-up, so near their limit. The newer build, `3a5743ed`, has only the first changes below.
+
+| Answer-to-ack p50 / p99, ms | c80dc072 | 3a5743ed |
+| --- | --- | --- |
+| `--calls http` | 55 / 215 | 46 / 160 |
+| `--tls` | 114 / 3,723 | 60 / 376, and 385 refused |
+| `--terms-bytes 4096` | 159 / 2,738 | 141 / 318, and 915 refused |
+| `--reads 10` | Never ended | Collapsed |
+
+We repeated the last with one node at 400 a second, and it never ended either. The driver's one core was full of its own retries, and the node, which had refused many reads, had used a third of a core on average. So many reads beside purchases are not measured.
+
+## What each change gains
+
+| Change | Gain by itself |
+| --- | --- |
+| **A join fetches its pages together.** It asked for one, and then began again: n round trips and n² steps, which sent a large one into a sandbox. Now as many parts ask as have already held, so one that fails early reads at most twice what it needed. | 1,000 takes: 1,115 to 18 ms |
+| **A run may guess 256 reads**, where it might 8. Each further line had cost a round trip. | 200 lines: 24 to 13 ms |
+| **Transactions are read from tokens**, and not from three trees. | 2,000 puts: 31 to 23 ms. In loading a million, the thread that parses took 8.1 s for 10.9. |
+| **A scan stops at the last field that it tests.** | A month: 2.1 to 1.6 s. Nothing if that field sorts last. |
+| **Strings are examined in a `char[]`** (`CharWindow`). | 3.4 to 1.0 ms for each MB, in profiles of a node: about 100 µs for ten quotes of 4 KB |
+| **The feed offers the commits in memory last.** A reader that was behind filtered and dropped them for each page. | At most the 18% that they had of its CPU. Not timed alone. |
+
+## Late readers
+
+A node sent every response, and then closed those clients that held most. Now it asks first. While large unread responses fill three quarters of their room, a read or a page of the feed is read again at 16 KiB, and a large status gets 429.
+Only a client that has left a response unread for 20 s is then closed. `LateReadersIT` has ten readers of 6 MB each, with room for 16.
+
+A 429 for all was simpler, but clients that never read would have kept out every report. They can still do that to a single row, commit or status of over 16 KiB, by taking turns.
+The answer to a start or a cancel cannot be refused, so a crowd of large ones can still cut off a late reader.
+
+## What failed
+
+- **Segments of changes of 128 KiB**, in place of 1 MiB. A page of the feed reads a whole segment of each shard, and we reckoned that pages of 1,000 read forty times what they need.
+  But c80dc072 was as fast, since segments are also cut every 125 ms. The column "Now" still had them. They were taken out again.
+- **Other loops over a string.** Alone, the old loop took 0.6 ns a character, and no whole variant was much faster, so we gave up. Only a node's profile showed 3.4.
+
+## What is left
+
+- **Quotes of 4 KB still miss a p99 of 50 ms.** With 82 KB of quotes, three nodes sent 363 KB and wrote 587 for a purchase. An answer goes to each follower twice and to each disk twice: in the log, and in the state.
+  Half of that is the floor, and needs histories that point into the log.
+- The feed reads each change about twice, since each shard is asked for twice its share.
+- A put costs 18 µs of CPU, mostly in the store.
+- A join in a sandbox, or in a retrial at one position, still fetches a page at a time.
