@@ -17,6 +17,9 @@ final class FairQueue {
   /** The approximate memory of a waiting request, besides its message. */
   private static final int TASK_BYTES = 1_024;
 
+  /** An overdue flow of resumes may so have a quarter of their room. */
+  private static final int OVERDUE_SHARES = 8;
+
   /** The tasks of one flow. The object exists only while a task waits or is in progress. */
   static final class Flow {
     final FairQueue queue;
@@ -67,6 +70,7 @@ final class FairQueue {
 
   private final Task.Line promised = new Task.Line();
   private long refusableBytes;
+  private boolean oldestHasTurn;
 
   FairQueue(LaneScheduler.Tenant tenant, Priority priority) {
     this.tenant = tenant;
@@ -144,7 +148,25 @@ final class FairQueue {
     return null;
   }
 
-  /** Takes out a task that will not be started. */
+  /**
+   * Takes the oldest task at every other call, if it has waited since before this time. Among many
+   * flows, a popular one would otherwise wait until all the others are done.
+   */
+  @Nullable Task startOverdue(long sinceMillis, double share) {
+    var task = oldest();
+    oldestHasTurn = !oldestHasTurn;
+    if (!oldestHasTurn
+        || task == null
+        || task.sinceMillis >= sinceMillis
+        || task.flow.inProgress >= OVERDUE_SHARES * share) {
+      return null;
+    }
+    task.flow.inProgress += task.cost;
+    remove(task);
+    return task;
+  }
+
+  /** Removes a task out of its turn. */
   void remove(Task task) {
     var flow = task.flow;
     unlist(task);

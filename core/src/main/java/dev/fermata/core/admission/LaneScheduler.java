@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a lane's waiting work runs next. It serves the {@link Priority classes} in
@@ -373,10 +374,7 @@ public final class LaneScheduler {
     if (queue.priority.isNewWork() && (extended || tenant.isBacklogged(now))) {
       return false;
     }
-    var task =
-        tenant.hasRoomFor(queue.priority)
-            ? queue.start(queue.priority.flowShare * limit.value(), tenant.resumesPileUp())
-            : null;
+    var task = tenant.hasRoomFor(queue.priority) ? next(queue, now) : null;
     if (task == null) {
       if (mayRaiseLimit(queue, now)) {
         limit.heldWorkBack();
@@ -404,6 +402,15 @@ public final class LaneScheduler {
     boolean lapsedLately = now - lastLapseAt < timings.permitMillis;
     return queue.size() > queue.waitingIn(Flows.LARGE)
         && !(queue.priority == Priority.READ && (slow || lapsedLately));
+  }
+
+  private @Nullable Task next(FairQueue queue, long now) {
+    double share = queue.priority.flowShare * limit.value();
+    var overdue =
+        queue.priority == Priority.RESUME
+            ? queue.startOverdue(now - timings.overdueMillis, share)
+            : null;
+    return overdue != null ? overdue : queue.start(share, queue.tenant.resumesPileUp());
   }
 
   private Permit permit(Task task, long now) {

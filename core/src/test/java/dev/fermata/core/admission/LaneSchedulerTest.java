@@ -53,6 +53,27 @@ class LaneSchedulerTest {
   }
 
   @Test
+  void aPopularFlowDoesNotWaitUntilAllOthersAreDone() {
+    loop.setLagMillis(30);
+    for (int i = 0; i < 20_000; i++) {
+      offer(Priority.RESUME, i < 1_000 ? -1 : 10 + i, i < 1_000 ? "popular" : "other", 50);
+    }
+    loop.runFor(3_000);
+    assertThat(started).hasSizeLessThan(10_000).filteredOn("popular"::equals).hasSize(1_000);
+  }
+
+  @Test
+  void answersToSleepersSlowDownWhileResumesPileUp() {
+    for (int i = 0; i < 1_000; i++) {
+      offer(Priority.RESUME, 10 + i, "resume", 50);
+      offer(Priority.ANSWER, Flows.SLEEPERS, "sleeper", 50);
+    }
+    offer(Priority.ANSWER, -1, "bystander", 50);
+    loop.runFor(0);
+    assertThat(started).contains("bystander").filteredOn("sleeper"::equals).hasSizeBetween(1, 8);
+  }
+
+  @Test
   void aBacklogOfChildrenHoldsBackOnlyChildren() {
     loop.setLagMillis(30);
     for (int i = 0; i < 20_000; i++) {

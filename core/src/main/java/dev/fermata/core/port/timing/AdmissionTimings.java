@@ -32,6 +32,9 @@ public final class AdmissionTimings extends TimingGroup {
   /** New work is held back while accepted work has waited for this long. */
   public final long backlogMillis = vary(1_000);
 
+  /** A resume that has waited for this long goes out of turn, before it holds back new work. */
+  public final long overdueMillis = backlogMillis / 2;
+
   /** How long a start waits at the door. The other half of its timeout is for its home. */
   public final long doorWaitMillis = vary(5_000);
 
