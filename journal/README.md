@@ -138,6 +138,7 @@ that was busy with other work; the pages say which.
 | [Deeds made twice](deeds-made-twice.md) | 409 after an unknown outcome, keys that change or expire, the pause after a restore, and unreadable replies |
 | [A running workflow](running-workflow.md) | One phase for home and worker, a leaner stored form, and four special cases that still pay |
 | [Lanes, windows and the log](lanes-and-the-log.md) | Always pipeline, a short window, a core left free, fewer copies; and what a third of the cost would still take |
+| [A mass approval](mass-approval.md) | A workflow gathers its answers; the crowd waits with its senders; timeouts wait for answers |
 | [Admission](admission.md) | The home measures and the door obeys; tenants; how early a refusal may be |
 | [Collecting JARs](collecting-jars.md) | Close, survey twice, remove; the fence is at the home, so no sender changed |
 | [Backup](backup.md) | A cut at one position |

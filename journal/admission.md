@@ -91,3 +91,7 @@ In one thread, the package `admission` went from 4 to 1.8 KB, and stayed at 10 Â
 `experiments/admission/unready.py` restarts one of three nodes on three cores, under about 270 writes of 20 KB a second. It was unready for 32 s: 10 s until it listened, and then catching up for 20 s,
 while its warm-up, which needs 10 s of a core that it did not have, ran into its limit of 25 s. Nothing was stuck, and admission has no part in it. A cold node that lags may then also be
 [set aside as slow](checks/2027-01-06-third.md), which would explain the 60 s that were seen. We changed nothing.
+
+## The door's sweep
+
+Serving the triggers' reads first left `ColdStartTest` 20 more waiting requests. Sweeping the door every 125 ms, and not every 25, took it from 203 to 147, with a few unrelated changes between the two runs.

@@ -33,7 +33,7 @@ Its shares and its rows on answers and requests are [out of date](memory-ledger.
 | Offers to takers (`MatchFinder`); channels indexed for reads (`Indexer`) | 20,000; 1,024 |
 | Leases of extra indexes (`ExtraPlaces`) | 24 for each channel whose other indexes are all taken, until just after their last use |
 | Timers (`TimerQueue`) | Those of the next 2 s, read in pages |
-| Workflows that are not yet indexed; their flows (`FlowCache`) | 1,024; 16,384 a shard |
+| Workflows that are not yet indexed | 1,024 a shard |
 | Sends that wait for room (`FlowControl`); packets between lanes (`LaneMailbox`) | 100,000 a connection; a million |
 | Callers of `ViewRefresher`; addresses (`Directory`, `Doorway`) | 10,000; 100,000 and 4,096 |
 | Keys that change during a split (`CopySource`) | About a million |

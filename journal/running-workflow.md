@@ -79,3 +79,29 @@ because a decision had to queue behind the attempt's write. Since the log is alw
 Dropping labels at the end is right only for the first page of calls. Whether a later page is written after the end depends on when it was last written, which the cache decides.
 `SavedBytesTest` now gives random commands to a home that keeps everything and to one that is reloaded after each, and compares responses and bytes. Its first version did not catch
 that very mistake, since it seldom filled a second page.
+
+## A second look, on real nodes
+
+Three nodes of one lane shared three crowded cores with the driver, at 700 purchases a second. Six runs of one build cost 2.88 to 3.17 ms a purchase, so a gain under 0.2 ms shows only in a profile's rows.
+[The patch](experiments/cost/home-layer.patch) has the switches. **None of these was kept, and the purchase costs what it did.**
+
+| Idea | Its rows, µs a purchase | Result |
+| --- | --- | --- |
+| Never write a young workflow | 29 to 40 on the lane, and by its bytes a third of the 180 in diffs, writes and compaction | At most 3%. Merely skipping the write stopped the nodes, when a listed workflow was not in the store. A sound version must replay the log from before a save, and was not built. |
+| No lookup of a new id | 34 to 44 | At most 1.5%, with a small store. Its switch ran only in that failed run. No filter was built. |
+| One row for a fan-out's intents | Applying both appends takes 20, and encoding all commands 30 | Built [for stored pages](mass-approval.md), where a plain purchase has one open call and gains nothing. |
+| The leader compresses entries and diffs once | +15 on the lane, +23 off it, −21 in the logs' threads | 33.5 KB between peers became **13.4**. It lost to compression in the transport, which changes nothing stored, and costs nothing on one machine. |
+
+I had expected the young workflows to be worth 150 µs and more. All of `Home.apply` is 140 to 170, or 5%, so this layer cannot close the gap to 1.6 ms.
+
+The special cases again, at 60 purchases a second, one run each:
+
+| Without | Commands | Syncs | Packets | Median, ms |
+| --- | --- | --- | --- | --- |
+| Nothing | 9.8 | 12.0 | 37.5 | 8.6 |
+| Early starts | 9.7 | **14.2** | **40.3** | 8.1 |
+| The held 202 | **10.6** | 12.4 | 37.8 | 12.2 |
+| Batched attempts | 9.7 | 12.3 | 37.7 | 10.6 |
+| Deferred indexing | 9.7 | 11.7 | 36.4 | 11.5 |
+
+The first two still pay. Batched attempts show nothing beyond the noise, but are one line. Deferred indexing saves keys, which these runs do not count. All four stay.

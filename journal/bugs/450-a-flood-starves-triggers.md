@@ -21,6 +21,8 @@ Triggers are a `Party` of their own, and so a tenant of each lane. The controlle
 
 That alone gave 11 runs of 25, for 4. Classes are served in strict order across tenants, so the clients' starts still used up each time slice before any read. With a trigger's reads in the class of starts there were 23, but 16 after an unrelated change. Its runs and transactions now also resume in its own share (20), and its reads count as accepted work: 22, about 1.5 s late, but up to 9 s at the flood's onset.
 
+That fell to 16 again, so I stopped guessing and timed each step. The reads' scans at the shards still waited behind the starts, and were refused after a second. A `Read` now names its party too. None was refused after that, and a round takes about half a second.
+
 ## Test
 
 `OverloadTest.soItDoesDuringAFlood` failed before the fix. `belowCapacityAScheduleKeepsItsTimes` is its control.
