@@ -43,7 +43,7 @@ The purchase of one line is the first to run a program, so it also pays for comp
 
 A call costs its lane 3 to 4.7 µs over `h2c`, 5.8 over `h2`, 12.6 over `http` and 15.8 over `https` ([call-cost](experiments/http/call-cost)). HTTP/1.1 pays two system calls for each.
 
-Three nodes were timed once each, on a quiet machine: `bench --rate 1000`, but with only 6 cores for the nodes and 25 s of warm-up, so near their limit. The newer build, `3a5743ed`, has only the first changes below.
+Three nodes were timed once each, on a quiet machine: `bench --rate 1000`, but with only 6 cores for the nodes and 25 s of warm-up, so near their limit. The newer build, `3a5743ed`, has none of the changes below.
 
 | Answer-to-ack p50 / p99, ms | c80dc072 | 3a5743ed |
 | --- | --- | --- |
