@@ -48,8 +48,13 @@ so it and its reply share one write. Later ones are not, since their numbers dep
 | --- | --- | --- | --- |
 | 10 | HTTP, to any node | 4.0, 3.9, 5.8 | 10, 9, 15 |
 | 10 | The Java client | 4.7, 3.7, 2.9 | 10, 12, 9 |
-| 1,000,000 parked | HTTP, to any node | 11.7, 11.6, 12.7 | 14, 14, 18 |
-| 1,000,000 parked | The Java client | 11.0, 11.9, 11.9 | 14, 17, 19 |
+| 1,000,000 parked, at first | HTTP, to any node | 11.7, 11.6, 12.7 | 14, 14, 18 |
+| 1,000,000 parked, at first | The Java client | 11.0, 11.9, 11.9 | 14, 17, 19 |
+| 1,000,000 parked | HTTP, to any node | 2.7, 2.6, 3.0 | 8, 6, 7 |
+| 1,000,000 parked | The Java client | 2.0, 2.4, 2.1 | 4, 5, 5 |
+
+The 11 ms were too even to be the load. A worker that must load drops the answers that it was shown early, and got them again only once their batch had timed out and was applied.
+The home now sends them again with the load. That is the only change between those rows, with one run of each. It applies to a service's answer for an evicted workflow too, which was not timed.
 
 The command takes 1.1 s, nearly all of it the start of a JVM. A workflow's fifth thousand of messages is no slower than its first. A thousand at once to one workflow are answered in 0.9 s.
 

@@ -18,6 +18,7 @@ import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -53,7 +54,7 @@ final class WorkflowScheduler implements LeaderTask {
     final Set<ByteString> sentAnswers = new HashSet<>();
 
     /** Answers that were sent ahead of the log, and that it has not applied yet. */
-    int earlyAnswers;
+    final List<List<Answer>> earlyAnswers = new ArrayList<>(0);
 
     /** What it is charged, from its wake until its first append. */
     long bytes;
@@ -153,7 +154,7 @@ final class WorkflowScheduler implements LeaderTask {
       unassign(workflow);
     } else if (workflow.isRunnable()) {
       wakeOrDefer(workflow, false);
-    } else if (assignment != null && assignment.earlyAnswers == 0 && !assignment.readAgain) {
+    } else if (assignment != null && assignment.earlyAnswers.isEmpty() && !assignment.readAgain) {
       remove(workflow.id());
     }
   }
@@ -167,9 +168,9 @@ final class WorkflowScheduler implements LeaderTask {
     if (!assignment.woken && workflow.calls().hasUnseen()) {
       sendWake(workflow, assignment, workflow.calls().unseen());
     }
-    assignment.earlyAnswers++;
+    assignment.earlyAnswers.add(answers);
     sendWake(workflow, assignment, answers);
-    return () -> assignment.earlyAnswers--;
+    return () -> assignment.earlyAnswers.remove(answers);
   }
 
   /**
@@ -454,6 +455,7 @@ final class WorkflowScheduler implements LeaderTask {
     // must be sent again.
     if (assignment != null) {
       assignment.sentAnswers.retainAll(callsOf(unseen));
+      assignment.earlyAnswers.forEach(early -> sendWake(workflow, assignment, early));
     }
     var conflict = workflow.conflict();
     return (conflict == null ? loaded : loaded.setConflict(conflict)).build();
