@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.fermata.client.Client;
+import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.verification.driver.Await;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +66,33 @@ class RestoreTest {
     } finally {
       node.stop(0);
     }
+  }
+
+  @Test
+  void otherShardsAreLoadedWhileOneIsSlow() throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var loaded = new CopyOnWriteArrayList<String>();
+    node.setExecutor(Thread::startVirtualThread);
+    node.createContext(
+        "/v1/admin/backups",
+        exchange -> {
+          var piece = BackupRequest.parseFrom(exchange.getRequestBody()).getLoad();
+          Await.require("the other shard", () -> piece.getShard() == 1 || loaded.contains("1:2"));
+          loaded.add(piece.getShard() + ":" + piece.getNumber());
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    node.start();
+    try (var client = Client.of(List.of("http://localhost:" + node.getAddress().getPort()))) {
+      var loader = new PieceLoader(new Steps(client), _ -> {});
+      for (int i = 0; i < 6; i++) {
+        loader.add(Piece.newBuilder().setShard(i % 2).setNumber(i / 2).build());
+      }
+      loader.finish();
+    } finally {
+      node.stop(0);
+    }
+    assertThat(loaded).containsExactly("1:0", "1:1", "1:2", "0:0", "0:1", "0:2");
   }
 
   @Test
