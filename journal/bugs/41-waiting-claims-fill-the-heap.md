@@ -28,3 +28,7 @@ While the share is spent, a claim that did not fit is found false only after up 
 
 A second reviewer ran the simulation, with its faults, 178 times with a budget for a heap of 4 KiB to 512 KiB. No run failed, and no account fell below zero. Charges left over at the end were not checked.
 The share of watches was spent in some runs.
+
+## Later
+
+The polling never looked at a claim with conditions while the share stayed spent. That is fixed, and most such waits now wake at once: see [large shards](../large-shards.md#waits-without-room).
