@@ -1,69 +1,76 @@
-# Copying and backing up a large shard
+# Large shards
 
-**A backup reads a snapshot of one replica's disk. A copy keeps as much of the log as the state is large, and survives a change of leader.**
+**Problem.** The target has 25 GB in a shard, and 10 million parked workflows. The most that had been tried was 8.6 GB and 500,000, and lookups were known to slow down beyond 128 files.
+All figures are from single runs on three cores of a shared machine, with the files in the page cache. The rigs are in `experiments/large-shards`.
 
-## The problem
+## Two cliffs in RocksDB
 
-Both worked only while they were quick. A backup began again once 64 MiB of a shard had changed, or its leader had. A copy to a new
-replica began again once the log had grown by 2 GB, or the lead had moved. For a large and busy shard, neither would ever have finished.
-This was found by reading the limits, not by a failure.
+`BigMerge.java DIR 5000,5000 70 546 20`: a state of 10 GB must merge its two runs, under 20 MB a second of random writes. A small one beside it gets half as much.
 
-## The backup's image
+| Worst 10 s | Writes, MB/s | Longest write | Absent key: median, p99 | Present key |
+| --- | --- | --- | --- | --- |
+| Before | 6.1 | 223 ms | 202, 778 µs | 244, 1,152 µs |
+@ONE@| And more threads while files pile up | 20.0 | 18 ms | 20, 82 µs | 59, 359 µs |
 
-| Option | Verdict |
+- **Open files.** A state may now have a fiftieth of the process's descriptors, and files are of 256 MB. No limit at all would let small blob files use up the descriptors, which ends the node.
+- **One thread for compactions.** This one was not expected. A merge of 10 GB holds it for a minute, in which no state on the node merges its new files. Each is searched by every lookup, and at 20 RocksDB throttles the writes.
+  `BackgroundPace` adds threads only then, so a usual load still has one. A pool for the bottom level would miss the long merges above it.
+  Levels would bound each merge, but the filler, which uses them, made obsolete files faster than 96 MB a second for 55 MB of new data, even with ascending keys.
+- **Obsolete files had no bound.** They are deleted at 96 MB a second, and the ratio that was to lift that counts them in its own total. A moved replica of 4.7 GB took 8.6. They may now take a quarter of the free room.
+  The filler showed that the ratio works, from 11 GB of them to none. No test covers it.
+
+**What partitioned filters cost.** An absent key, with four runs and a cold CPU cache:
+
+| | µs |
 | --- | --- |
-| Keep more former values in memory | Only moves the limit. |
-| **A RocksDB snapshot, and the writes that are not saved yet** | Chosen. It keeps old files on disk until it is read, and costs no memory for what changes. |
+| Parts of 4 KB, as before | 8.8 |
+| The same in a `HyperClockCache` | 9.1 |
+| **Parts of 32 KB** | 6.9 |
+| Whole filters | 3.6 |
 
-The image belongs to the node and not to the leader's term, so only a restart of that node ends it. A shard has four images at most, and
-one that is not read for a minute is dropped.
+Whole filters are quickest until they no longer fit, and then each miss reads a megabyte or more on a lane. So the 2 µs of old are not back.
 
-## The copy
+## Ten million parked workflows
 
-- The log is kept for a replica that is being refilled for as long as it is smaller than the state, and the disk has room. Beyond that a new copy is cheaper.
-- A receiver waits for a silent source for as long as the copy has taken so far, between 10 and 60 s. It changes to the leader only in its first 10 s.
-- A chunk that nobody wants any more no longer uses up the sender's budget.
+`large.py JARS DIR 10000000 2320 idle load100 restart`. `Fill.java` applies recorded commands to the real `Home` and `Database` of a stopped node, at 22,000 workflows a second. A real node then starts on that.
+So the state did not grow to 25 GB by its own compactions, and no merge of all of it was run: that needs 50 GB of disk.
 
-## Evidence
-
-`LargeCopyTest` and `BackupCutTest` check this in virtual time. `./fermata bench large-shard` fills one shard with 20 GB, and then
-rebuilds it and backs it up at once, under load. It counts bytes on disk, of which the tuples were under half: [its run](earlier-scenario-runs-mixed.md#stalls-crowds-and-size) had 20.1 GB on disk, and 8.5 GB of tuples.
-
-**The first try at that size never stopped filling.** The Java client had the headers of a response and waited four minutes for its body, since the JDK's timeout
-ends with the headers. The client now gives up such a response. Of 2,733 new JDK clients, one lost the body of the response that follows its upgrade
-to HTTP/2. We did not find out whether the JDK or our server loses it.
-
-## Three replicas, on machines with less memory than data
-
-Three virtual machines of 3 cores and 12 GB held one shard, at `5d74040b`. Another process held 5 GiB of each, which left about 3 GB of page cache.
-The shard had **22 GB on each disk, of which 8.6 GB were tuples**: 30,000 of 256 KB and 430,000 of 2 KB, none compressible. The disks had no room for more, so **no shard has had 20 GB of tuples.**
-The load was 200 purchases, 20 reads of random tuples and 2 rewrites of large ones a second, for ten minutes. This is one run.
-
-| | Result |
-| --- | --- |
-| One follower is killed and wiped | Its copy took 242 s, and it was admitted 297 s after it came back. |
-| A backup, at the same time | 8.7 GB in 183 s. It verified in 61 s. |
-| Purchases | 123,994 were checked, and every promise held. The p99 was 136 ms, against 69 before. 17 were refused. |
-| The worst of them | **4.7 s.** The shard and the control group each had an election as the wiped node returned, and the refusals came 8 s later. We did not find the cause. |
-| Tuples | None of 13,600 reads was wrong. |
-| Memory | No node had over 2.1 GB resident. |
-| After a rolling upgrade to format 6, under load | A history of 40 MB was loaded by a worker on another node, and its workflow committed 3.6 s after its signal. |
-
-**Large tuples take 2.5 times their size on disk.** The copy had the same data in 9.4 GB. A transaction's journal and its recent deltas each hold the tuple too. They are soon deleted,
-but they share RocksDB's blob files with tuples that stay, and only the oldest quarter of those files is collected. Separate files for short-lived values would cure that. They are not built.
-
-## What a cache miss costs others
-
-A lane still waits for the disk when a read misses the cache. We measured that on the same shard, at 200 purchases a second. Each row compares reads of 20 tuples that stay
-in the cache with reads of random ones. A cell has the purchases' p50 and p99 in ms, over 35 s.
-
-| Reads a second | Disk | Cached | Random |
+| Parked | On disk | From start to commit, three times | A reply, and a tuple, then wake theirs in |
 | --- | --- | --- | --- |
-| 200 small and 20 large | The machines' own | 18, 43 | 21, 40 |
-| The same | At most 1,000 operations a second | 19, 36 | 22, 43 |
-| The same | At most 400 | 26, 61 | 30, 67 |
-| 120 large | At most 400 | 30, 67 | 34, 105 |
+| 100,000 | 0.3 GB | 3.0, 2.6, 2.7 s | 0.1 to 0.2 s |
+| 2 million | 4.7 GB | 3.7, 2.4, 2.5 s | 0.1 to 0.2 s |
+| 10 million | 25.4 GB | 3.3, 2.5, 3.6 s | 0.2 to 0.3 s |
 
-So misses added 3 to 4 ms to the median, and up to 38 ms to the p99. That did not justify asynchronous reads. But these disks answer quickly when they are below their cap.
-In the third row, which began with an empty cache, the reads themselves took up to 2 s and 49 were refused. We did not measure purchases during its first seconds.
-A disk that needs 10 ms for each read would block a lane with 100 misses a second.
+What grows is the scan that sends the waits for tuples again: about 5 s of CPU for a million, in the background.
+Eight clients then woke random old workflows and parked new ones, 270 to 530 times a second for 100 s. The median was 4 to 13 ms, the worst 226 ms, every result was right, and the process stayed under 1.8 GB.
+
+At 2 million, moving the only replica took 152 s, which is the limit of 48 MiB a second on 7.7 GB before compression. A split copied for 82 s and paused for 16 ms. Its sweeps took 130 s, and the compactions 40 more.
+
+### Waits without room
+
+The first such run had waits of 27 s. A million waits for tuples do not fit in 4% of the heap, and the rest were polled. Worse, the poll only counted claims without conditions, so one with conditions
+never woke while the room stayed full. And by the code, a scan that outlasted the lease began again from its first workflow.
+
+Now the shard keeps a filter of the channels that it refused, two bytes a claim, and tells the home of changes every 100 ms. The home finds the waits in its index by channel, and sends them again. The shard counts
+those that still have no room, if that is cheap, and lets a scan end. The p99 of the run above is these 100 ms. `ManyWaitsTest` failed before in all three cases. The long scan has no test.
+
+| What lost | |
+| --- | --- |
+| Listing all changed channels for ever, as during a scan | Each home would seek once for every change in the cluster. |
+| Evicting the oldest watches | It still needs a way to wake those. |
+| Telling at once | A busy channel would cost every home a round trip a commit. |
+
+Left: a crowd of 16 or more on one channel is sent again only once between polls. A claim without room whose count needs a counter, or that comes after its batch has examined 65,536 tuples, is still not looked at until there is room.
+
+## Restores
+
+A restore from a file inflated it twice on one thread, had four pieces in flight, and stopped reading whenever the next piece's shard was busy. Now each gzip member has its length in its header, as in BGZF, so they are
+inflated side by side, and the file is still a gzip file. Each shard has a queue, and the window grows from 4 to 32 pieces while they are quick. Pieces of this release skip `ImageConverter`.
+
+| 300,000 workflows in 8 shards | Bytes | Verify | Restore, with its verifying | CPU of the node |
+| --- | --- | --- | --- | --- |
+| Before | 1,179 MB | 5.6 s | 20.7 s | 28 s |
+| After | 1,024 MB | 3.0 s | 14.3 s | 22 s |
+
+The records shrank between the two for other reasons, so for each byte the restore gained only a fifth. The three cores were then full, so the window's gain was not measured.
+All bytes still pass through one command and one node. Sending each piece to its shard's leader is next.

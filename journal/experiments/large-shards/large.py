@@ -54,7 +54,7 @@ cli('init', '--peers', peer(1), '--shards', 1, '--replicas', 1); say(cli('deploy
 for i in range(80): ask('PUT', f'/v1/transactions/big{i}', {'put': [{'channel': 'big', 'key': 'k', 'tuple': {'text': os.urandom(200_000).hex()}}]}); time.sleep(.1)  # Until the state has been flushed.
 nodes[1].terminate(); nodes[1].wait(); fill(glob.glob(run + '/n1/state/1-*')[0], str(count), chars)
 KEY = base64.urlsafe_b64decode(open(run + '/p.jar.token').read() + '==')[:16]
-for _ in range(3):
+for _ in range(int(os.environ.get("RESTARTS", 3))):
     nodes[1].kill(); nodes[1].wait(); start(1); first = until(lambda: put('x')); waits = []
     for n in (random.randrange(count // 10) * 10 + 1, count - 10 - len(woken) * 10): t = time.time(); wake(n); waits.append(round(time.time() - t, 2))
     time.sleep(5); say(f'{shards()[0]["running"]} parked, {size():.1f} GB: start to commit {first:.1f} s; then a reply and a tuple wake theirs in {waits} s; 5 s later memory {memory()} MB, CPU {cpu()} s')
@@ -66,6 +66,7 @@ for step in steps:
         start(2); until(lambda: '"n2"' in ask('GET', '/v1/cluster')[1]); say(cli('drain', 'n1')); at = 2; say(f'{size():.1f} GB, CPU of the receiver {cpu()} s'); nodes[1].kill()
     elif step.startswith('split'):
         say(cli('reshard', '--auto', '--shard-size', '1M', '--after', '1s', '--max-shards', step[5:])); load(600, lambda: len(shards()) == int(step[5:]))
+    elif step.startswith('reshard'): say(cli('reshard', '--shards', step[7:])); until(lambda: sum(s['running'] for s in shards()) <= count)
     elif step == 'restore':
         say(cli('backup', run + '/all.backup'), sum(s['running'] for s in shards()), 'parked'); nodes[at].kill(); nodes[at].wait(); shutil.rmtree(f'{run}/n{at}')
         say(cli('backup', '--verify', run + '/all.backup')); at = 3; start(3, 3); until(lambda: ask('GET', '/health/live')[0] == 200)
