@@ -10,7 +10,8 @@ All figures are from single runs on three cores of a shared machine, with the fi
 | Worst 10 s | Writes, MB/s | Longest write | Absent key: median, p99 | Present key |
 | --- | --- | --- | --- | --- |
 | Before | 6.1 | 223 ms | 202, 778 µs | 244, 1,152 µs |
-@ONE@| And more threads while files pile up | 20.0 | 18 ms | 20, 82 µs | 59, 359 µs |
+| Files stay open, and filters have larger parts | 16.5 | 136 ms | 33, 95 µs | 76, 368 µs |
+| And more threads while files pile up | 20.0 | 18 ms | 20, 82 µs | 59, 359 µs |
 
 - **Open files.** A state may now have a fiftieth of the process's descriptors, and files are of 256 MB. No limit at all would let small blob files use up the descriptors, which ends the node.
 - **One thread for compactions.** This one was not expected. A merge of 10 GB holds it for a minute, in which no state on the node merges its new files. Each is searched by every lookup, and at 20 RocksDB throttles the writes.

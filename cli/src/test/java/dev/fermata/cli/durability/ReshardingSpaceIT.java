@@ -64,18 +64,7 @@ class ReshardingSpaceIT {
     }
   }
 
-  @Test
-  void aShardThatHasGrownOnDiskSplitsByItself(@TempDir Path dir) {
-    try (var cluster = LocalCluster.up(Plan.of(dir).nodes(1).shards(1).replicas(1).port(0));
-        var client = Client.of(cluster.urls())) {
-      client.admin().reshardAutomatically(10, Duration.ofSeconds(1), 2);
-      putBlobs(client);
-
-      Await.require("two shards", () -> client.cluster().path("shards").size() == 2);
-    }
-  }
-
-  private static void putBlobs(Client client) {
+  static void putBlobs(Client client) {
     var random = new Random(1);
     var bytes = new byte[150_000];
     for (int i = 0; i < 100; i++) {
