@@ -82,6 +82,17 @@ Each parked workflow has five labels and its progress. A million were parked in 
 It is now asked for that many, and all are asked again if that cuts the page short. By itself that gains 23 of 30 ms, and helps every list. It gains nothing where a join ends at its bound of 64 seeks a shard:
 4,096 seeks take 21 to 27 ms here. Two rounds, first places and then records, would read only 50 records, but add a round trip and a second moment at which labels can differ.
 
+**The bound was too high.** A second run, with the machine's load at 33, gave three labels 41.5 / 91.9 and the two halves 29.8 / 47.0, while the plain inbox stayed at 7.4 / 16.2.
+So it is now 32 seeks. That fills the same pages here, and a search for two labels that seldom meet takes twice as many. One run, at a load of 30:
+
+| A million, with 32 seeks | |
+| --- | --- |
+| An inbox | 6.8 / 16.5 |
+| With a second label | 13.0 / 35.9 |
+| With a third | 18.7 / 35.3 |
+| Two halves with nothing in common | 16.8 / 36.5 |
+| The inbox through the Java client | 12.5 / 32.0 |
+
 | Through the Java client | 10 parked | A million |
 | --- | --- | --- |
 | Reading progress | 2.5 / 17 | 2.8 / 34 |
@@ -90,7 +101,10 @@ It is now asked for that many, and all are asked again if that cuts the page sho
 | From a retry by hand until the commit | 15.0 / 51 | 17.0 / 53 |
 | From a commit until its named child's `onEnd` arrives | 6.5 / 20 | 6.9 / 28 |
 
-With a million, `list --label` and `show` take 0.9 s, most of it the start of their JVM. For an inbox of 9,901, `pause` takes 9.5 s, `resume` 9.4 s and `cancel` 6.0 s.
+In Chromium, the console shows an inbox after a median of 47 ms with 10 parked and 51 ms with a million, and one workflow after 19 and 16 ms.
+A first try said 1 ms, since it waited for a text that the page before had too.
+
+`list --label` takes 0.9 s at either size, which is the start of its JVM. For an inbox of 9,901, `pause` takes 9.5 s, `resume` 9.4 s and `cancel` 6.0 s.
 `migrate` takes 2.8 s to find them all current. Cancelling 165,017 took 83 s and 97 s.
 
 **What is left.** A scan passes over deleted entries until RocksDB compacts them. After all 330,000 workflows with one label were cancelled, its empty page took 40 to 75 ms.

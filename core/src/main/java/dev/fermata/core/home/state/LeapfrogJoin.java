@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeapfrogJoin {
   /** Bounds the time for which long lists with little in common hold up a lane. */
-  private static final int MAX_SEEKS = 64;
+  private static final int MAX_SEEKS = 32;
 
   /** Reading ahead spares a list its seeks while the others keep pace with it. */
   private static final int ENTRIES_A_SEEK = 8;
