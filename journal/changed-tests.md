@@ -682,3 +682,15 @@ The gaps between letters were doubled, since too few came after a silence for `l
 | `SpaceModelTest` compared the number of holds with the model's | It compares the attempts that hold | Equal sets have equal sizes. One hold can now be that of several attempts. |
 | `RandomTimingsTest` listed one threshold that is only drawn low | It lists `hotChannelPerSecond` too | It is a new threshold of the same kind. |
 | `TransactionModel` knew only the abort `no-match` | It also accepts `reserved`, for a take of an item that some purchase reserves | That abort is documented, and no checked transaction could meet it before the rush took stock. Purchases are judged by the same rule. |
+
+## Progress, labels and retries by hand
+
+No second reader has checked these yet.
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `LateRequestsTest`, `AfterCommitTest` and the simulation's `Repairs` called `ClientService` with a stamp. | They pass an `Intervention`. | The requests and assertions are the same. |
+| `WorkflowTextTest` built a `Status`. | It gives the two new components. | The assertions are the same. |
+| `SignInIT`, `OpenApiIT` | They also try a bad token, metrics, signing out, and the new route. | Steps were only added. |
+| The simulation's `doze` and `note` | They set a label. | Their models are unchanged. |
+| `DossierLoad`, as first written, failed some seeds as `NOTHING_LEFT`. | It resumes the paused dossiers of a restored cluster, resends notices whose keys seem expired, and has no child with a taken id in runs that purge. | The check is unchanged. What was left rightly waited for an operator. But taken ids are now tried only in runs that do not purge. |
