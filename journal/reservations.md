@@ -50,6 +50,7 @@ A channel without tickets pays one test of a field in its cached record, and eac
 | A party that had named seats 1 and 4 got two of seat 1 | We had thought that `EarlierTakes` would do. It prefers the same tuples, but not the same numbers of each. | A memo of the very picks |
 | A holder was told `CONTESTED` after a rewind | We took it to be a count from one page, less the reservations from another. The seed passed once that was mended. | Only a tuple's latest row counts: `ReservedPagesTest` |
 | A run stayed in a worker's memory | A rewind outside a callback did not schedule it. Tests passed, since the home woke it later. | `Run.rewindTo` schedules |
+| A restore from the archive read too many records in one task | A piece was bounded in bytes only, and no cache holds tickets. It was seen once, and we could not repeat it. | A piece ends after 32 tickets, or an expiry. A backup's short tail has no such bound. |
 
 The first version of the model also demanded the same seats of a party that had first reserved in a branch that it cancelled. That is more than the rule of participants gives:
 the rewound run makes the dropped reservation anew, which releases the cut-off ones on its channel. Such parties are now judged only by the serial order. Superseding only within a branch would help until stock is scarce, which is when it matters.
@@ -69,6 +70,5 @@ A find that shows reservations is confirmed with a majority, since no claim chec
 ## What is left
 
 - A home sends all its releases as calls of one service. Those for a shard without a majority may fill its window, and delay the others.
-- A restore replays a piece's commands in one task, which is bounded in bytes only. Tickets are not cached, so one seed passed the simulation's bound on reads there. A cluster that restores serves nobody.
 - A ticket whose release was lost at a restore's position lasts until its time is up. No command ends it sooner.
 - After 32 refused tickets a reservation is `CONTESTED`, even if other copies are free.

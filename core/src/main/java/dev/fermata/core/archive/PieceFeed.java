@@ -14,6 +14,7 @@ import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.LogSpan;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.ShardCut;
+import dev.fermata.core.schema.SpaceCommand;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Every method blocks.
  */
 public final class PieceFeed {
+  /** No cache holds tickets, so each reads the store. */
+  private static final int TICKETS_IN_A_PIECE = 32;
+
   private final ArchiveReader reader;
   private final int shard;
   private @Nullable Pieces pieces;
@@ -170,11 +174,13 @@ public final class PieceFeed {
         return ready.remove().toBuilder().setNumber(number++).setBookmark(stage);
       }
       var piece = Piece.newBuilder().setNumber(number++);
+      int tickets = 0;
       for (long bytes = 0; bytes < FrozenShard.PIECE_BYTES && hasCommands(); ) {
         var command = commands.remove();
         bytes += command.size();
         piece.addCommands(command);
-        if (isSliceOfLongWork(command)) {
+        var space = Stored.parse(Command.parser(), command.toByteArray()).getSpace();
+        if (isSliceOfLongWork(space) || (space.hasTicket() && ++tickets == TICKETS_IN_A_PIECE)) {
           break;
         }
       }
@@ -184,9 +190,8 @@ public final class PieceFeed {
     }
 
     /** A piece is applied without a break, so it must not join what the log has kept apart. */
-    private static boolean isSliceOfLongWork(ByteString command) {
-      var space = Stored.parse(Command.parser(), command.toByteArray()).getSpace();
-      return space.hasExtendIndex() || space.hasApplyPuts();
+    private static boolean isSliceOfLongWork(SpaceCommand space) {
+      return space.hasExtendIndex() || space.hasApplyPuts() || space.hasExpireTickets();
     }
 
     private boolean hasCommands() {
