@@ -67,6 +67,9 @@ It was set aside as slow, and the played homes cannot follow a new leader. A rea
 
 Two small changes came with it, and were not timed apart. A home sends the decisions of one log entry together. An escrow makes sums for blind puts only beyond 8,192 of them, and not 256, which the first profile put at about 2 µs.
 
+With whole purchases there is one run, and none to compare it with. `bench flash-sale --scale 0.4 --rate 500 --suppliers 1` on six nodes and 24 quiet cores had a p50 of 138 ms and a p99 of 3.1 s, and 2,933 refusals.
+The other purchases' p99 rose from 9 ms to 2.4 s. That machine may simply be full at 12,500 a second: it was not profiled.
+
 ## What is left
 
 The floor is the put and the recent deltas, about 10 µs. A filter of a channel's names would save 5 of them, but each new leader would have to scan the channel for it. Not built.
