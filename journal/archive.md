@@ -44,8 +44,8 @@ Only the chosen designs were built. The others lost on paper.
 - **The fence names its heir.** We saw late that a second promotion, to other nodes, would have repeated every deed of the first.
 - **A rate needs a second permit.** Deeds that got their permits one by one would otherwise all leave at the cut, or all at the end of an outage.
 - **A standby grows even with a node down.** It used to refuse, which failed a promotion after its fence. Two seeds of `ArchiveTest` met that only after an unrelated change had shifted them.
-- **A cut waits for the endings that the last one has refused,** for up to 2 s. Each cut's fence sends back an ending that has no attempt and a lower position. In one seed a check took 110 ms,
-  longer than a cut, so its workflow never ended. A fence for each backup had hidden that. A retry that always takes over 2 s, with its reads, still starves: the test's first version slowed those by a second each, and failed with the fix too.
+- **An ending that the fence keeps refusing makes an attempt.** Each cut's fence sends back an ending that has no attempt and a lower position. In one seed a check took 110 ms,
+  longer than a cut, so its workflow never ended. A fence for each backup had hidden that. [The first fix](bugs/cuts-starve-an-ending.md) let a cut wait 2 s, and was not enough.
 - **What the retention deletes under a standby is no damage.** `--follow` used to exit there. It now gives up that goal, and goes on to a later one.
 - **A late duplicate of an opening must not be sealed,** so the shard draws the ticket, as it draws a backup's image id.
 

@@ -654,8 +654,14 @@ These rows have had no second reader.
 | --- | --- | --- |
 | `ArchiveTest.aGapInTheLog…` and `StalledArchiveTest.oneThatWasStoppedByForce…` forced a stop at once | They force it as soon as that is allowed | The assertions are the same. |
 | `ArchiveTest.aPromotionPausesOnlyBefore…` wanted a commit that promises a waived service's call | It wants the other service's deed made once, and a pause before that commit | The commit was the bug. |
-| The first draft of `ArchiveTest.cutsDoNotStarve…` slowed every read too, and failed with the fix | It slows only checks | It is less strict, and still fails without the fix. [The archive](archive.md) names what is left. |
+| The first draft of `ArchiveTest.cutsDoNotStarve…` slowed every read too, and failed with the fix | It slows only checks | It is less strict, and still fails without the fix. |
 | `RestoredDeedsTest.aWorkflowOfTheBackupAndItsChild…` wanted the call unasked | It wants none until a resume | The keys are compared as before. |
+
+A second reader, who wrote none of these, found the first and the last row as strict, and mended the other two.
+
+- `aPromotionPausesOnlyBefore…` no longer showed that anything commits unasked after a promotion with a waived service. It now also has a workflow that promises only the other service's call, which must commit and send it once.
+- The draft that slowed every read is back as `norOneWhoseReadsAreSlowToo`, also for an abort and a read-only workflow. All three failed, and [the system was fixed](bugs/cuts-starve-an-ending.md).
+
 ## A late grant is checked, and not handed back
 
 | Old | New | Why it is as strict |

@@ -2,7 +2,6 @@ package dev.fermata.core.backup;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Position;
 import java.util.ArrayList;
@@ -34,9 +33,6 @@ public final class Cuts {
      */
     void fence(Runnable applied);
 
-    /** Whether a workflow whose ending the last fence has stopped is trying again. */
-    boolean awaitsRetries();
-
     /** Returns a test of whether all the attempts and holds that are open now have ended. */
     BooleanSupplier openCommitsAreOver();
   }
@@ -56,18 +52,7 @@ public final class Cuts {
     public void seal(Position position, Consumer<Optional<List<ByteString>>> then) {
       hasPosition = true;
       endOnceAllHavePositions();
-      fenceBy(
-          loop.millis() + ShardTimings.MAX_FENCE_DELAY_MILLIS,
-          () -> sealOnce(host.openCommitsAreOver(), position, then));
-    }
-
-    /** Without this wait, a workflow whose check takes longer than a cut would never end. */
-    private void fenceBy(long deadline, Runnable applied) {
-      if (open.contains(this) && host.awaitsRetries() && loop.millis() < deadline) {
-        loop.after(loop.timings().rpc().localPollMillis, () -> fenceBy(deadline, applied));
-      } else {
-        host.fence(applied);
-      }
+      host.fence(() -> sealOnce(host.openCommitsAreOver(), position, then));
     }
 
     private void sealOnce(

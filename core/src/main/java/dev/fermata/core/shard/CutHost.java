@@ -20,15 +20,9 @@ record CutHost(Shard shard, Term term, SpaceLeader space) implements Cuts.Host {
   /** The fence gets a position of its own, since a wrong one from a client would stop the home. */
   @Override
   public void fence(Runnable applied) {
-    shard.home.fence().giveUpOnRetries();
 
     shard.positions.next(
         now -> term.propose(HomeCommand.newBuilder().setFence(now).build(), _ -> applied.run()));
-  }
-
-  @Override
-  public boolean awaitsRetries() {
-    return shard.home.fence().awaitsRetries();
   }
 
   @Override

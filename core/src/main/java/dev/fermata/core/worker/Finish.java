@@ -2,10 +2,12 @@ package dev.fermata.core.worker;
 
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
+import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Conflict;
+import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Verdict;
@@ -25,7 +27,7 @@ import java.util.stream.Collectors;
 record Finish(Run run, Worker worker, ExecutionHandle execution) {
   void returned(Pause.Returned returned) {
     if (returned.ending().getCommitActions().getWorkflowsCount() == 0) {
-      commit(returned);
+      order(returned.ending(), returned.deltas());
       return;
     }
     int bytes = returned.ending().getCommitActions().getSerializedSize();
@@ -34,21 +36,28 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
       return;
     }
     var latest = new LatestDeploy(worker, returned.ending());
-    Consumer<Boolean> loaded =
-        run.then(_ -> commit(new Pause.Returned(latest.apply(), returned.deltas())));
+    Consumer<Boolean> loaded = run.then(_ -> order(latest.apply(), returned.deltas()));
     latest.load(() -> loaded.accept(true));
   }
 
-  private void commit(Pause.Returned returned) {
-    if (returned.ending().hasPosition() && execution.claims().isEmpty()) {
-      end(returned.ending()); // A read-only workflow is ordered at its snapshot.
+  /**
+   * An ending that changes nothing needs only a check. But a {@link BackupFence} refuses it if a
+   * cut comes between that check and the append, and an archive's cuts may always do so. It then
+   * makes an attempt, since cuts wait for those.
+   */
+  private void order(Ending ending, List<Delta> deltas) {
+    if (ending.hasPosition() && execution.claims().isEmpty()) {
+      endReadOnly(ending);
       return;
     }
-    if (returned.deltas().isEmpty()) {
-      endAtSnapshot(returned.ending());
+    if (deltas.isEmpty() && !run.keepsBeingRefused()) {
+      endAtSnapshot(ending);
       return;
     }
-    var parts = run.conflictRetry.parts(execution.claims(), returned.deltas());
+    var parts = run.conflictRetry.parts(execution.claims(), deltas);
+    if (parts.isEmpty()) {
+      parts = List.of(Part.newBuilder().setShard(worker.router.shardOf(run.id)).build());
+    }
     int bytes = 0;
     for (var part : parts) {
       bytes += part.getSerializedSize();
@@ -59,12 +68,21 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     }
     var conflict = run.conflictRetry.takeConflict();
     if (conflict != null) {
-      tryAgain(conflict, returned.ending(), parts);
+      tryAgain(conflict, ending, parts);
     } else if (worker.speculativeReads.distrusts(execution.claims())) {
       // A claim is probably false, so check first. A check costs a fraction of a failed attempt.
       run.verify(execution, () -> worker.speculativeReads.trust(execution.claims()));
     } else {
-      attempt(returned.ending(), parts);
+      attempt(ending, parts);
+    }
+  }
+
+  /** It is ordered at its snapshot, which passes any fence once the home has recorded it. */
+  private void endReadOnly(Ending ending) {
+    if (run.keepsBeingRefused()) {
+      run.append(Append.newBuilder().setProgress(execution.drain()));
+    } else {
+      end(ending);
     }
   }
 
@@ -143,10 +161,10 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
                   Append.newBuilder().setProgress(execution.drain()),
                   ending.getReason(),
                   ending.getDetail()));
-    } else if (execution.claims().isEmpty()) {
+    } else if (execution.claims().isEmpty() && !ending.hasPosition()) {
       end(ending);
     } else {
-      endAtSnapshot(ending);
+      order(ending, List.of());
     }
   }
 

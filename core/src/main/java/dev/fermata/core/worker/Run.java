@@ -159,6 +159,11 @@ final class Run {
     return conflictRetry.hasTurn();
   }
 
+  /** Whether the home has refused an append, and also the next. */
+  boolean keepsBeingRefused() {
+    return refusalsInARow > 1;
+  }
+
   /** Whether dropping it now would free little, or would waste an append. */
   boolean isWorthKeeping() {
     return home.appendingBytes() > 0 || permit.isQueuedAsLarge();

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The archive, a standby and a promotion, on real replicas in virtual time. */
@@ -158,6 +159,25 @@ class ArchiveTest {
     assertThat(old.status("slow").getEnding().getCommitted()).isTrue();
   }
 
+  /** Every request to another node's shard needs a second try, so a run takes several seconds. */
+  @ParameterizedTest
+  @CsvSource({"glance, ''", "frown, nothing-done", "survey, ''"})
+  void norOneWhoseReadsAreSlowToo(String type, String reason) {
+    var old = Region.archived(1, outside, it -> it.setCutMillis(50));
+    var seen = new HashSet<Long>();
+    old.fleet.dropped = (_, packet) -> packet.getRequest().hasSpace() && seen.add(packet.getId());
+
+    old.<Status>done(then -> old.submit("slow", type, 0, then));
+    old.fleet.scheduler.runFor(30_000);
+
+    var ending = old.status("slow").getEnding();
+    assertThat(ending.hasPosition()).isTrue();
+    assertThat(ending.getCommitted()).isEqualTo(reason.isEmpty());
+    assertThat(ending.getReason()).isEqualTo(reason);
+    old.awaitCuts();
+    assertThat(Region.standby(2, outside).promoted().status("slow").getEnding()).isEqualTo(ending);
+  }
+
   @Test
   void deedsThatHaveWaitedKeepToTheirServicesRate() {
     var old = Region.archived(1, outside, _ -> {});
@@ -225,6 +245,7 @@ class ArchiveTest {
     var old = Region.archived(1, outside, it -> it.addWaived("shop"));
     var other = new Region.Outside();
     var otherOld = Region.archived(1, other, it -> it.addWaived("bank"));
+    old.<Status>done(then -> old.submit("bystander", "reminder", 20, then));
     for (var region : List.of(old, otherOld)) {
       region.start("parked", 20);
       region.awaitCuts();
@@ -236,6 +257,8 @@ class ArchiveTest {
 
     assertThat(waived.status("parked").getPaused().getReason()).isEqualTo("restored");
     assertThat(outside.keysOf("parked", "keyed")).isEmpty();
+    assertThat(waived.status("bystander").getEnding().getCommitted()).isTrue();
+    assertThat(outside.keysOf("bystander", "after")).hasSize(1);
     assertThat(other.keysOf("parked", "keyed")).hasSize(1);
     assertThat(unwaived.status("parked").getPaused().getDetail()).contains("bank/after");
   }

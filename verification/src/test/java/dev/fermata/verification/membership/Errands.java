@@ -60,6 +60,17 @@ final class Errands {
   }
 
   @Workflow
+  public static void frown(Flow flow, Errand errand) {
+    glance(flow, errand);
+    throw flow.abort("nothing-done");
+  }
+
+  @Workflow(readOnly = true)
+  public static void survey(Flow flow, Errand errand) {
+    glance(flow, errand);
+  }
+
+  @Workflow
   public static void harmless(Flow flow, Errand errand) {
     flow.call(QUESTION, order(flow));
     flow.call(BUSINESS, new Order(flow.id(), 0));

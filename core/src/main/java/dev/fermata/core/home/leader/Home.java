@@ -146,10 +146,6 @@ public final class Home {
     workflows.limitCache(maxBytes);
   }
 
-  public BackupFence fence() {
-    return fence;
-  }
-
   public Retention retention() {
     return retention;
   }

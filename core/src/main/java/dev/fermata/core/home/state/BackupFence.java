@@ -5,8 +5,6 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.tuple.SerialOrder;
-import java.util.HashSet;
-import java.util.Set;
 
 /**
  * Keeps a workflow from ending below a backup that lacks its ending.
@@ -16,14 +14,9 @@ import java.util.Set;
  * backup, and refuses an ending below the fence. Its worker checks again, at a later position.
  */
 public final class BackupFence {
-  private static final int MAX_STOPPED = 1_000;
-
   private final Store store;
 
   private Position fence;
-
-  /** Those that it has stopped, and that have not appended since. A hint, which is not stored. */
-  private final Set<String> stopped = new HashSet<>();
 
   public BackupFence(Store store) {
     this.store = store;
@@ -42,24 +35,8 @@ public final class BackupFence {
    * nothing, since no call has then rested on the first.
    */
   public boolean stops(Append append, WorkflowState workflow) {
-    boolean stops =
-        append.getEnding().hasPosition()
-            && (workflow.isNew() || !append.getProgress().hasSnapshot())
-            && SerialOrder.isBefore(append.getEnding().getPosition(), fence);
-    if (stops && stopped.size() < MAX_STOPPED) {
-      stopped.add(workflow.id());
-    } else if (!stopped.isEmpty()) {
-      stopped.remove(workflow.id());
-    }
-    return stops;
-  }
-
-  /** Whether a new fence could stop a workflow for the second time. */
-  public boolean awaitsRetries() {
-    return !stopped.isEmpty();
-  }
-
-  public void giveUpOnRetries() {
-    stopped.clear();
+    return append.getEnding().hasPosition()
+        && (workflow.isNew() || !append.getProgress().hasSnapshot())
+        && SerialOrder.isBefore(append.getEnding().getPosition(), fence);
   }
 }

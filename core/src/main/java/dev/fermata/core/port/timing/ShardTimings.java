@@ -23,9 +23,6 @@ public final class ShardTimings extends TimingGroup {
   /** A cut of the archive keeps its tail in memory, so it is given up if its seal takes longer. */
   public static final long MAX_OPEN_CUT_MILLIS = 5_000;
 
-  /** How much of that a cut waits for the endings that the cut before it has refused. */
-  public static final long MAX_FENCE_DELAY_MILLIS = 2_000;
-
   /** How long a command that nobody waits for may wait for an entry to share. */
   public final long batchWindowMillis = vary(8);
 
