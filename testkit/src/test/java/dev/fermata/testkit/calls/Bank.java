@@ -28,7 +28,7 @@ final class Bank {
   /** In place of a status: no connection, so nothing arrives. */
   static final int UNSENT = -2;
 
-  private static final ByteString JAR = Program.pack(List.of(Banking.class, Cards.class));
+  static final ByteString JAR = Program.pack(List.of(Banking.class, Cards.class));
 
   private static final int SHARDS = 2;
 

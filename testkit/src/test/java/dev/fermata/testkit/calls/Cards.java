@@ -104,6 +104,12 @@ final class Cards {
   }
 
   @Workflow
+  public static void debit(Flow flow, Order order) {
+    flow.atCommit(HOLD, order);
+    flow.put(SALES, new Charge(1));
+  }
+
+  @Workflow
   public static void misuse(Flow flow, Charge how) {
     switch ((int) how.cents()) {
       case 0 -> flow.atCommit(TELL, new Hold(""));

@@ -107,6 +107,15 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
      */
     final List<Section> turns = new ArrayList<>(ROUND_ROBIN);
 
+    /** Its votes may wait for locks that only its confirms and releases free, so those go first. */
+    boolean votes;
+
+    /**
+     * The votes that have said yes, and when. Each keeps its place in the limit for its ending, or
+     * votes that wait for its locks could take every place.
+     */
+    final Map<ByteString, Long> keptPlaces = new HashMap<>();
+
     long usedAt = loop.millis();
     boolean warnedOfAddress;
     long loggingSecond;
@@ -132,7 +141,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     }
 
     long room() {
-      long room = limitOf(name) - inFlight() - admitted - offers.size();
+      long room = limitOf(name) - inFlight() - admitted - offers.size() - keptPlaces.size();
       if (lastRequestBytes < MIN_CHARGED_BYTES) {
         return charged.isEmpty() || memory.room() > 0 ? room : Math.min(room, 0);
       }
@@ -243,6 +252,9 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
       return service.room() > 0 && service.health.admitsProbe(append.getNonce(), loop.millis());
     }
     long unoffered = service.count(Section.HELD) - service.offered(Section.HELD);
+    if (service.votes) {
+      unoffered += dueIn(service, Section.DETACHED_RETRY) + dueIn(service, Section.DETACHED_NEW);
+    }
     return service.room() > Math.min(unoffered, MAX_OFFERS);
   }
 
@@ -298,11 +310,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   @Override
   public void tick() {
     long now = loop.millis();
+    long lapsed = now - loop.timings().workflow().callResendMillis;
     for (var service : services.values()) {
-      service
-          .offers
-          .values()
-          .removeIf(offer -> now - offer.madeAt >= loop.timings().workflow().callResendMillis);
+      service.offers.values().removeIf(offer -> offer.madeAt <= lapsed);
+      service.keptPlaces.values().removeIf(keptAt -> keptAt <= lapsed);
       if (service.hasQueued() || service.inFlight() + service.count(Section.DETACHED_FAILED) > 0) {
         service.usedAt = now;
       }
@@ -353,8 +364,19 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   @Override
-  public void prepareEnded(String service, boolean confirmed) {
-    monitor.prepareEnded(service, confirmed);
+  public void askedToVote(String name) {
+    service(name).votes = true;
+  }
+
+  @Override
+  public void votedYes(String name, ByteString prepare) {
+    service(name).keptPlaces.put(prepare, loop.millis());
+  }
+
+  @Override
+  public void prepareEnded(String name, ByteString prepare, boolean confirmed) {
+    service(name).keptPlaces.remove(prepare);
+    monitor.prepareEnded(name, confirmed);
   }
 
   @Override
@@ -531,6 +553,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   private void offer(Service service, Map<String, Wake.Builder> wakes) {
+    if (service.votes) {
+      offer(service, Section.DETACHED_RETRY, wakes);
+      offer(service, Section.DETACHED_NEW, wakes);
+    }
     offer(service, Section.HELD, wakes);
     for (var section : List.copyOf(service.turns)) {
       int before = service.offers.size();

@@ -67,8 +67,14 @@ public final class CallQueue {
 
     default void removed(String service, ByteString call) {}
 
+    /** Follows {@link #sending} for a prepare of {@code atCommit}. */
+    default void askedToVote(String service) {}
+
+    /** Such a prepare has got a yes. {@link #prepareEnded} follows once its commit is decided. */
+    default void votedYes(String service, ByteString prepare) {}
+
     /** A confirm or a release is recorded for an outside service. */
-    default void prepareEnded(String service, boolean confirmed) {}
+    default void prepareEnded(String service, ByteString prepare, boolean confirmed) {}
 
     /** An attempt has got a 2xx. */
     default void succeeded(String service) {}

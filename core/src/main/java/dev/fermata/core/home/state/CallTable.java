@@ -286,8 +286,11 @@ public final class CallTable {
     if (delivery != null) {
       delivery.waitUntil(time);
       if (delivery.isEnding()) {
+        var ending = delivery.intent();
         queue.listener.prepareEnded(
-            delivery.intent().getService(), delivery.kind() == CallReport.Kind.CONFIRM);
+            ending.getService(),
+            ending.getCancelledCall(),
+            delivery.kind() == CallReport.Kind.CONFIRM);
       }
     }
   }

@@ -267,6 +267,9 @@ final class Delivery {
     nonce = grant.nonce();
     past = past.sentAt(grant.wallMillis(), intent);
     queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
+    if (isVote()) {
+      queue.listener.askedToVote(intent.getService());
+    }
   }
 
   /** Whether this send could make a deed for the second time. A notice is harmless to repeat. */
@@ -452,6 +455,9 @@ final class Delivery {
     enter(refused && detached ? Stage.FAILED : Stage.CLOSED, refused && detached ? time : 0);
     if (before == Stage.SENDING && answer.getKind() == Answer.Kind.VALUE) {
       queue.listener.succeeded(intent.getService());
+      if (isVote()) {
+        queue.listener.votedYes(intent.getService(), call);
+      }
     } else if ((refused || lost) && before != Stage.FAILED) {
       boolean unavailable = lost || Retries.isTransient(answer.getStatus());
       queue.listener.failed(report(), before == Stage.SENDING && unavailable);
@@ -491,6 +497,10 @@ final class Delivery {
   /** Whether it is a prepare that has no ending yet, and so keeps its intent. */
   boolean isPrepare() {
     return intent.hasPrepares();
+  }
+
+  private boolean isVote() {
+    return intent.getPrepares().getAtCommit();
   }
 
   /** Whether it is a confirm or a release for an outside service. */
