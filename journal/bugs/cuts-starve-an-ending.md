@@ -23,6 +23,7 @@ A read-only workflow instead appends its snapshot first, after which no fence st
 ## Test
 
 `ArchiveTest.cutsDoNotStarve…` and `norOneWhoseReadsAreSlowToo`. The three cases of the second failed with the first fix.
+The new path is rare, so it was also forced on every such ending, except read-only ones. `ArchiveTest` and 60 seeds of the simulation passed so.
 
 ## Cost
 

@@ -6,7 +6,7 @@ On three real nodes with four shards, 200 workflows debited one row of PostgreSQ
 
 | The service has | Before | Now |
 | --- | --- | --- |
-| `--limit 16` | One committed, and 199 were paused as `no-vote`, after 55 s | All committed in 2.6 s |
+| `--limit 16` | One committed, and 199 were paused as `no-vote` | All committed in 2.6 s |
 | `--rate 50/s` | All committed in 20.5 s | 15.8 s |
 
 No outcome was wrong. The manual only warned against these options.

@@ -223,7 +223,7 @@ class Cluster:
 
     def rest(self, name):
         """Its status once it has ended or is paused."""
-        until(lambda: (it := self.status(name, 2)).get("state") != "running" or "paused" in it)
+        until(lambda: (it := self.status(name)).get("state") != "running" or "paused" in it)
         return self.status(name)
 
     def price(self, key):
