@@ -647,7 +647,9 @@ These two rows have had no second reader.
 | `FullChannelTest.smallCountsCommitWhileOthersUseAllExtraIndexes` was expected to fail as `too-costly` | `beyondTheLimitOfIndexes…` | It demands that abort, with the limit in its text, and commits both within the limit and once a place is free. |
 | `ShardStallsTest.aShardOutlives…TwoMissTheirDiffs` was a `@KnownBug` | It is an `@Assumption` | The history and the expected failure are the same. A new test demands the advice in the status. |
 
-These rows have had no second reader.
+A second reader found the first row stricter. The other two keep their histories, and pin today's behaviour more closely than before. But neither fault was fixed:
+a workflow can still abort because others use a channel's indexes, and damage on every replica still needs a backup. They have become a stated limit and a stated assumption.
+`ClientTest` and `FakeNode` only follow the map to its new path.
 ## A promotion's proof
 
 | Old | New | Why it is as strict |

@@ -20,9 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** More workflows wait for tuples than a shard has room to watch. */
 class ManyWaitsTest {
   private static final int WAITS = 1_500;
+  private static final Budgets SMALL = Budgets.DEFAULT.withHeapBytes(4 << 20);
 
-  private final ScriptedCluster cluster =
-      new ScriptedCluster(1, Budgets.DEFAULT.withHeapBytes(4 << 20));
+  private ScriptedCluster cluster = new ScriptedCluster(1, SMALL);
 
   @ParameterizedTest
   @ValueSource(strings = {"any", "matching"})
@@ -42,11 +42,62 @@ class ManyWaitsTest {
 
     for (int n = WAITS - 1; n > WAITS - 4; n--) {
       start("give", n);
-      for (int seconds = 0; seconds < 70 && !hasCommitted("shared", n); seconds++) {
-        cluster.pass(Duration.ofSeconds(1));
-      }
-      assertThat(hasCommitted("shared", n)).as("workflow %d has committed", n).isTrue();
+      awaitPoll("shared", n);
     }
+  }
+
+  @Test
+  void oneThatNeedsACounterWakesToo() {
+    park("any");
+    start("clutter", 600);
+    cluster.pass(Duration.ofSeconds(1));
+    start("choosy", 0);
+    cluster.pass(Duration.ofSeconds(5));
+
+    start("wrap", 0);
+    cluster.pass(Duration.ofSeconds(2));
+
+    assertThat(hasCommitted("choosy", 0)).isTrue();
+  }
+
+  @Test
+  void soDoesOneBehindMoreThanATaskCanCount() {
+    park("any");
+    start("clutter", 500);
+    cluster.pass(Duration.ofSeconds(1));
+    for (int n = 0; n < 200; n++) {
+      start("choosy", n);
+      cluster.pass(Duration.ofMillis(10));
+    }
+    start("numbered", 1_000);
+    cluster.pass(Duration.ofSeconds(100));
+
+    start("plain", 1_000);
+
+    awaitPoll("numbered", 1_000);
+  }
+
+  @Test
+  void severalHomesWakeTheirsBesideAHotChannel() {
+    cluster = new ScriptedCluster(4, SMALL);
+    park("shared");
+    park("matching");
+
+    for (int n = WAITS - 1; n > WAITS - 40; n--) {
+      start("give", n);
+      for (int i = 0; i < 20; i++) {
+        start("give", 20 * n + i);
+        cluster.pass(Duration.ofMillis(50));
+      }
+      assertThat(hasCommitted("matching", n)).as("workflow %d has committed", n).isTrue();
+    }
+  }
+
+  private void awaitPoll(String type, int n) {
+    for (int seconds = 0; seconds < 70 && !hasCommitted(type, n); seconds++) {
+      cluster.pass(Duration.ofSeconds(1));
+    }
+    assertThat(hasCommitted(type, n)).as("workflow %d has committed", n).isTrue();
   }
 
   private void park(String type) {
@@ -77,7 +128,10 @@ class ManyWaitsTest {
 final class Gifts {
   record Gift(int n) {}
 
+  record Box(int n, boolean red, boolean round) {}
+
   private static final Channels<Gift> GIFTS = Channels.named("gifts", Gift.class);
+  private static final Channels<Box> BOXES = Channels.named("boxes", Box.class);
 
   @Workflow
   static void any(Flow flow, Gift gift) {
@@ -92,6 +146,34 @@ final class Gifts {
   @Workflow
   static void shared(Flow flow, Gift gift) {
     flow.take(GIFTS.at("all").where(Gift::n, gift.n()));
+  }
+
+  @Workflow
+  static void choosy(Flow flow, Gift gift) {
+    flow.read(BOXES.at("all").where(Box::red, true).where(Box::round, true));
+  }
+
+  @Workflow
+  static void numbered(Flow flow, Gift gift) {
+    flow.read(BOXES.at("all").where(Box::n, gift.n()));
+  }
+
+  @Workflow
+  static void plain(Flow flow, Gift gift) {
+    flow.put(BOXES.at("all"), new Box(gift.n(), false, false));
+  }
+
+  @Workflow
+  static void clutter(Flow flow, Gift gift) {
+    for (int n = 0; n < gift.n(); n++) {
+      flow.put(BOXES.at("all"), new Box(n, true, false));
+      flow.put(BOXES.at("all"), new Box(n, false, true));
+    }
+  }
+
+  @Workflow
+  static void wrap(Flow flow, Gift gift) {
+    flow.put(BOXES.at("all"), new Box(gift.n(), true, true));
   }
 
   @Workflow

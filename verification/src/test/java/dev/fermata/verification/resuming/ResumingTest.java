@@ -164,6 +164,27 @@ class ResumingTest {
         .isLessThanOrEqualTo(10_000);
   }
 
+  @Test
+  void aWorkflowThatIsResumedBetweenThosePiecesLosesNothing() {
+    var cluster = running("hoardNoise");
+    var client = cluster.lane().clientService();
+    var jar = Program.pack(List.of(Holders.class, Resumed.None.class));
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, Map.of(), then));
+    cluster.lane().migrator().migrate(List.of("w"), new Migrator.Options(false, false), _ -> {});
+    Status status = Status.getDefaultInstance();
+    for (int polls = 0; polls < 10_000 && !status.hasPaused(); polls++) {
+      status = cluster.done(then -> client.status("w", 0, then));
+    }
+    assertThat(status.getPaused().getReason()).isEqualTo("migrating");
+
+    cluster.<Status>done(then -> client.resume("w", then));
+    cluster.failOver();
+    cluster.scheduler().runFor(120_000);
+
+    status = cluster.done(then -> client.status("w", 0, then));
+    assertThat(status.getEnding().getResult().toStringUtf8()).isEqualTo("1400000");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"report", "tangle", "hoardMore"})
   void anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed(String type) {

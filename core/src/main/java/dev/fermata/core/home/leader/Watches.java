@@ -271,6 +271,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
 
   /** Sends a workflow's watches again, if it is blocked on the space. */
   void sendAgain(String workflow) {
+    recent.remove(workflow); // All its claims are sent, so all must be withdrawn when it wakes.
     workflows
         .suspendedIndex()
         .waitOf(workflow)

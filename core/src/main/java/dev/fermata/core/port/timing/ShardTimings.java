@@ -62,7 +62,7 @@ public final class ShardTimings extends TimingGroup {
   /** How long the long poll of a subscription is held. */
   public final long subscriptionPollMillis = vary(10_000);
 
-  /** A subscription ends when no request has come for a whole period of this length. */
+  /** A subscription ends when no request has come for this long. */
   public final long subscriptionLeaseMillis = 3 * subscriptionPollMillis;
 
   /**

@@ -93,7 +93,7 @@ public final class SpaceLeader {
     this.snapshotReader =
         new SnapshotReader(space, deadlines, scheduler, timestampCache, host::confirm);
     this.changeWaiters = new ChangeWaiters(space, deadlines);
-    this.watchers = new Watchers(space, deadlines, indexer, scheduler.memory());
+    this.watchers = new Watchers(space, deadlines, indexer, scheduler.memory(), loop.random());
     this.subscribers = new Subscribers(watchers, deadlines, loop);
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
     this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);

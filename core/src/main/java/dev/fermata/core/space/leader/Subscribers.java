@@ -96,7 +96,7 @@ public final class Subscribers {
 
       @Override
       void fire() {
-        entries.remove(workflow);
+        entries.remove(workflow, this);
         queue(Watch.newBuilder().setWorkflow(workflow).setRevision(revision).build());
       }
     }
@@ -118,8 +118,8 @@ public final class Subscribers {
 
     long batches;
     long acknowledged;
-    boolean renewed;
 
+    long renewedAtMillis = loop.millis();
     long scannedAtMillis = Long.MIN_VALUE;
 
     Subscriber(int home) {
@@ -147,7 +147,9 @@ public final class Subscribers {
 
     boolean renews(long presented) {
       boolean valid = token != 0 && presented == token;
-      renewed |= valid;
+      if (valid) {
+        renewedAtMillis = loop.millis();
+      }
       return valid;
     }
 
@@ -258,18 +260,18 @@ public final class Subscribers {
         byHome.remove(home);
         return;
       }
-      if (!renewed) {
+      long leaseMillis = loop.timings().shard().subscriptionLeaseMillis;
+      long leftMillis = renewedAtMillis + leaseMillis - loop.millis();
+      if (leftMillis <= 0) {
         end(); // Its home has had a whole lease in which to send its watches again.
       }
       removeEarlierEntries();
       // A scan that was cut short would begin again, and so never reach its last workflows.
-      long leaseMillis = loop.timings().shard().subscriptionLeaseMillis;
       boolean isScanning = scannedAtMillis > loop.millis() - leaseMillis / 4;
       if (overflowed.contains(this) && !isScanning) {
         end();
       }
-      renewed = false;
-      deadlines.after(leaseMillis, this::checkLease);
+      deadlines.after(leftMillis > 0 ? leftMillis : leaseMillis, this::checkLease);
     }
 
     private void removeEarlierEntries() {

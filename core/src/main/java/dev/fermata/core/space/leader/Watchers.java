@@ -12,6 +12,7 @@ import dev.fermata.core.space.PatternMap;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +87,10 @@ final class Watchers {
     }
   }
 
-  /** A callback that is fired once, when one of its claims is false. */
+  /**
+   * A callback that is fired when one of its claims is false. Only a claim that found no room can
+   * fire it twice, or after its removal.
+   */
   abstract static class Watcher {
     private List<Interest> interests = List.of();
 
@@ -140,9 +145,16 @@ final class Watchers {
   /** What counting the claims that found no room has cost in this batch. */
   private long costOfUnwatched;
 
+  private final UnwatchedCounts unwatchedCounts;
   private final MemoryBudget.Account memory;
 
-  Watchers(Space space, DeadlineQueue deadlines, Indexer indexer, MemoryBudget budget) {
+  Watchers(
+      Space space,
+      DeadlineQueue deadlines,
+      Indexer indexer,
+      MemoryBudget budget,
+      RandomGenerator random) {
+    this.unwatchedCounts = new UnwatchedCounts(indexer, deadlines, random);
     this.memory = budget.open(MemoryBudget.Use.WATCHES);
     this.indexer = indexer;
     this.space = space;
@@ -152,17 +164,25 @@ final class Watchers {
   /**
    * Fires at once if a claim without conditions is false already. The others are counted from
    * {@link #wakeUnlessDue} on. Claims for which there is no room go to {@code unwatched}, unless a
-   * cheap count shows that they are false already.
+   * cheap count shows that they are false already. A costly count of them may fire it later.
    */
   void add(Watcher watcher, List<Claim> claims, Consumer<Claim> unwatched) {
-    if (claims.stream().anyMatch(it -> isCountedAtOnce(it) && isFalse(it))) {
-      watcher.fire();
-      return;
+    var costly = new BitSet();
+    for (int i = 0; i < claims.size(); i++) {
+      if (!isCountedAtOnce(claims.get(i))) {
+        costly.set(i);
+      } else if (fireIfFalse(watcher, claims.get(i))) {
+        return;
+      }
     }
     var added = new ArrayList<Interest>(claims.size());
-    for (var claim : claims) {
+    for (int i = 0; i < claims.size(); i++) {
+      var claim = claims.get(i);
       if (lacksRoomFor(claim)) {
         unwatched.accept(claim);
+        if (costly.get(i)) {
+          unwatchedCounts.offer(claim.getPattern(), () -> fireIfFalse(watcher, claim));
+        }
         continue;
       }
       var bounds = Bounds.of(claim);
@@ -324,8 +344,13 @@ final class Watchers {
         });
   }
 
-  private boolean isFalse(Claim claim) {
-    return !Bounds.of(claim).includesAll(Bounds.exactly(space.channels.count(claim.getPattern())));
+  private boolean fireIfFalse(Watcher watcher, Claim claim) {
+    if (Bounds.of(claim).includesAll(Bounds.exactly(space.channels.count(claim.getPattern())))) {
+      return false;
+    }
+    remove(watcher);
+    watcher.fire();
+    return true;
   }
 
   private Interest register(Role role, long bound, Watcher watcher, Claim claim) {

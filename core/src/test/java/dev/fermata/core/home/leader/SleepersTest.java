@@ -3,6 +3,7 @@ package dev.fermata.core.home.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Append;
@@ -144,6 +145,42 @@ class SleepersTest {
     assertThat(woken).hasSize(SLEEPERS);
   }
 
+  /** After a split, a home's next leader may have nothing to tell a shard that the last watched. */
+  @Test
+  void theWatchesOfASilentHomeLastForOneLease() {
+    sleep(i -> waitFor("payments/p" + i));
+    failOverHome();
+    run(1_000);
+    Objects.requireNonNull(leader).close();
+
+    run(rig.loop.timings().shard().subscriptionLeaseMillis - 2_000);
+    assertThat(watchedBytes()).isPositive();
+    run(3_000);
+    assertThat(watchedBytes()).isZero();
+  }
+
+  @Test
+  void aRecentWaitThatWasSentAgainLeavesNoWatchOnAnyShard() {
+    failOverHome();
+    apply(HomeCommand.newBuilder().setStart(Start.newBuilder().setWorkflow("w")));
+    var workflow = Objects.requireNonNull(home.workflows.find("w"));
+    var wait = waitFor(channelOn(0)).setWorkflow("w").setParked(true);
+    wait.getBlockedBuilder().addClaims(waitFor(channelOn(1)).getBlocked().getUntil(0));
+    apply(HomeCommand.newBuilder().setAppend(wait.setRevision(workflow.revision()).setNonce(1)));
+    var watches = Objects.requireNonNull(leader).watches;
+    watches.waitChanged(workflow, null);
+    watches.sendAgain("w");
+    run(1_000);
+    assertThat(watchedBytes()).isPositive();
+
+    var before = wait.getBlocked();
+    wait.clearBlocked().setRevision(workflow.revision()).setNonce(2);
+    apply(HomeCommand.newBuilder().setAppend(wait));
+    watches.waitChanged(workflow, before);
+    run(1_000);
+    assertThat(watchedBytes()).isZero();
+  }
+
   @Test
   void timersAreReadOnlyAsTheyComeDue() {
     sleep(i -> timer(i % 2 == 0 ? HOUR : 2 * HOUR));
@@ -190,6 +227,15 @@ class SleepersTest {
   private static Append.Builder waitFor(String channel) {
     var none = Claim.newBuilder().setPattern(Messages.pattern(channel, "*")).setMax(0);
     return Append.newBuilder().setBlocked(Blocked.newBuilder().addUntil(none).setIndexed(true));
+  }
+
+  private String channelOn(int shard) {
+    var keys = IntStream.range(0, SLEEPERS).mapToObj(i -> "p" + i);
+    return "payments/" + keys.filter(it -> rig.router.shardOf(it) == shard).findAny().orElseThrow();
+  }
+
+  private long watchedBytes() {
+    return rig.scheduler.memory().used(MemoryBudget.Use.WATCHES);
   }
 
   private static int hashOf(String channel) {
