@@ -23,7 +23,7 @@ Every node was its own process. One cluster ran at a time, on 6 cores of a share
 | 04eb21e0 | `promotion`, with that rule replaced | 1691 | 49 | Passed: 4,239 commits kept, those of the last 314 ms lost, and 1,069 deeds with one key each |
 | 04eb21e0 | `5-rushed` | 4258 | 219 | Passed: 11 faults, 16,458 commits, 66,168 calls |
 
-`news` needs [the last check's patch](../experiments/audit-of-new-promises.patch). `evictions` and `promotion` are new, in [a patch on top of that](../experiments/audit-of-evictions-and-promotion.patch). Neither is applied.
+`news` needed the last check's patch. `evictions` and `promotion` were new, in a patch on top of that. All three have since become parts of the audit.
 
 ### The rule that was replaced
 

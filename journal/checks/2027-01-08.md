@@ -33,7 +33,7 @@ Every node was its own process. One cluster ran at a time, on 8 cores of a share
 All upgrades began at c80dc072. `upgrade` had 9,125 commits and 49,965 calls, and `parked` about 180 workflows that were parked throughout. The whole suite began beside the first run of `parked`.
 `upgrade`, `contract` and `3-operated` were not run again after later fixes, of which one changed the upgrade (023f48e3) and several changed calls.
 
-The audit had no case of most of the new promises, so [a patch](../experiments/audit-of-new-promises.patch) adds scenes. It is not applied, and nobody else has read it.
+The audit had no case of most of the new promises, so a patch added scenes. It was not applied then, and nobody else had read it. It is now [part of the audit](../../verification/audit/scenes/news.mjs).
 `news` plays eleven kinds of case, about 2,500 in all, beside a ledger of 7,000 to 8,000 commits, under three kills (one of all nodes), a cut and a pause.
 Its second scene restores 200 parked workflows without `--last-state`, and kills nodes before and after their resume.
 

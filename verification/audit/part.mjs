@@ -19,13 +19,13 @@ const RUSH_PER_SECOND = 60;
 const [name, dir, seed, deadline] = process.argv.slice(2);
 const cluster = new Cluster(`${dir}/${name}`, ['upgrade', 'parked', 'old-backup'].includes(name) ? process.env.OLD_FERMATA_HOME : undefined);
 
-async function underFaults(nodes, replicas, perSecond = 0) {
+async function underFaults(nodes, replicas, perSecond = 0, options = {}) {
   await cluster.up(nodes, replicas);
   const disturb = ({ record, dice, rush, lastStart, lastEnd }) => {
     const faults = new Faults(cluster, record, dice, rush);
     return faults.inflict(perSecond > 0 ? faults.rushPlan : faults.plan, lastStart, lastEnd);
   };
-  return recordAndJudge({ disturb, rush: perSecond });
+  return recordAndJudge({ disturb, rush: perSecond, ...options });
 }
 
 /** `planOf` may work on the cluster before it returns the faults. */
@@ -66,6 +66,8 @@ const PARTS = {
   '3-nodes': () => underFaults(3, 3),
   '3-rushed': () => underFaults(5, 3, RUSH_PER_SECOND),
   '5-rushed': () => underFaults(5, 5, RUSH_PER_SECOND),
+  '3-booked': () => underFaults(5, 3, RUSH_PER_SECOND, { withBookings: true }),
+  '5-booked': () => underFaults(5, 5, RUSH_PER_SECOND, { withBookings: true }),
   '3-operated': () => underOperations(5, 3, ({ resharding, machines, plan }) => ({ ...resharding, ...machines, ...plan })),
   '5-operated': () => underOperations(5, 5, ({ resharding, machines, plan }) => ({ ...resharding, ...machines, ...plan })),
   reboots: () =>

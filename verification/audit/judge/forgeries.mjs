@@ -1,4 +1,5 @@
 // Shows that the judge can fail: each forgery doctors the real record, and must draw a new complaint.
+import { BOOKING_FORGERIES } from './booking-forgeries.mjs';
 import { calls } from './calls.mjs';
 import { repeat, retell, rewrite, swap } from './doctoring.mjs';
 import { FEATURE_FORGERIES } from './feature-forgeries.mjs';
@@ -66,15 +67,22 @@ const FORGERIES = {
 export function forge(record) {
   const history = new History(record);
   const calmRecord = record.filter(({ kind }) => !['fault', 'election', 'freeze'].includes(kind));
+  // Purchases are most of a record, so a rule that ignores them is tried faster without.
+  const ofPurchases = new Set(history.purchases.flatMap(({ requests, calls }) => [...requests, ...calls]));
+  const shortRecord = record.filter((event) => !ofPurchases.has(event));
   const genuine = new Map();
   const verdicts = { caught: [], missed: [] };
-  const forgeries = { ...FORGERIES, ...(history.all('features').length > 0 && FEATURE_FORGERIES) };
-  for (const [name, [promise, rule, doctor, { needs, calm } = {}]] of Object.entries(forgeries)) {
+  const forgeries = {
+    ...FORGERIES,
+    ...(history.all('features').length > 0 && FEATURE_FORGERIES),
+    ...(history.all('bookings').length > 0 && BOOKING_FORGERIES),
+  };
+  for (const [name, [promise, rule, doctor, { needs, calm, withoutPurchases, says = '' } = {}]] of Object.entries(forgeries)) {
     if (needs && history.all(needs).length === 0) continue;
-    const basis = calm ? calmRecord : record;
-    const key = `${rule.name} ${calm}`;
+    const basis = calm ? calmRecord : withoutPurchases ? shortRecord : record;
+    const key = `${rule.name} ${calm} ${withoutPurchases}`;
     if (!genuine.has(key)) genuine.set(key, judge(basis, [rule]));
-    const count = (complaints) => complaints.filter(([broken]) => broken === promise).length;
+    const count = (complaints) => complaints.filter(([broken, evidence]) => broken === promise && evidence.includes(says)).length;
     try {
       const isCaught = count(judge(doctor(basis, history), [rule])) > count(genuine.get(key));
       verdicts[isCaught ? 'caught' : 'missed'].push(name);

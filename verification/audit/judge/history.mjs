@@ -22,16 +22,19 @@ export class History {
     this.#kinds = groupBy(record, ({ kind }) => kind);
     this.requests = this.all('request');
     const calls = groupBy(this.all('call'), ({ order }) => order);
+    const votes = groupBy(this.all('vote'), ({ workflow }) => workflow);
     const byId = groupBy(this.requests.filter(({ id }) => id), ({ id }) => id);
-    this.workflows = [...byId].map(([id, requests]) => workflow(id, requests, calls.get(id) ?? []));
+    this.workflows = [...byId].map(([id, requests]) => workflow(id, requests, calls.get(id) ?? [], votes.get(id) ?? []));
     this.purchases = this.workflows.filter(({ input }) => input);
     this.shipments = this.workflows.filter(({ parcel }) => parcel);
+    this.bookings = this.workflows.filter(({ wish }) => wish);
     this.commits = this.workflows.filter(({ outcome }) => outcome?.state === 'committed');
 
     const answered = (wanted) => this.requests.filter(({ op, status }) => op === wanted && status === 200);
     const snapshots = (op) => [...groupBy(answered(op), ({ snapshot }) => snapshot).values()].map(snapshot);
     this.censuses = [...groupBy(this.requests.filter(({ census }) => census), ({ census }) => census).values()];
     this.snapshots = [...snapshots('read'), ...this.all('restore').flatMap(backupAsSnapshot), ...this.censuses.flatMap(censusAsSnapshot)];
+    this.seatReads = this.snapshots.filter(({ queries: [{ channel, key }], isWhole }) => channel === 'seats' && !key && isWhole);
     this.tallies = snapshots('tally').filter(({ isWhole }) => isWhole);
     this.feedPages = answered('changes');
     // A rolling restart moves leads too, but may lose nothing.
@@ -49,7 +52,7 @@ export class History {
   isDisturbed = (from, until) => ['fault', 'election'].some((kind) => this.overlaps(kind, from - 3000, until + 3000));
 }
 
-function workflow(id, requests, calls) {
+function workflow(id, requests, calls, votes) {
   const submission = requests.find(({ op }) => op === 'start' || op === 'transact');
   const ack = earliest(requests.filter(showsEnd));
   const { type, input } = submission.body;
@@ -60,11 +63,13 @@ function workflow(id, requests, calls) {
     began: submission.sent,
     input: type === 'purchase' ? input : undefined,
     parcel: type === 'ship' ? input : undefined,
+    wish: type === 'book' ? input : undefined,
     transaction: submission.op === 'transact' ? submission.body : undefined,
     home: requests.find(({ op, status }) => op === 'place' && status === 200)?.answer.shard,
     ack,
     outcome: ack?.answer,
     calls,
+    votes,
     sends: (slot) => calls.filter((call) => call.slot === slot),
     replies: (slot) => requests.filter((request) => request.op === 'reply' && request.slot === slot),
   };
@@ -106,7 +111,7 @@ function backupAsSnapshot({ position, from, until, channels }) {
 }
 
 /** What a workflow takes and puts if it commits, in the words of a transaction. */
-export function effectsOf({ id, input, parcel, transaction, outcome }) {
+export function effectsOf({ id, input, parcel, wish, transaction, outcome }) {
   if (transaction) return { take: [], put: [], ...transaction };
   if (parcel) {
     const { from, to, coins: count } = parcel;
@@ -114,6 +119,13 @@ export function effectsOf({ id, input, parcel, transaction, outcome }) {
       take: [{ channel: 'coins', key: from, match: {}, count }],
       put: [{ channel: 'coins', key: to, tuple: {}, count }, { channel: 'receipts', key: to, tuple: { id }, count: 1 }],
     };
+  }
+  if (wish) {
+    const seats = { channel: 'seats', key: wish.show, match: {}, count: wish.seats };
+    if (outcome.state !== 'committed') return { take: [seats], put: [] };
+    // Reading the price is like taking it and putting it back.
+    const [price, tuple] = [{ channel: 'prices', key: wish.tariff, count: 1 }, { cents: outcome.result.cents }];
+    return { take: [seats, { ...price, match: tuple }], put: [{ ...price, tuple }, { channel: 'tickets', key: wish.to, tuple: { id }, count: wish.seats }] };
   }
   const stock = input.lines.map(({ item, quantity }) => ({ channel: 'stock', key: item, match: {}, count: quantity }));
   if (outcome.state !== 'committed') return { take: stock, put: [] };

@@ -1,6 +1,7 @@
 // Holds a record against the promises. A rule yields `[promise, evidence]` for each thing that is wrong.
 import { groupBy, sum } from '../rig/basics.mjs';
 import { backups } from './backups.mjs';
+import { BOOKING_RULES, coverageOfBookings } from './bookings.mjs';
 import { calls } from './calls.mjs';
 import { feed } from './feed.mjs';
 import { History, notBefore } from './history.mjs';
@@ -19,7 +20,7 @@ const RULES = [outcomes, answers, ending, replay, views, realTime, majorities, c
 const FEATURE_RULES = [retries, shipments, migrations, deliveries, feed, tallies, censuses, schedule, expiry, operations, backups];
 const REASONS = ['sold-out', 'no-funds', 'too-few-quotes', 'no-credit', 'rejected', 'approval-expired', 'cancelled', 'no-match'];
 
-export function judge(record, rules = [...RULES, ...FEATURE_RULES]) {
+export function judge(record, rules = [...RULES, ...FEATURE_RULES, ...BOOKING_RULES]) {
   const history = new History(record);
   return rules.flatMap((rule) => [...rule(history)]);
 }
@@ -45,6 +46,7 @@ export function coverage(record) {
     reasons: Object.fromEntries(REASONS.map((reason) => [reason, aborts.get(reason)?.length ?? 0])),
     answers: { requests: requests.length },
     ...(history.all('features').length > 0 && coverageOfFeatures(history)),
+    ...(history.all('bookings').length > 0 && coverageOfBookings(history)),
   };
 }
 

@@ -24,6 +24,7 @@ const EXPECTED_STATUSES = {
   tally: [200, 410],
   peek: [200],
   census: [200, 202],
+  note: [200, 202, 410, 422],
 };
 
 const essence = ({ state, position, result, reason }) => canonical([state, position, result, reason]);

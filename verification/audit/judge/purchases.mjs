@@ -6,7 +6,7 @@ const ANSWERING = ['direct', 'later', 'overtake'];
 const FAILING = ['fail', 'fail-later'];
 
 export function* purchases(history) {
-  for (const workflow of history.workflows.filter(({ outcome }) => outcome)) {
+  for (const workflow of history.workflows.filter(({ outcome, wish }) => outcome && !wish)) {
     const { id, input, outcome, ack } = workflow;
     if (outcome.state === 'aborted' && !hasReason(history, workflow)) {
       yield ['reasons', `${id} had no cause for ${cite(ack)}`];
@@ -84,6 +84,7 @@ function hasReason(history, workflow) {
   const wasCancelled = requests.some(({ op, sent }) => op === 'cancel' && sent < ack.ended);
   if (workflow.parcel && outcome.reason === 'cancelled') return wasCancelled;
   if (workflow.parcel && outcome.reason === 'declined') return said('book', 'ok');
+  if (outcome.reason === 'reserved') return workflow.transaction?.take?.some(({ channel }) => channel === 'seats');
   // Where the reason is an observation, the replay checks it at its position.
   if (!input) return outcome.reason === 'no-match' && Boolean(outcome.position);
   switch (outcome.reason) {

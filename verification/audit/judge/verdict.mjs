@@ -11,8 +11,9 @@ export function verdictOn(lines, told = []) {
   const faults = all('fault').map(({ name, from, until }) => `${name} (${Math.round((until - from) / 1000)} s)`);
   const outages = all('outage').map(({ shards, committing }) => `${shards.length} (${committing ?? '?'} committing)`);
   const skipped = all('skipped').map(({ name }) => name);
+  const cutShort = all('bookings').length > 0 ? skipped.map((name) => ['finishes', `there was no time for "${name}"`]) : [];
   return {
-    complaints: [...judge(record), ...missed.map((name) => ['judge', `not caught: ${name}`])],
+    complaints: [...judge(record), ...cutShort, ...missed.map((name) => ['judge', `not caught: ${name}`])],
     coverage: { ...coverage(record), judge: { 'forgeries caught': caught.length } },
     notes: [
       `faults: ${faults.join(', ')}`,

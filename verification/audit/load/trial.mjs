@@ -1,6 +1,7 @@
 // One cluster under load and faults. What comes out is the record, and no opinion about it.
 import { Dice, now, sleep, until } from '../rig/basics.mjs';
 import { serve } from '../rig/door.mjs';
+import { Bookings } from './bookings.mjs';
 import { Client } from './client.mjs';
 import { Features } from './features.mjs';
 import { Rush } from './rush.mjs';
@@ -15,9 +16,10 @@ const STOCKTAKING_MILLIS = 10_000;
 
 /**
  * The load stops when `disturb` returns. With `rush`, a number of purchases a second, there is a rush as well, and half
- * of the requests and of the services use HTTP/2. `door` is where the services listen. `withFeatures` adds the load of features.mjs.
+ * of the requests and of the services use HTTP/2. `door` is where the services listen. `withFeatures` adds the load of features.mjs,
+ * and `withBookings` that of bookings.mjs.
  */
-export async function trial(cluster, { seed, deadline, disturb, rush: perSecond = 0, door, withFeatures }) {
+export async function trial(cluster, { seed, deadline, disturb, rush: perSecond = 0, door, withFeatures, withBookings }) {
   const record = [];
   const client = new Client(cluster.nodes, record, new Dice(seed + 1), perSecond > 0);
   const services = new Services(client, record, new Dice(seed + 2));
@@ -33,6 +35,8 @@ export async function trial(cluster, { seed, deadline, disturb, rush: perSecond 
   if (perSecond > 0) await rush.start();
   const features = withFeatures ? new Features(cluster, workload, seed + 6, perSecond > 0 ? mixed[1] : http) : undefined;
   await features?.start();
+  const bookings = withBookings ? new Bookings(cluster, workload, new Dice(seed + 9)) : undefined;
+  await bookings?.start();
   watchElections(cluster, record, dice);
   sleep(deadline - LAST_PURCHASE_MILLIS - now()).then(() => workload.stop());
   await sleep(8000);
@@ -40,7 +44,7 @@ export async function trial(cluster, { seed, deadline, disturb, rush: perSecond 
   workload.stop();
   await until(deadline - STOCKTAKING_MILLIS, () => workload.unfinished.size === 0);
 
-  const stocktaking = Promise.resolve(features?.drain(deadline - STOCKTAKING_MILLIS))
+  const stocktaking = Promise.all([features, bookings].map((load) => load?.drain(deadline - STOCKTAKING_MILLIS)))
     .then(() => workload.takeStock())
     .then(() => true);
   const complete = await Promise.race([stocktaking, sleep(deadline - now())]);

@@ -6,8 +6,9 @@ import { serve } from '../rig/door.mjs';
 import { BACKUPS } from './backups.mjs';
 import { CLIENTS } from './clients.mjs';
 import { CROWDS, FLOODS } from './crowds.mjs';
+import { NEWS, PROMOTION } from './news.mjs';
 import { CONFLICTS, PROGRAMS } from './programs.mjs';
-import { CHORES, CLEAN_REBOOTS, FULL_DISKS, LASTING_LOSSES } from './recoveries.mjs';
+import { CHORES, CLEAN_REBOOTS, EVICTIONS, FULL_DISKS, LASTING_LOSSES } from './recoveries.mjs';
 import { SPRING } from './spring.mjs';
 import { Stage } from './stage.mjs';
 import { ODDITIES, PEAK, THAWS, TURNS } from './turns.mjs';
@@ -30,6 +31,9 @@ export const SCENES = {
   clients: CLIENTS,
   spring: SPRING,
   turns: TURNS,
+  news: NEWS,
+  promotion: PROMOTION,
+  evictions: EVICTIONS,
   oddities: ODDITIES,
   thaws: THAWS,
   peak: PEAK,

@@ -230,13 +230,13 @@ export const CLEAN_REBOOTS = {
 };
 
 /** `count` nodes die once there are `moment` shards. The resharding must end without them, and a backup must be possible again. */
-const losing = (count, moment) => async (stage, nodes) => {
+const losing = (count, moment, blow = 'powerOff') => async (stage, nodes) => {
   const { leader } = (await stage.layout()).sequencer;
   const lost = nodes.toSorted((a, b) => (b.id === leader) - (a.id === leader)).slice(moment % 2).slice(0, count);
   await reshard(stage, 12);
   await within(60, async () => (await shardsOf(stage)) >= moment);
   await sleep(stage.choices.between(0, 400));
-  await stage.powerOff(...lost);
+  await stage[blow](...lost);
   const [lostAt, shards] = [now(), await shardsOf(stage)];
   assert.ok(shards < 12, 'the scene came too late for the resharding');
   await expectService(stage, 'after the loss');
@@ -272,6 +272,22 @@ export const LASTING_LOSSES = {
     await stage.spoilDisk(frail, 'old');
     stage.revive(frail, ...absent);
     await sleep(25_000);
+  }),
+  'B1, N15: afterwards a third is lost for good, and the two that missed the splits return': withLoad([5, 5, [], 2], async (stage, nodes) => {
+    await losing(2, 4)(stage, nodes);
+    const [absent, [third]] = [[...stage.dead], stage.present()];
+    await stage.powerOff(third);
+    await stage.spoilDisk(third, 'empty');
+    stage.revive(...absent);
+    await expectService(stage, 'after the two had returned');
+  }),
+  'B1, N15: the same, where the two were killed and their machines stayed up': withLoad([5, 5, [], 2], async (stage, nodes) => {
+    await losing(2, 4, 'kill')(stage, nodes);
+    const [absent, [third]] = [[...stage.dead], stage.present()];
+    await stage.powerOff(third);
+    await stage.spoilDisk(third, 'empty');
+    stage.revive(...absent);
+    await expectService(stage, 'after the two had returned');
   }),
 };
 
@@ -439,4 +455,42 @@ async function doChores(stage, nodes) {
 export const CHORES = {
   'R6, N1, N9: faults among reshardings and backups, on three nodes': withLoad([3, 3, [], 2], doChores),
   'R6, N1, N8, N9: faults among reshardings, drains and backups, on five nodes': withLoad([5, 3, [], 2], doChores),
+};
+
+const withTokenStore = (count, play) => (stage) => {
+  fs.mkdirSync(`${stage.cluster.dir}-tokens`);
+  return withLoad([count, count, [`--token-store=file:${stage.cluster.dir}-tokens`]], play)(stage);
+};
+
+async function evict(stage, ...nodes) {
+  await Promise.all(nodes.map((node) => stage.stop(node)));
+  await stage.powerOff(...nodes);
+}
+
+export const EVICTIONS = {
+  'N16: two are evicted and one returns, and a dead node returns empty after another was evicted': withLoad([3, 3], async (stage, [first, second]) => {
+    await evict(stage, first, second);
+    stage.revive(first);
+    await expectService(stage, 'after one of two evicted nodes had returned');
+    await repair(stage);
+    await sleep(3000);
+    await stage.powerOff(first);
+    await stage.spoilDisk(first, 'empty');
+    await sleep(2000);
+    await evict(stage, second);
+    stage.revive(first);
+    await expectService(stage, 'after the dead node had returned empty');
+  }),
+  'N17, U2: with a token store all are evicted and two return, and a used token admits no old disk': withTokenStore(3, async (stage, [absent, frail, witness]) => {
+    await evict(stage, absent, frail, witness);
+    await stage.cluster.copyDisk(frail);
+    stage.revive(frail, witness);
+    await expectService(stage, 'after two of three evicted nodes had returned');
+    await sleep(3000);
+    await stage.kill(witness);
+    await stage.powerOff(frail);
+    await stage.spoilDisk(frail, 'old');
+    stage.revive(frail, absent);
+    stage.expect(!(await stage.serves(12)), 'U2: an old disk and a node that was behind have served');
+  }),
 };
