@@ -75,3 +75,17 @@ inflated side by side, and the file is still a gzip file. Each shard has a queue
 
 The records shrank between the two for other reasons, so for each byte the restore gained only a fifth. The three cores were then full, so the window's gain was not measured.
 All bytes still pass through one command and one node. Sending each piece to its shard's leader is next.
+
+## A second reader's drills
+
+These ran on real nodes at ddeeee6f.
+
+| Drill | Result |
+| --- | --- |
+| Three nodes with a folder archive went from 1 to 4 shards by themselves under writes. The splitting leader was killed four times. With a retention of 12 s, the splits' images and the abandoned ones were pruned. | The cluster and a restore of the archive each had all 2,742 acknowledged transactions, whole and once. |
+| The same with two kills and a retention of a minute, so that the splits' images were still there | The archive verified, and its restore had all 2,805. |
+| A restore of 46 MB from a file was killed three times, and a node once. | The fourth run had all 2,182 up to the backup's position, and five that had been running then. |
+| One node, a shard of 726 MiB, 1,025 MiB free on a tmpfs, `reshard --shards 2` | The copy took more than the size and a quarter that it had asked for. It stopped with 84 MiB left, and waited for room. Nothing was lost, but 600 MiB of the copy stayed. |
+| The same with `--auto` | It waited at 1,562 MiB, and split at 1,966. At its peak it took 1,561, or 2.2 times the shard. So 2.5 is no more than is needed. |
+
+Two faults of watches are bugs [610](bugs/610-watches-outlive-their-waits.md) and [611](bugs/611-costly-wait-never-wakes.md).
