@@ -24,8 +24,6 @@ import java.util.function.Function;
 
 /** Serves operators' inspection requests, with a limit on how many run at once. */
 public final class Inspector {
-  private static final int MAX_QUESTIONS = 8;
-
   /** The limit is low because each extraction may hold 128 MiB. */
   private static final int MAX_EXTRACTIONS = 2;
 
@@ -35,13 +33,14 @@ public final class Inspector {
   private final Router router;
   private final Loop loop;
   private final ProgramLoader programLoader;
-  private int questions;
+  private final Turns turns;
   private int extractions;
 
   public Inspector(Router router, Loop loop, ProgramLoader programLoader) {
     this.router = router;
     this.loop = loop;
     this.programLoader = programLoader;
+    this.turns = new Turns(loop);
   }
 
   public void list(Browse browse, Consumer<Outcome<Page>> then) {
@@ -93,10 +92,13 @@ public final class Inspector {
 
   /** Lists a page of the reservations on one channel. */
   public void reservations(ListTickets list, Consumer<Outcome<TicketPage>> then) {
-    if (!admit(then)) {
-      return;
+    if (hasJoined(then)) {
+      turns.ask(end -> askForTickets(list, end), then);
     }
-    var answer = new Callback<>(releasing(then));
+  }
+
+  private void askForTickets(ListTickets list, Consumer<Outcome<TicketPage>> then) {
+    var answer = new Callback<>(then);
     int shard = router.shardOf(list.getChannel().getKey());
     var request = SpaceRequest.newBuilder().setListTickets(list);
     var pending =
@@ -172,13 +174,16 @@ public final class Inspector {
       long timeoutMillis,
       Function<ScatterGather.Result, T> summary,
       Consumer<Outcome<T>> then) {
-    if (admit(then)) {
-      ScatterGather.ask(
-          router,
-          loop,
-          timeoutMillis,
-          question,
-          result -> releasing(then).accept(new Outcome.Done<>(summary.apply(result))));
+    if (hasJoined(then)) {
+      turns.ask(
+          end ->
+              ScatterGather.ask(
+                  router,
+                  loop,
+                  timeoutMillis,
+                  question,
+                  result -> end.accept(new Outcome.Done<>(summary.apply(result)))),
+          then);
     }
   }
 
@@ -188,8 +193,8 @@ public final class Inspector {
       Consumer<Outcome<T>> then,
       BiConsumer<HistoryExporter<T>, Extracted> finish) {
     if (extractions >= MAX_EXTRACTIONS) {
-      then.accept(tooMany());
-    } else if (admit(then)) {
+      then.accept(Turns.tooMany());
+    } else if (hasJoined(then)) {
       extractions++;
       var first = Extract.newBuilder().setWorkflow(id).setMostEvents(mostEvents).build();
       var exporter =
@@ -197,37 +202,20 @@ public final class Inspector {
               router,
               loop,
               first,
-              releasing(
-                  outcome -> {
-                    extractions--;
-                    then.accept(outcome);
-                  }));
+              outcome -> {
+                extractions--;
+                then.accept(outcome);
+              });
       exporter.fetch(found -> finish.accept(exporter, found));
     }
   }
 
-  private <T> boolean admit(Consumer<Outcome<T>> then) {
+  /** If not, this has answered the request. */
+  private <T> boolean hasJoined(Consumer<Outcome<T>> then) {
     if (router.view().getGroupsCount() == 0) {
       then.accept(new Outcome.Unknown<>("This node has not joined a cluster yet."));
       return false;
     }
-    if (questions >= MAX_QUESTIONS) {
-      then.accept(tooMany());
-      return false;
-    }
-    questions++;
     return true;
-  }
-
-  private <T> Consumer<Outcome<T>> releasing(Consumer<Outcome<T>> then) {
-    return outcome -> {
-      questions--;
-      then.accept(outcome);
-    };
-  }
-
-  private static <T> Outcome<T> tooMany() {
-    return new Outcome.Refused<>(
-        Why.OVERLOADED, "Too many inspections are running. Ask again shortly.");
   }
 }

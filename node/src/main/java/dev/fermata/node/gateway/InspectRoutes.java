@@ -66,17 +66,21 @@ final class InspectRoutes {
     if (!browse.getProgram().matches("[0-9a-f]{0,64}")) {
       throw new IllegalArgumentException("'program' must be the start of a hash, in hex.");
     }
-    inspector.list(browse.build(), answering(exchange, Reports::page));
+    inspector.list(
+        browse.build(), answering(inspectionExecutor.forLists(), exchange, Reports::page));
   }
 
   private void inspect(Exchange exchange) {
     inspector.inspect(
         exchange.subject(),
-        answering(exchange, workflowExport -> Reports.inspection(workflowExport, guards.get())));
+        answering(
+            inspectionExecutor,
+            exchange,
+            workflowExport -> Reports.inspection(workflowExport, guards.get())));
   }
 
   private void activity(Exchange exchange) {
-    inspector.activity(answering(exchange, Reports::activity));
+    inspector.activity(answering(inspectionExecutor, exchange, Reports::activity));
   }
 
   private void export(Exchange exchange) {
@@ -87,10 +91,11 @@ final class InspectRoutes {
             export -> inspectionExecutor.prepare(exchange, export::toByteString, send)));
   }
 
-  private <T> Consumer<Outcome<T>> answering(Exchange exchange, Function<T, ByteString> report) {
+  private static <T> Consumer<Outcome<T>> answering(
+      InspectionExecutor executor, Exchange exchange, Function<T, ByteString> report) {
     return exchange.whenDone(
         found ->
-            inspectionExecutor.prepare(
+            executor.prepare(
                 exchange, () -> report.apply(found), json -> exchange.answer(200, json)));
   }
 

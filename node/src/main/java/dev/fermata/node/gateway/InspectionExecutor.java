@@ -11,31 +11,40 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One thread for the whole node, which builds inspection responses. Inspections replay programs,
- * and must not take time from the lanes or helper threads however many there are.
+ * Two threads for the whole node, which build inspection responses. Inspections replay programs,
+ * and must not take time from the lanes or helper threads however many there are. Lists have a
+ * thread of their own, so that an inbox never waits for a replay.
  */
 final class InspectionExecutor {
-  private static final int MAX_WAITING = 32;
-  private static final Executor THREAD =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          1,
-          MINUTES,
-          new ArrayBlockingQueue<>(MAX_WAITING),
-          Thread.ofPlatform().daemon().name("inspection").factory());
+  private static final Executor INSPECTIONS = thread("inspection", 32);
+  private static final Executor LISTS = thread("lists", 256);
 
+  private final Executor thread;
   private final Executor lane;
 
   InspectionExecutor(Executor lane) {
+    this(INSPECTIONS, lane);
+  }
+
+  private InspectionExecutor(Executor thread, Executor lane) {
+    this.thread = thread;
     this.lane = lane;
+  }
+
+  InspectionExecutor forLists() {
+    return new InspectionExecutor(LISTS, lane);
+  }
+
+  private static Executor thread(String name, int maxWaiting) {
+    var factory = Thread.ofPlatform().daemon().name(name).factory();
+    return new ThreadPoolExecutor(1, 1, 1, MINUTES, new ArrayBlockingQueue<>(maxWaiting), factory);
   }
 
   /** Runs {@code work} on the inspection thread, and then {@code answer} on the lane. */
   <T> void prepare(Exchange exchange, Supplier<T> work, Consumer<T> answer) {
     try {
       var _ =
-          CompletableFuture.supplyAsync(work, THREAD)
+          CompletableFuture.supplyAsync(work, thread)
               .whenCompleteAsync(
                   (result, failure) -> {
                     if (failure == null) {

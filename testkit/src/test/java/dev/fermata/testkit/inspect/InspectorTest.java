@@ -104,6 +104,41 @@ class InspectorTest {
   }
 
   @Test
+  void hundredsOfListsAtOnceAllGetTheirPage() {
+    start("w", "sell", 0);
+
+    assertThat(listAtOnce(300)).hasSize(300).allMatch(InspectorTest::isPageOfOne);
+  }
+
+  @Test
+  void aFloodOfListsIsRefusedInPartAndLeavesNothingBehind() {
+    start("w", "sell", 0);
+
+    assertThat(listAtOnce(5_000))
+        .hasSize(5_000)
+        .filteredOn(it -> !isPageOfOne(it))
+        .isNotEmpty()
+        .allMatch(it -> it instanceof Outcome.Refused<?> no && no.why() == Outcome.Why.OVERLOADED);
+    assertThat(listAtOnce(300)).hasSize(300).allMatch(InspectorTest::isPageOfOne);
+  }
+
+  private List<Outcome<Page>> listAtOnce(int lists) {
+    var outcomes = new ArrayList<Outcome<Page>>();
+    var browse = Browse.newBuilder().setNewestFirst(true).setLimit(50).build();
+    cluster.<Page>done(
+        then -> {
+          inspector.list(browse, then);
+          IntStream.range(0, lists).forEach(_ -> inspector.list(browse, outcomes::add));
+        });
+    cluster.scheduler().runFor(Duration.ofMinutes(1).toMillis());
+    return outcomes;
+  }
+
+  private static boolean isPageOfOne(Outcome<Page> outcome) {
+    return outcome instanceof Outcome.Done<Page>(var page) && page.workflows().size() == 1;
+  }
+
+  @Test
   void pagesMeetEachWorkflowOnceWhetherOrNotItWasSavedYet() {
     var running = new ArrayList<String>();
     for (int i = 0; i < 900; i++) {
