@@ -21,6 +21,7 @@ import dev.fermata.verification.driver.Await;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -121,6 +122,33 @@ class InboxIT {
         .contains("list-2", "approver=dan")
         .doesNotContain("list-1");
     assertThat(run("show", "list-3").succeeds()).contains("buyer=bolt", "{\"now\":\"approval\"}");
+  }
+
+  @Test
+  void aQueryIsUtf8WhetherOrNotItIsEscaped() throws Exception {
+    request("accented", "acme", "José");
+    var node = URI.create(url);
+
+    try (var socket = new Socket(node.getHost(), node.getPort())) {
+      var asCurlSendsIt =
+          "GET /v1/workflows?label.approver=José HTTP/1.1\r\nConnection: close\r\nHost: "
+              + node.getAuthority()
+              + "\r\n\r\n";
+      socket.getOutputStream().write(asCurlSendsIt.getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("accented");
+    }
+    assertThat(http("GET", "/v1/workflows?label.approver=Jos%E9").statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void aChildWhoseIdIsTakenIsResumedOnlyForThatReason() {
+    client.start("shipper", "shipTwice", new Order("acme", "dana"));
+    var taken = Filter.running().withReason("id-taken");
+    Await.require("the pause", () -> !client.workflows(taken, 1, null).workflows().isEmpty());
+
+    assertThat(run("resume", "--all", "--type", "ship").succeeds())
+        .contains("1 left paused as id-taken");
+    assertThat(run("resume", "--all", "--reason", "id-taken").succeeds()).contains("Resumed 1.");
   }
 
   @Test

@@ -35,4 +35,13 @@ final class Requisition {
     flow.publish(new Stage("payment"));
     flow.call(PAY, order);
   }
+
+  @Workflow
+  static void shipTwice(Flow flow, Order order) {
+    flow.startAfterCommit("shipment", "ship", new Stage("by air"));
+    flow.startAfterCommit("shipment", "ship", new Stage("by sea"));
+  }
+
+  @Workflow
+  static void ship(Flow flow, Stage stage) {}
 }

@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fermata.core.schema.Label;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -41,9 +43,27 @@ final class Parameters {
   }
 
   static Map<String, List<String>> query(String target) {
-    return target.indexOf('?') < 0
-        ? Map.of()
-        : QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target).parameters();
+    if (target.indexOf('?') < 0) {
+      return Map.of();
+    }
+    var decoder = QueryStringDecoder.builder().semicolonIsNormalChar(true).charset(ISO_8859_1);
+    var asBytes = decoder.build(target).parameters();
+    if (isPlain(target)) {
+      return asBytes;
+    }
+    var asText = new LinkedHashMap<String, List<String>>();
+    asBytes.forEach(
+        (name, values) -> asText.put(text(name), values.stream().map(Parameters::text).toList()));
+    return asText;
+  }
+
+  /** Takes a character for each byte, since clients such as curl send a query's bytes unescaped. */
+  private static String text(String bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("The query is not percent-encoded UTF-8.", e);
+    }
   }
 
   /**

@@ -144,6 +144,21 @@ class EndingsTest {
   }
 
   @Test
+  void aMigrationDoesNotDecideThatAChildWhoseIdIsTakenMayRun() {
+    cluster.start("beget", new Child("ship-17", "first"));
+    cluster.skip(A_WHILE);
+    cluster.start("beget", new Child("ship-17", "second"));
+    cluster.skip(A_WHILE);
+    var child = cluster.find(cluster.paused().getFirst());
+
+    cluster.redeploy(UntoldEndings.class);
+    child.migrate();
+    cluster.skip(A_WHILE);
+
+    assertThat(child.status().getPaused().getReason()).isEqualTo("id-taken");
+  }
+
+  @Test
   void anIdThatNoChildCanHaveIsRefused() {
     assertThat(cluster.start("beget", new Child("a\nb", "")).ending().getDetail())
         .contains("no control characters");

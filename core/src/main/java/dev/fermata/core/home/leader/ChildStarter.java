@@ -2,6 +2,7 @@ package dev.fermata.core.home.leader;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.home.state.Phase;
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.home.state.WorkflowState;
@@ -138,7 +139,7 @@ final class ChildStarter implements LeaderTask {
     var detail =
         "'%s' has started it as '%s', but another request has that id. Resume it to run it under this one, or cancel it."
             .formatted(child.getStarter().getParent(), child.getTakenId());
-    var paused = Paused.newBuilder().setReason("id-taken").setDetail(detail);
+    var paused = Paused.newBuilder().setReason(Phase.ID_TAKEN).setDetail(detail);
     return PauseWorkflow.newBuilder().setPaused(paused).build();
   }
 

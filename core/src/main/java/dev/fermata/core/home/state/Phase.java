@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * the revision agree on the phase.
  */
 public sealed interface Phase {
+  /** The reason of the pause with which a child starts if another request has its id. */
+  String ID_TAKEN = "id-taken";
+
   Paused MIGRATING =
       Paused.newBuilder()
           .setReason("migrating")
@@ -60,9 +63,14 @@ public sealed interface Phase {
     return this instanceof Running || this instanceof Parked;
   }
 
-  /** A migration holds the workflow until it has all the pieces of its new checkpoint. */
+  /**
+   * A migration holds the workflow until it has all the pieces of its new checkpoint. It ends a
+   * pause, since a run that meets the trouble again is paused again. But no run meets a taken id.
+   */
   default Phase after(MigrationVerdict verdict) {
-    if (verdict.getCheckpoint().getPiece() + 1 < verdict.getCheckpoint().getPieces()) {
+    if (this instanceof Held(var paused) && paused.getReason().equals(ID_TAKEN)) {
+      return this;
+    } else if (verdict.getCheckpoint().getPiece() + 1 < verdict.getCheckpoint().getPieces()) {
       return new Held(MIGRATING);
     }
     return verdict.getIdle() && equals(new Parked(null)) ? this : new Running(null);
