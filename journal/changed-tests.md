@@ -693,7 +693,8 @@ The gaps between letters were doubled, since too few came after a silence for `l
 
 ## Progress, labels and retries by hand
 
-No second reader has checked these yet.
+A second reader compared the diffs of the first two rows and of `SignInIT`: each is as strict. The last row leaves a gap, which is still open: no test purges the workflow that holds a taken id.
+The other changes were not compared.
 
 | Old | New | Why it is as strict |
 | --- | --- | --- |

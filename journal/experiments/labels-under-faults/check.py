@@ -275,6 +275,26 @@ def audit():
     return {name: [it.get(part) for part in ("state", "labels", "progress")] for name, it in everything.items()}
 
 
+def promote():
+    """Every node dies amid cancels. An ending that was told must stand, and any other be told."""
+    fermata("archive", f"file:{DIR}/archive").check_returncode()
+    names = [f"p{i}" for i in range(600)]
+    for name in names:
+        insist("PUT", f"/v1/workflows/{name}", {"type": "tag", "input": {"name": "late", "value": ""}})
+    time.sleep(5)
+    for name in names:
+        insist("DELETE", f"/v1/workflows/{name}")
+        time.sleep(0.01)
+    blank_cluster(PORT + 22)
+    told = {name for name in names if notices[name]}
+    fermata("restore", f"file:{DIR}/archive", "--peers", peers()).check_returncode()
+    alive = set(whole_list("state=running&label.late="))
+    say(len(told), "endings were told before the promotion, and it lost", len(alive), "cancels")
+    check(not told & alive, "told of an ending that was lost", told & alive)
+    fermata("cancel", "--label", "late=")
+    audit()
+
+
 def main():
     http.server.ThreadingHTTPServer.request_queue_size = 1024
     server = http.server.ThreadingHTTPServer(("127.0.0.1", PORT), Service)
@@ -316,6 +336,7 @@ def main():
         retry()
     settle()
     audit()
+    promote()
 
 
 try:
