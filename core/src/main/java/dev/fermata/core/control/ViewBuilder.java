@@ -276,6 +276,12 @@ final class ViewBuilder {
     if (asked.toBuilder().setSince(present.getSince()).build().equals(present)) {
       return null;
     }
+    boolean isStopped =
+        present.getState() == ArchiveSettings.State.STOPPING
+            || present.getState() == ArchiveSettings.State.OFF;
+    if (asked.getState() == ArchiveSettings.State.STOPPING && isStopped) {
+      return null; // An earlier try may have done that.
+    }
     if (asked.getSince() != present.getSince()) {
       return "Another change of the archive overtook this one. Ask again if this one should stand.";
     }

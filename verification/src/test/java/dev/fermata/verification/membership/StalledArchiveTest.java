@@ -3,10 +3,15 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.ArchiveAdmin;
+import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.ArchiveSettings;
+import dev.fermata.core.schema.ControlRequest;
+import dev.fermata.core.schema.ControlResponse;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +80,20 @@ class StalledArchiveTest {
     old.start("deed", 0);
     old.fleet.scheduler.runFor(10_000);
     assertThat(outside.posts).isEmpty();
+  }
+
+  @Test
+  void aStopThatIsResentOnceItIsCompleteIsNotRefused() {
+    var stop = old.fleet.view().getArchive().toBuilder().setState(ArchiveSettings.State.STOPPING);
+    var router = old.fleet.node("n1").lane(0).router();
+    Consumer<Consumer<ControlResponse>> send =
+        then -> ControlRequests.control(router, ControlRequest.newBuilder().setArchive(stop), then);
+    old.fleet.await(send);
+    old.fleet.awaitThat(
+        "it is off", () -> old.fleet.view().getArchive().getState() == ArchiveSettings.State.OFF);
+
+    assertThat(old.fleet.await(send).getRefusal()).isEmpty();
+    assertThat(old.fleet.view().getArchive().getState()).isEqualTo(ArchiveSettings.State.OFF);
   }
 
   @Test
