@@ -160,6 +160,7 @@ public final class Simulation {
     if (!world.hasFailed()) {
       new RestoreCheck(world, SerialOrder.text(origin.getPosition()), positionAskedAt)
           .judge(history, clientLoad.outcomes(), moved.outcomes());
+      clientLoad.judgeReplies(moved);
     }
   }
 

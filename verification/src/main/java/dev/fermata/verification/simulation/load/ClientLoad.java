@@ -219,9 +219,15 @@ public final class ClientLoad {
     // The backup may predate this address.
     moved.deploy(TRIALS, Map.of("archive", "http://archive"));
     services.repeatReplies();
-    correspondents.askAgain(newClients, services.lostAt());
+    boolean purgesJournals = fleet.shape.homes().journalRetention().toDays() == 0;
+    correspondents.askAgain(newClients, services.lostAt(), purgesJournals);
     feedReaders.forEach(it -> it.resumeIn(newClients, restored.view().getOrigin().getPosition()));
     return moved;
+  }
+
+  /** Checks what these clients were told against how their workflows ended after the move. */
+  public void judgeReplies(ClientLoad moved) {
+    correspondents.judgeForgotten(moved.outcomes());
   }
 
   /** The outcome that each workflow and child was first seen with. */
