@@ -678,11 +678,28 @@ A second reader, who wrote none of these, found the first and the last row as st
 | `TimedOutWaitsTest.anEarlierWaitThatHasLostItsTimeoutWaitsForAReplyOfItsOwn`, `aTupleStaysLateThoughTheRunThatTookItLastHadNoTimeout` | The same results, after a conflict and a waiver | Their "no" could as well have been the reply to a later call, so the old results were guesses. They are weaker on progress only. |
 | `ImprovisationModel.judgeSignals` counted a later take only in a run in which the earlier wait had timed out | It counts any later take that came first. A wait may also not have a signal from after its timeout before some run has got past the last wait, which the listener now reports | Seed 67's wait had been the first to take its signal, and that alone is excused. The second rule is new, and is the one that sees 422. |
 
+**Second reader, by reading.** The first row is stricter. So is the third, but for a signal that the earlier wait took first, which its new rule judges.
+The second is weaker on progress, as it says, and rightly: both tests now demand that very pause, also after a plain resume, and then the old results.
+
 ## Messages in the simulation
 
 `Correspondents.askAgain` demanded each old reply of a promoted cluster. That was wrong for a workflow whose journal had been purged, a second after its end, in seeds -1, -8, -19, -20 and -29.
 It now also accepts "no longer kept", and nothing else. It still catches the planted `reply-before-its-cut`.
 The gaps between letters were doubled, since too few came after a silence for `late-message-goes-to-earlier-wait` to be caught.
+
+**Second reader: both were weaker; mended.**
+
+- "No longer kept" was accepted even from a cluster that keeps journals for a day, and nothing more was asked of a purged one. It is now accepted only where journals are kept for a second.
+  The result that the workflow commits in the promoted cluster must then hold that reply, unless it had a waiver.
+- Doubled gaps made long exchanges rare. Half of the workflows now have the old gaps, and half the doubled ones. The doubling hid no failure in seeds 1 to 40, which pass with the old gaps alone.
+
+These changes of that reader's have had no second reader:
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `OverrunsTest.aMessageWhoseCheckOverrunsIsNotLetIn` | Its sandbox is revoked, and it sends 100 messages for 10 | Each must still be refused as not checked ([570](bugs/570-message-of-a-suspect-unchecked.md)). |
+| `MessageRacesTest.aWorkflowHasOnlySoManyBytesOfMessages` | It demands `FULL` until the messages are read, and then `EXHAUSTED` | The message is refused both times ([571](bugs/571-exhausted-workflow-asks-for-retries.md)). |
+
 ## Combining
 
 | Old | New | Why it is as strict |

@@ -37,8 +37,7 @@ so it and its reply share one write. Later ones are not, since their numbers dep
 - **Places cannot say which came first.** That rule first compared the message's place with the memo's. A memo moves whenever it is rewritten, and one seed of several hundred committed a wrong answer. A follow-up now counts the messages that its run had been given.
 - **A timer could overtake a message**, if the wake with the message was lost. The home now refuses such an append. Found by reading.
 - **Each message voids a migration's check**, so a stream of them could do that for ever. A workflow that is paused as `migrating` takes none.
-- **A check that overran let the body in**, as it does for an input. But a message that does not fit throws in a workflow that may be days old. It gets 429 now.
-  A workflow that is suspected of having killed a node still gets its messages unchecked, since no code of it may run on a lane.
+- **A check that overran let the body in**, as it does for an input. But a message that does not fit throws in a workflow that may be days old. It is now [checked in a sandbox](bugs/570-message-of-a-suspect-unchecked.md).
 
 ## Times
 

@@ -81,8 +81,14 @@ final class LimitsPage {
                   bytes("Progress", Budget.PROGRESS_BYTES.most(), HALTED),
                   bytes("One message to it", Mail.MAX_MESSAGE_BYTES, "400"),
                   count("Unread messages in one mailbox", Mail.MAX_UNREAD, "429"),
-                  count("Messages, over its whole life", Mail.MAX_MESSAGES, "429"),
-                  bytes("The size of its messages", Mail.MAX_TOTAL_BYTES, "429"),
+                  count(
+                      "Messages, over its whole life",
+                      Mail.MAX_MESSAGES,
+                      "429 while some are unread, then 400"),
+                  bytes(
+                      "The size of its messages",
+                      Mail.MAX_TOTAL_BYTES,
+                      "429 while some are unread, then 400"),
                   count("Prepares, over all its runs", Budget.PREPARES.most(), HALTED),
                   count(
                       "Calls, confirms and starts after its commit",

@@ -129,8 +129,7 @@ public final class Lane implements Network.Receiver {
             (start, type, answer, then) ->
                 programLoader.load(
                     start.getProgram(),
-                    program ->
-                        then.accept(supervisor.problemWithAnswer(program, start, type, answer))));
+                    program -> supervisor.checkAnswer(program, start, type, answer, then)));
     this.worker =
         new Worker(
             router,

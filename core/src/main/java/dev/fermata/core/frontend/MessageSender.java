@@ -16,11 +16,10 @@ import java.util.function.Consumer;
 /** Takes a client's message to its workflow's home, and waits there for the reply. */
 public final class MessageSender {
   private static final String FULL =
-      "The mailbox has %d unread messages. Send this one again once the workflow has taken some."
-          .formatted(Mail.MAX_UNREAD);
+      "The mailbox is full. Send this message again once the workflow has taken some.";
 
   private static final String EXHAUSTED =
-      "A workflow takes %d messages, of %d MiB in all. This one has no room for more."
+      "The message is not recorded: a workflow takes %d in its life, of %d MiB in all."
           .formatted(Mail.MAX_MESSAGES, Mail.MAX_TOTAL_BYTES >> 20);
 
   private final ClientService service;
@@ -75,6 +74,7 @@ public final class MessageSender {
     }
 
     void onResponse(HomeResponse response) {
+      request.releaseBody();
       if (response.hasMessage()) {
         onStatus(response.getMessage(), response.hasDeedRule());
       } else if (response.getUnreadable().equals(Mail.NOT_CHECKED)) {
@@ -107,7 +107,7 @@ public final class MessageSender {
         case ID_TAKEN ->
             request.refuse(Why.CONFLICT, "That id was used for another message. Choose a new one.");
         case FULL -> request.refuseForOverload(FULL);
-        case EXHAUSTED -> request.refuseForOverload(EXHAUSTED);
+        case EXHAUSTED -> request.refuse(Why.INVALID, EXHAUSTED);
         case MIGRATING ->
             request.refuseForOverload(
                 "The workflow is being migrated. Send the message again shortly.");
@@ -122,7 +122,6 @@ public final class MessageSender {
       } else if (leftMillis <= 0) {
         request.done(status);
       } else {
-        request.releaseBody();
         // A poll that is sent again to a new leader would wait for all of its time again.
         long slackMillis = loop.timings().request().waitSlackMillis;
         var over = loop.after(leftMillis + slackMillis, () -> request.done(status));

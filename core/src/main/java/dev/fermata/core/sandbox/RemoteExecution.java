@@ -109,7 +109,7 @@ final class RemoteExecution implements ExecutionHandle {
       case REVOKED -> throw new Lost();
       case DAMAGED ->
           throw new Execution.DamagedCheckpoint(new IllegalStateException(response.getDamaged()));
-      case BUG, LOADED, MIGRATION, OUTCOME_NOT_SET ->
+      case BUG, LOADED, MIGRATION, FITS, MISFIT, OUTCOME_NOT_SET ->
           throw new IllegalStateException(response.getBug());
     };
   }

@@ -48,7 +48,10 @@ public final class SandboxServer {
       jar = request.getJar();
       program = null;
     }
-    if (request.hasHistory() || request.hasMigration() || request.getLoadOnly()) {
+    if (request.hasHistory()
+        || request.hasMigration()
+        || request.hasMessage()
+        || request.getLoadOnly()) {
       execution = null;
       turnMillis = 0;
       builtIn = request.getHistory().getStart().getType().equals(Program.TRANSACTION);
@@ -122,6 +125,10 @@ public final class SandboxServer {
         : Optional.empty();
   }
 
+  private Program loaded() {
+    return Objects.requireNonNull(program, "a deployed program was refused");
+  }
+
   private Guard.Limits limitsFor(SandboxRequest request) {
     return new Guard.Limits(
         maxCpuMillis - request.getUsedMillis(),
@@ -132,16 +139,16 @@ public final class SandboxServer {
 
   private SandboxResponse.Builder run(SandboxRequest request) {
     if (request.hasMigration()) {
-      var loaded = Objects.requireNonNull(program, "a deployed program was refused");
       return SandboxResponse.newBuilder()
-          .setMigration(MigrationCheck.of(loaded, request.getMigration()));
+          .setMigration(MigrationCheck.of(loaded(), request.getMigration()));
+    }
+    if (request.hasMessage()) {
+      var verdict = SandboxResponse.newBuilder().setFits(true);
+      loaded().problemWithAnswer("", request.getMessage()).ifPresent(verdict::setMisfit);
+      return verdict;
     }
     if (request.hasHistory()) {
-      var loaded =
-          builtIn
-              ? Program.TRANSACTIONS
-              : Objects.requireNonNull(program, "a deployed program was refused");
-      execution = Execution.resume(loaded, request.getHistory());
+      execution = Execution.resume(builtIn ? Program.TRANSACTIONS : loaded(), request.getHistory());
     }
     var running = Objects.requireNonNull(execution, "the sandbox has no execution");
     if (request.getChecked()) {

@@ -42,6 +42,11 @@ public final class Supervisor {
 
   private static final int MAX_RECENT_OVERRUNS = 256;
 
+  /** So many messages may wait for a sandbox. The senders of others are told to come again. */
+  private static final int MAX_QUEUED_MESSAGES = 16;
+
+  private static final Optional<String> NOT_CHECKED = Optional.of(Mail.NOT_CHECKED);
+
   final Isolation isolation;
   final CrashSuspects suspects;
   final Loop loop;
@@ -56,6 +61,8 @@ public final class Supervisor {
    * its leads. The workflow then comes back as a new run, and must not cost them again.
    */
   private final SequencedMap<String, Long> recentOverruns = new LinkedHashMap<>();
+
+  private int queuedMessages;
 
   public Supervisor(Isolation isolation, CrashSuspects suspects, Loop loop) {
     this.isolation = isolation;
@@ -89,25 +96,62 @@ public final class Supervisor {
         : check(start, "input", Optional.empty(), () -> program.problemWith(start));
   }
 
-  /** The same for a reply, with {@link Program#problemWithAnswer}. */
-  public Optional<String> problemWithAnswer(
-      Program program, StartOrBuilder start, String answerType, Answer answer) {
+  /**
+   * The same for a reply, with {@link Program#problemWithAnswer}. A message is never let in on
+   * trust: what the lane cannot check is checked in a sandbox.
+   */
+  public void checkAnswer(
+      Program program,
+      StartOrBuilder start,
+      String answerType,
+      Answer answer,
+      Consumer<Optional<String>> then) {
     Supplier<Optional<String>> check = () -> program.problemWithAnswer(answerType, answer);
-    return answer.hasEnvelope()
-        ? check(start, "message", Optional.of(Mail.NOT_CHECKED), check)
-        : check(start, "reply", Optional.empty(), check);
+    if (!answer.hasEnvelope()) {
+      then.accept(check(start, "reply", Optional.empty(), check));
+      return;
+    }
+    var problem = check(start, "message", NOT_CHECKED, check);
+    var sandbox = isolation.sandbox();
+    if (!problem.equals(NOT_CHECKED) || sandbox == null || queuedMessages == MAX_QUEUED_MESSAGES) {
+      then.accept(problem);
+      return;
+    }
+    queuedMessages++;
+    var session = sandbox.open(false);
+    session.ask(
+        SandboxRequest.newBuilder().setJar(program.jar()).setMessage(answer).build(),
+        response -> {
+          session.close();
+          queuedMessages--;
+          then.accept(problemWithMessageIn(response));
+        });
+  }
+
+  private static Optional<String> problemWithMessageIn(SandboxResponse response) {
+    var overrun = response.getOverrun();
+    return switch (response.getOutcomeCase()) {
+      case FITS -> Optional.empty();
+      case MISFIT -> Optional.of(response.getMisfit());
+      case OVERRUN ->
+          overrun.getEarly()
+              ? NOT_CHECKED
+              : Optional.of(
+                  "%s: reading it used more than %s."
+                      .formatted(overrun.getLocation(), overrun.getLimit()));
+      case BUG -> Optional.of("A bug in Fermata stopped its check: " + response.getBug());
+      default -> NOT_CHECKED;
+    };
   }
 
   private Optional<String> check(
       StartOrBuilder start,
       String what,
-      Optional<String> ifOverrun,
+      Optional<String> ifNotRun,
       Supplier<Optional<String>> check) {
     var type = start.getType();
-    if (suspects.contains(start.getWorkflow())) {
-      return Optional.empty();
-    } else if (strikesOf(type) == MAX_STRIKES) {
-      return ifOverrun;
+    if (suspects.contains(start.getWorkflow()) || strikesOf(type) == MAX_STRIKES) {
+      return ifNotRun;
     }
     try {
       return isolation
@@ -117,9 +161,13 @@ public final class Supervisor {
               new Guard.Limits(cpuLimit(type), isolation.maxBytes()),
               check);
     } catch (Overrun overrun) {
-      LOG.warn("{}: its {} is not checked. {}.", start.getWorkflow(), what, overrun.getMessage());
+      LOG.warn(
+          "{}: its {} is not checked on the lane. {}.",
+          start.getWorkflow(),
+          what,
+          overrun.getMessage());
       addStrike(type);
-      return ifOverrun;
+      return ifNotRun;
     } catch (RuntimeException bug) {
       LOG.error("{}: the check of its {} failed", start.getWorkflow(), what, bug);
       return Optional.of("A bug in Fermata stopped the check of this " + what + ": " + bug);

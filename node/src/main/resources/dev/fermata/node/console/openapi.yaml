@@ -66,7 +66,8 @@ paths:
       summary: Send a running workflow a message
       description: >-
         The same message id with an equal JSON value is the same message, and gets the same reply. With another value it is 409.
-        The answer is 422 if the workflow refuses the message, with its reason as `detail`; 400 if the message does not fit;
+        The answer is 422 if the workflow refuses the message, with its reason as `detail`; 400 if the message does not fit,
+        or the workflow has had all that it may have;
         410 if the workflow has ended without answering; and 429 if the mailbox is full.
       parameters:
         - $ref: '#/components/parameters/Id'

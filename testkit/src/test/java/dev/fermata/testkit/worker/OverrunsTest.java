@@ -15,9 +15,15 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Envelope;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.sandbox.SandboxRequest;
+import dev.fermata.core.schema.sandbox.SandboxResponse;
 import dev.fermata.core.workflow.Mail;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -35,14 +41,25 @@ class OverrunsTest {
         }
       };
 
-  private final Sandbox unused =
-      _ -> {
-        throw new AssertionError("nothing is run");
-      };
+  private final List<Consumer<SandboxResponse>> queued = new ArrayList<>();
+  private final List<Optional<String>> verdicts = new ArrayList<>();
+
+  private final Sandbox busy =
+      _ ->
+          new Sandbox.Session() {
+            @Override
+            public void ask(SandboxRequest request, Consumer<SandboxResponse> then) {
+              assertThat(request.hasMessage()).as("nothing is run").isTrue();
+              queued.add(then);
+            }
+
+            @Override
+            public void close() {}
+          };
 
   private final Supervisor supervisor =
       new Supervisor(
-          new Isolation(stopsEverything, unused, Long.MAX_VALUE),
+          new Isolation(stopsEverything, busy, Long.MAX_VALUE),
           new CrashSuspects(),
           scheduler.newLoop());
 
@@ -69,13 +86,29 @@ class OverrunsTest {
 
   @Test
   void aMessageWhoseCheckOverrunsIsNotLetIn() {
-    var message = Answer.newBuilder().setEnvelope(Envelope.getDefaultInstance()).build();
-    var start = Start.getDefaultInstance();
-
-    for (int i = 0; i < 10; i++) {
-      assertThat(supervisor.problemWithAnswer(Program.TRANSACTIONS, start, "", message))
-          .hasValue(Mail.NOT_CHECKED);
+    for (int i = 0; i < 100; i++) {
+      checkAMessage();
     }
+    queued.forEach(it -> it.accept(SandboxResponse.newBuilder().setRevoked(true).build()));
+
+    assertThat(verdicts).hasSize(100).containsOnly(Optional.of(Mail.NOT_CHECKED));
     assertThat(overruns).isLessThan(10);
+    assertThat(queued).hasSizeLessThan(100);
+  }
+
+  @Test
+  void aSuspectsMessageIsCheckedButNotOnTheLane() {
+    supervisor.suspect("a");
+    checkAMessage();
+    queued.forEach(it -> it.accept(SandboxResponse.newBuilder().setMisfit("no note").build()));
+
+    assertThat(verdicts).containsExactly(Optional.of("no note"));
+    assertThat(overruns).isZero();
+  }
+
+  private void checkAMessage() {
+    var message = Answer.newBuilder().setEnvelope(Envelope.getDefaultInstance()).build();
+    var start = Start.newBuilder().setWorkflow("a");
+    supervisor.checkAnswer(Program.TRANSACTIONS, start, "", message, verdicts::add);
   }
 }

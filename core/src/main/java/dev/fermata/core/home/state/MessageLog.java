@@ -48,7 +48,8 @@ public record MessageLog(WorkflowState workflow) {
       unread += !entry.read && isIn(entry, send.getMailbox()) ? 1 : 0;
     }
     if (all().size() >= Mail.MAX_MESSAGES || bytes > Mail.MAX_TOTAL_BYTES) {
-      return notRecorded(State.EXHAUSTED);
+      // A mailbox that unread messages have filled is full, by whichever limit.
+      return notRecorded(unread > 0 ? State.FULL : State.EXHAUSTED);
     }
     return unread >= Mail.MAX_UNREAD ? notRecorded(State.FULL) : null;
   }

@@ -124,9 +124,7 @@ class MessageRacesTest {
     assertThat(send(message("m0")).getState()).isEqualTo(State.UNREAD);
     assertThat(send(message("more").setMailbox("other")).getFresh()).isTrue();
 
-    var taking = append();
-    taking.getProgressBuilder().addTakenBuilder().setMailbox("box").setMessages(1);
-    assertThat(isAccepted(taking)).isTrue();
+    take(1);
     replica.restart();
 
     assertThat(send(message("m0")).getState()).isEqualTo(State.READ);
@@ -149,6 +147,8 @@ class MessageRacesTest {
     for (int i = 0; i < Mail.MAX_TOTAL_BYTES / body.size(); i++) {
       assertThat(send(message("m" + i).setBody(body)).getFresh()).isTrue();
     }
+    assertThat(send(message("more")).getState()).isEqualTo(State.FULL);
+    take(Mail.MAX_TOTAL_BYTES / body.size());
     replica.restart();
 
     assertThat(send(message("more")).getState()).isEqualTo(State.EXHAUSTED);
@@ -161,6 +161,12 @@ class MessageRacesTest {
 
   private MessageStatus send(Send.Builder message) {
     return apply(HomeCommand.newBuilder().setSend(message)).getMessage();
+  }
+
+  private void take(int messages) {
+    var taking = append();
+    taking.getProgressBuilder().addTakenBuilder().setMailbox("box").setMessages(messages);
+    assertThat(isAccepted(taking)).isTrue();
   }
 
   private Append.Builder append() {
