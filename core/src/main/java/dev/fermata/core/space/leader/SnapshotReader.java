@@ -216,6 +216,13 @@ final class SnapshotReader {
     wakeReadersOf(hold);
   }
 
+  /** The other members may wait for a dead shard. The rest of a large commit waits for nothing. */
+  void releasedShare(Hold share) {
+    if (share.isCombined()) {
+      wakeReadersOf(share);
+    }
+  }
+
   private void wakeReadersOf(Hold hold) {
     var readers = byHold.remove(hold.number());
     if (readers == null) {

@@ -370,6 +370,7 @@ public final class SpaceLeader {
         snapshotReader.released(release.hold());
         conflictQueue.released(release.hold(), release.committed());
       } else {
+        snapshotReader.releasedShare(release.hold());
         conflictQueue.reconsider(release.hold());
       }
       if (release.committed()) {

@@ -8,6 +8,7 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Check;
+import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Decide;
 import dev.fermata.core.schema.Find;
@@ -109,6 +110,21 @@ class HotChannelTest {
     rig.failOver(1 - shard);
     rig.runUntil(coordinator::isIdle);
     assertThat(rig.space(shard).channels.count(UNITS)).isEqualTo(2);
+  }
+
+  @Test
+  void aReaderOfOneMembersPutDoesNotWaitForAnothersDeadShard() {
+    stock(5);
+    heatPrepares();
+    rig.depose(1 - shard);
+    var put = Messages.delta("n/k", "{}", 1);
+    begin(purchase(2), Part.newBuilder().setShard(1 - shard).addDeltas(put));
+    var putting = begin(purchase(1).addDeltas(put));
+    rig.runUntil(() -> decisions.containsKey(putting));
+    var reading = check(Messages.atLeast(1, Messages.pattern("n/k", "{}")));
+    reading.getCheckBuilder().setPosition(decisions.get(putting).getDecision().getPosition());
+
+    assertThat(answersTo(reading).getFirst().getChecked()).isEqualTo(Checked.getDefaultInstance());
   }
 
   @Test
