@@ -708,6 +708,9 @@ These changes of that reader's have had no second reader:
 | `RandomTimingsTest` listed one threshold that is only drawn low | It lists `hotChannelPerSecond` too | It is a new threshold of the same kind. |
 | `TransactionModel` knew only the abort `no-match` | It also accepts `reserved`, for a take of an item that some purchase reserves | That abort is documented, and no checked transaction could meet it before the rush took stock. Purchases are judged by the same rule. |
 
+**Second reader: the first two are as strict. The third was needed, but too wide.** It accepted `reserved` even if the purchase that reserves was submitted after the abort had been seen.
+`ReservedItems` now demands that order, of purchases too, and `CheckerTest` has the case. Neither asks whether a ticket was still live, which a history does not show.
+
 ## Progress, labels and retries by hand
 
 A second reader compared the diffs of the first two rows and of `SignInIT`: each is as strict. The last row leaves a gap, which is still open: no test purges the workflow that holds a taken id.

@@ -53,9 +53,9 @@ public final class Checker {
   /** Checks a history that also has other types of workflow, given a model for each. */
   public static Verdict check(History history, Limits limits, Map<String, Model> others) {
     var models = new TreeMap<>(others);
-    var purchases = new PurchaseModel(history);
-    models.put(Submission.TRANSACTION, new TransactionModel(purchases.reservedItems));
-    models.put("purchase", purchases);
+    var reserved = new ReservedItems(history);
+    models.put(Submission.TRANSACTION, new TransactionModel(reserved));
+    models.put("purchase", new PurchaseModel(reserved));
     return new Checker(history, models, limits).judge(history);
   }
 

@@ -6,27 +6,19 @@ import dev.fermata.verification.checker.WorkflowEffects.Count;
 import dev.fermata.verification.checker.WorkflowEffects.Delta;
 import dev.fermata.verification.history.Event.Call;
 import dev.fermata.verification.history.Event.Query;
-import dev.fermata.verification.history.History;
 import dev.fermata.verification.history.Json;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 
 /** Tidewell's purchase, as its contract describes it. */
 final class PurchaseModel implements Model {
-  final Set<String> reservedItems = new HashSet<>();
+  private final ReservedItems reserved;
 
-  PurchaseModel(History history) {
-    for (var story : history.stories()) {
-      var submission = story.submission().orElse(null);
-      if (submission != null && submission.input().contains("\"reserve\":true")) {
-        reservedItems.addAll(Json.parse(submission.input()).findValuesAsText("item"));
-      }
-    }
+  PurchaseModel(ReservedItems reserved) {
+    this.reserved = reserved;
   }
 
   @Override
@@ -38,7 +30,8 @@ final class PurchaseModel implements Model {
       case "reserved" ->
           explainedIf(
               ended,
-              ended.input().findValuesAsText("item").stream().anyMatch(reservedItems::contains));
+              ended.input().findValuesAsText("item").stream()
+                  .anyMatch(item -> reserved.mayHaveKept(item, ended)));
       case "no-funds" -> noFunds(ended);
       case "too-few-quotes" -> explainedIf(ended, Quotes.mayBeTooFew(ended));
       case "no-credit" -> explainedIf(ended, mayLackCredit(ended));

@@ -8,13 +8,12 @@ import dev.fermata.verification.history.Event.Query;
 import dev.fermata.verification.history.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.Set;
 
 /**
  * A transaction. Its status doesn't say which tuples its takes chose, so a checked run must spell
  * out the whole tuple in each match.
  */
-record TransactionModel(Set<String> reservedItems) implements Model {
+record TransactionModel(ReservedItems reserved) implements Model {
 
   @Override
   public WorkflowEffects judge(WorkflowEvidence ended) {
@@ -32,7 +31,8 @@ record TransactionModel(Set<String> reservedItems) implements Model {
     }
     if ("reserved".equals(ended.outcome().reason())
         && taken.keySet().stream()
-            .anyMatch(it -> it.channel().equals("stock") && reservedItems.contains(it.key()))) {
+            .anyMatch(
+                it -> it.channel().equals("stock") && reserved.mayHaveKept(it.key(), ended))) {
       return WorkflowEffects.NONE;
     }
     if (!"no-match".equals(ended.outcome().reason())) {

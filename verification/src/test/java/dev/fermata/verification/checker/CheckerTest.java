@@ -124,6 +124,19 @@ class CheckerTest {
   }
 
   @Test
+  void reservedIsTrueOnlyOnceTheItemIsAskedFor() {
+    var take = "{\"take\":[{\"channel\":\"stock\",\"key\":\"i\",\"match\":{}}]}";
+    var reserving = "{\"reserve\":true,\"lines\":" + LINES + "}";
+    add(new Submission("t", Submission.TRANSACTION, take, 100));
+    add(new Outcome("t", "6", null, "reserved", 300));
+    add(new Submission("late", "purchase", reserving, 301));
+    assertThat(broken()).contains(Rule.BUSINESS_REASON);
+
+    add(new Submission("early", "purchase", reserving, 299));
+    assertThat(broken()).doesNotContain(Rule.BUSINESS_REASON);
+  }
+
+  @Test
   void aStaleReadAfterAnAck() {
     assertBroken(Rule.REAL_TIME, stock("5", 3, 301, 310));
   }
