@@ -287,6 +287,33 @@ class TransportTest {
   }
 
   @Test
+  void badFramesInsideACompressedOneAreHungUpOnAndHarmNothing() throws Exception {
+    var plain = Unpooled.buffer();
+    var zeros = Packet.newBuilder().setReplication(ByteString.copyFrom(new byte[1 << 20]));
+    Frame.write(plain, Frame.Kind.PACKET, zeros.build());
+    var damaged = plain.copy().setByte(100, 1);
+    var oversized = plain.copy().setInt(2, Integer.MAX_VALUE);
+    var cutShort = plain.copy(0, 5_000);
+    var nested = CompressedFrames.ifShorter(plain);
+    for (var inner : List.of(damaged, oversized, cutShort, nested)) {
+      var sent = CompressedFrames.ifShorter(inner);
+      assertThat(Frame.Kind.values()[sent.getByte(1)]).isEqualTo(Frame.Kind.COMPRESSED);
+      Frame.write(sent, Frame.Kind.PACKET, packet(0, 2));
+      try (var socket = new Socket(a.address.host(), a.address.port())) {
+        socket.getOutputStream().write(hello("b", b.address));
+        assertThat(socket.getInputStream().read()).as("its hello").isPositive();
+        socket.getOutputStream().write(ByteBufUtil.getBytes(sent));
+        sent.release();
+        var _ = socket.getInputStream().readAllBytes(); // Returns once it hangs up.
+      } catch (SocketException _) {
+        // A reset also counts as closing.
+      }
+    }
+    b.send("a", packet(0, 1));
+    assertThat(a.arrivals.take()).isEqualTo(new Arrival("b", 0, packet(0, 1)));
+  }
+
+  @Test
   void aNodeOfAnotherReleaseIsRefusedWithWhatToDo() {
     var frame = hello("c", b.address);
     frame[0] = (byte) 0xf3;
