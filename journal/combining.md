@@ -67,8 +67,27 @@ It was set aside as slow, and the played homes cannot follow a new leader. A rea
 
 Two small changes came with it, and were not timed apart. A home sends the decisions of one log entry together. An escrow makes sums for blind puts only beyond 8,192 of them, and not 256, which the first profile put at about 2 µs.
 
-With whole purchases there is one run, and none to compare it with. `bench flash-sale --scale 0.4 --rate 500 --suppliers 1` on six nodes and 24 quiet cores had a p50 of 138 ms and a p99 of 3.1 s, and 2,933 refusals.
+Whole purchases of one item, with one supplier, on six nodes and 24 quiet cores. Each cell is the p50 / p99 in ms of one run.
+
+| Offered a second | Without combining (`bf35621c`) | With it (`213d237f`) |
+| --- | --- | --- |
+| 7,000 | 39 / 174 | 21 / 69 |
+| 9,000 | 288 / 813 | 28 / 126 |
+| 11,000 | 1,457 / 5,571, and only 8,400 committed | 33 / 96, and all committed |
+
+Every promise held with combining. Other changes also lie between those builds.
+
+The flash sale has one run, and none to compare it with. `bench flash-sale --scale 0.4 --rate 500 --suppliers 1` on six nodes and 24 quiet cores had a p50 of 138 ms and a p99 of 3.1 s, and 2,933 refusals.
 The other purchases' p99 rose from 9 ms to 2.4 s. That machine may simply be full at 12,500 a second: it was not profiled.
+
+### A stall that was the rig's
+
+On the quiet machine, offers of 10,000, 20,000 and 30,000 were served at 9,908, 17,219 and **9,981** a second. The lane was 24% busy, and 47 or 1,089 purchases never got their votes.
+
+Compression had landed meanwhile, and the played homes skipped frames of any kind that they did not know. So they lost every write of 1 KB or more. They resent those requests together, and the answers made the same write again.
+The rig waits 20 s for what is left, and 300,000 in 30 s is the figure above. On three cores, `20000 4 20 buy` was served at 967 a second with 7,924 left, and at 19,560 with none left once the homes expanded such frames.
+
+They also kept every commit in memory, about 1 KB each, since nothing ticked their coordinators. A further step of 45,000 never ended. That was not repeated.
 
 ## What is left
 
@@ -78,3 +97,9 @@ The floor is the put and the recent deltas, about 10 µs. A filter of a channel'
 
 `SpaceModelTest` compares combined holds with a model that knows only single ones, through saves and rebuilds. An eighth of the simulation's seeds have a rush on one item.
 With a rush forced into each of 130 seeds there were 1,647 combined holds, 46 refused ones, 24 backups and 34 reshardings, and no failure. The planted flaws are `members-end-together` and `combined-check-of-last-bound`.
+
+A second reader made every lane gather every request, for all channels. 200 seeds then had 5,611 combined holds, about 6,700 combined checks and 2,200 combined finds, and no wrong answer.
+So had `chaos --tls` on three real nodes with such a build, which also compressed every write: 8,679 purchases through seven faults, a resharding among them. As shipped, no fault test on real nodes is fast enough to combine.
+
+Two of those seeds, of the 40 with an archive, passed the bound on a task's reads while they restored. A piece had joined several purges or sweeps. That harms nobody, since a cluster that restores does not serve.
+[short-pieces.patch](experiments/hot/short-pieces.patch) ends a piece at each, and both then pass. It is not applied: a quiet shard purges about once a second, so replaying a day would take 86,400 pieces.

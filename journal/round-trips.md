@@ -25,6 +25,9 @@ An entry now follows after 2 ms, if syncs take longer than that and the lane doe
 | A write in virtual time, with a round trip of 8 ms and syncs of 10 to 30; with one follower down | 36.9; 39.6 ms | 26.4; under 33 |
 | Three real nodes on crowded cores, with all delays four times as long: two medians | 106, 100 ms | 94, 87 |
 | Packets a purchase, there | 25.5 | 32 |
+| The six nodes above on the quiet machine, one run each: the medians of its windows | 28.2 to 28.9 ms | **25.0 to 25.1** |
+| Their p99s | 35 to 45 ms | 32 to 35 |
+| Packets a purchase, there | 28.5 | 32 |
 
 **Wrong guess: that always pipelining had ended this wait.** It had ended the wait for the round trip, and left that for the sync.
 
