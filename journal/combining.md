@@ -101,5 +101,4 @@ With a rush forced into each of 130 seeds there were 1,647 combined holds, 46 re
 A second reader made every lane gather every request, for all channels. 200 seeds then had 5,611 combined holds, about 6,700 combined checks and 2,200 combined finds, and no wrong answer.
 So had `chaos --tls` on three real nodes with such a build, which also compressed every write: 8,679 purchases through seven faults, a resharding among them. As shipped, no fault test on real nodes is fast enough to combine.
 
-Two of those seeds, of the 40 with an archive, passed the bound on a task's reads while they restored. A piece had joined several purges or sweeps. That harms nobody, since a cluster that restores does not serve.
-[short-pieces.patch](experiments/hot/short-pieces.patch) ends a piece at each, and both then pass. It is not applied: a quiet shard purges about once a second, so replaying a day would take 86,400 pieces.
+Two of those seeds failed for another reason: [a restore's tasks were too long](bugs/long-tasks-in-a-restore.md).

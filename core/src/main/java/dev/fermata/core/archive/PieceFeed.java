@@ -14,7 +14,6 @@ import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.LogSpan;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.ShardCut;
-import dev.fermata.core.schema.SpaceCommand;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class PieceFeed {
   /** No cache holds tickets, so each reads the store. */
   private static final int TICKETS_IN_A_PIECE = 32;
+
+  /** A purge is a slice of long work too, but a quiet shard logs a small one every second. */
+  private static final int PURGES_IN_A_PIECE = 4;
 
   private final ArchiveReader reader;
   private final int shard;
@@ -175,12 +177,15 @@ public final class PieceFeed {
       }
       var piece = Piece.newBuilder().setNumber(number++);
       int tickets = 0;
+      int purges = 0;
       for (long bytes = 0; bytes < FrozenShard.PIECE_BYTES && hasCommands(); ) {
         var command = commands.remove();
         bytes += command.size();
         piece.addCommands(command);
-        var space = Stored.parse(Command.parser(), command.toByteArray()).getSpace();
-        if (isSliceOfLongWork(space) || (space.hasTicket() && ++tickets == TICKETS_IN_A_PIECE)) {
+        var parsed = Stored.parse(Command.parser(), command.toByteArray());
+        if (isSliceOfLongWork(parsed)
+            || (parsed.getHome().hasPurge() && ++purges == PURGES_IN_A_PIECE)
+            || (parsed.getSpace().hasTicket() && ++tickets == TICKETS_IN_A_PIECE)) {
           break;
         }
       }
@@ -190,8 +195,12 @@ public final class PieceFeed {
     }
 
     /** A piece is applied without a break, so it must not join what the log has kept apart. */
-    private static boolean isSliceOfLongWork(SpaceCommand space) {
-      return space.hasExtendIndex() || space.hasApplyPuts() || space.hasExpireTickets();
+    private static boolean isSliceOfLongWork(Command command) {
+      var space = command.getSpace();
+      return space.hasExtendIndex()
+          || space.hasApplyPuts()
+          || space.hasExpireTickets()
+          || command.getSplit().hasSweep();
     }
 
     private boolean hasCommands() {

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
  * pieces of the backup. Other requests wait, and pass to the ordinary leader when that starts.
  */
 public final class RestoreLeader implements Server {
+  private static final int CLEARED_AT_ONCE = 256;
+  private static final int CLEARING_COMMANDS = 16;
+
   /** An empty piece that only a shard which has all of its pieces acknowledges. */
   static final Piece AFTER_THE_LAST = Piece.newBuilder().setNumber(RestoreProgress.ALL - 1).build();
 
@@ -89,8 +92,7 @@ public final class RestoreLeader implements Server {
       // A deposed leader has not seen the pieces that its successor took.
       log.confirm(() -> reply.accept(Backups.refusal("it waits for piece " + loaded)));
     } else if (progress.isClearing()) {
-      var command = Command.newBuilder().setRestore(Piece.newBuilder().setNumber(-1));
-      log.propose(command.build(), _ -> load(piece, reply));
+      clearSome(() -> load(piece, reply));
     } else {
       var command = Command.newBuilder().setRestore(piece);
       if (piece.getLast() && !piece.getLastState()) {
@@ -98,6 +100,16 @@ public final class RestoreLeader implements Server {
       }
       log.propose(command.build(), _ -> reply.accept(report()));
     }
+  }
+
+  /** Each command is short, and several share a round trip. Those past the end do nothing. */
+  private void clearSome(Runnable then) {
+    var step = Piece.newBuilder().setNumber(-1).setMaxCleared(CLEARED_AT_ONCE);
+    var command = Command.newBuilder().setRestore(step).build();
+    for (int i = 1; i < CLEARING_COMMANDS; i++) {
+      log.propose(command, _ -> {});
+    }
+    log.propose(command, _ -> then.run());
   }
 
   private BackupResponse report() {

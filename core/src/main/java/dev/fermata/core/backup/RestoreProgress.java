@@ -23,7 +23,7 @@ public final class RestoreProgress {
   /** Holds the key at which the deletion of what was loaded goes on, until it is done. */
   private static final byte[] CLEAR_FROM = {0x06};
 
-  private static final int CLEARED_AT_ONCE = 4_096;
+  private static final int CLEARED_BY_DEFAULT = 4_096;
 
   /** The count of loaded pieces once the last one is among them. */
   static final long ALL = Long.MAX_VALUE;
@@ -41,7 +41,7 @@ public final class RestoreProgress {
   public void load(Piece piece, BiConsumer<byte[], byte[]> written, Consumer<Piece> shard) {
     var clearFrom = store.get(CLEAR_FROM);
     if (clearFrom != null) {
-      clearSome(clearFrom);
+      clearSome(clearFrom, piece.getMaxCleared() > 0 ? piece.getMaxCleared() : CLEARED_BY_DEFAULT);
     } else if (piece.getNumber() == loaded() && piece.getFollows().equals(bookmark())) {
       if (piece.hasBookmark()) {
         store.put(BOOKMARK, piece.getBookmark().toByteArray());
@@ -62,11 +62,11 @@ public final class RestoreProgress {
     }
   }
 
-  private void clearSome(byte[] from) {
+  private void clearSome(byte[] from, int maxKeys) {
     var keys = new ArrayList<byte[]>();
-    store.scan(from, FrozenShard.END, (key, _) -> keys.add(key) && keys.size() < CLEARED_AT_ONCE);
+    store.scan(from, FrozenShard.END, (key, _) -> keys.add(key) && keys.size() < maxKeys);
     keys.forEach(store::delete);
-    if (keys.size() < CLEARED_AT_ONCE) {
+    if (keys.size() < maxKeys) {
       store.delete(CLEAR_FROM);
     } else {
       store.put(CLEAR_FROM, keys.getLast());
