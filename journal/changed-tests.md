@@ -670,6 +670,10 @@ A second reader, who wrote none of these, found the first and the last row as st
 | --- | --- | --- |
 | `SlowGrantsTest.oneThatWaitedAfterItWasDecidedIsHandedBack` | `oneThatIsAnsweredMeanwhileIsNotSent…`, `aCheckThatIsLateItselfIsMadeAgain` | The same delay, twenty times in place of once, and still nothing may be sent. Handing back was [the old mechanism](late-requests.md). |
 | `LateCallsTest` also demanded a reclaim before the send | It demands the answer, and one send | There is no reclaim now. `SlowGrantsTest` shows that a late grant is not used unchecked. |
+
+**Second reader: both are sound.** Both old assertions described handing back, which a late grant no longer does. Their purpose, that a call which has ended meanwhile
+is not sent, is now demanded directly, and also beyond the 20 s after which the old code gave up. They left out rates, splits and stops, where [one bug](bugs/590-stop-loses-a-paced-call.md) was. `ClusterWideLimitsTest` now has those.
+
 ## Replies to questions
 
 | Old | New | Why it is as strict |

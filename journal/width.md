@@ -54,6 +54,12 @@ Three nodes were timed once each, on a quiet machine: `bench --rate 1000`, but w
 
 We repeated the last with one node at 400 a second, and it never ended either. The driver's one core was full of its own retries, and the node, which had refused many reads, had used a third of a core on average. So many reads beside purchases are not measured.
 
+Three more runs, with one cold node on one core at 600 a second and two cores for the driver, show two phases. First the node is really overloaded, and spends its core on refusals:
+in one run it served 2,064 reads, and refused 366,000 tries. Then it falls to a tenth of a core, and answers another client's reads in 2 to 30 ms, while the driver stays busy until it is killed.
+The driver's stacks show connections that close with many unsent bodies, and their requests being sent again. In that run the node counted no request or connection that it had ended, and in another 54.
+So the lasting collapse is the driver's, probably since nothing bounds the requests that it writes ahead of its ping. We first guessed that a periodic timer made up for pauses with a burst of ticks, but a timer that cannot changed nothing.
+The Java client got all of 80,000 reads, begun at once, from such a node in 13 s.
+
 ## What each change gains
 
 | Change | Gain by itself |

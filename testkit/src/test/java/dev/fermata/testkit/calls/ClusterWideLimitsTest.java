@@ -8,9 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Command;
 import dev.fermata.core.service.ServiceLimits;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +54,46 @@ class ClusterWideLimitsTest {
     assertAllWereSent();
     assertThat(cluster.arrivals).hasSizeGreaterThan(140);
     assertAtMost(10, 1_000);
+  }
+
+  @Test
+  void itHoldsForLateGrantsAndThroughASplit() {
+    deploy(0, "1/2s");
+    start(20);
+    cluster.commitMillis = 1_100;
+    cluster.pass(ofSeconds(10));
+    cluster.lane().admin().reshard(16, _ -> {});
+    cluster.pass(ofSeconds(400));
+
+    assertThat(cluster.<Integer>done(then -> cluster.lane().admin().reshard(16, then)))
+        .isEqualTo(16);
+    assertAllWereSent();
+    assertThat(cluster.arrivals).hasSize(20);
+    assertAtMost(1, 2_000);
+  }
+
+  @Test
+  void aNodeThatStopsHandsBackAOnceCallWhoseLateGrantWaitsForAnotherTurn() {
+    deploy(0, "1/10m");
+    cluster.pass(ofSeconds(700));
+    cluster.commitMillis = 1_100;
+    cluster.start("w", "ask", 1);
+    cluster.pass(ofSeconds(30));
+    var hasStopped = new AtomicBoolean();
+    var reports = new ArrayList<Answer>();
+    cluster.onProposal(
+        proposed -> {
+          if (proposed instanceof Command command) {
+            reports.addAll(command.getHome().getInput().getAnswersList());
+          }
+        });
+
+    cluster.lane().finishCalls(() -> hasStopped.set(true));
+    cluster.pass(ofSeconds(10));
+
+    assertThat(hasStopped).isTrue();
+    assertThat(cluster.arrivals).isEmpty();
+    assertThat(reports).singleElement().matches(it -> it.getAttempt().getUnsent());
   }
 
   @Test

@@ -26,8 +26,10 @@ import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +125,7 @@ public final class Caller {
   private static final int SHARED_BYTES = 16 << 10;
 
   private final Map<String, Input.Builder> arrived = new LinkedHashMap<>();
+  private final Set<Held> awaitingChecks = new LinkedHashSet<>();
   private final Router router;
   private final Loop loop;
   private final CallTransport callTransport;
@@ -244,40 +247,41 @@ public final class Caller {
     if (grants.isEmpty()) {
       return;
     }
-    openRequests++;
-    var first = grants.getFirst();
-    var request = AwaitCut.newBuilder().setWorkflow(first.group.workflow).setNonce(first.nonce);
-    new GrantCheck(router, loop, request.setNeedsNoCut(!needsCut), new Held(grants)).ask();
+    if (stopping) {
+      grants.forEach(this::handBack);
+      return;
+    }
+    var held = new Held(grants, needsCut);
+    awaitingChecks.add(held);
+    held.check.ask();
   }
 
   /** The calls that wait for one {@link GrantCheck}. */
-  private final class Held implements GrantCheck.Sender {
-    private final List<Grant> grants;
+  private final class Held {
+    final List<Grant> grants;
+    final GrantCheck check;
 
-    Held(List<Grant> grants) {
+    Held(List<Grant> grants, boolean needsCut) {
       this.grants = grants;
+      var first = grants.getFirst();
+      var request = AwaitCut.newBuilder().setWorkflow(first.group.workflow).setNonce(first.nonce);
+      this.check = new GrantCheck(router, loop, request.setNeedsNoCut(!needsCut), this::release);
     }
 
-    @Override
-    public void release(List<ByteString> calls, boolean maySend) {
+    private void release(List<ByteString> calls) {
+      awaitingChecks.remove(this);
       var own = new HashSet<>(calls);
       for (var grant : grants) {
-        if (!own.contains(grant.intent.getCall())) {
-          continue;
-        }
-        if (maySend) {
+        if (own.contains(grant.intent.getCall())) {
           send(grant);
-        } else {
-          deliver(grant.group.workflow, answerOf(grant, CallTransport.Broken.STALE));
         }
       }
-      openRequests--;
     }
+  }
 
-    @Override
-    public boolean isStopping() {
-      return stopping;
-    }
+  /** Its home ignores this if the call is no longer that of this grant. */
+  private void handBack(Grant grant) {
+    deliver(grant.group.workflow, answerOf(grant, CallTransport.Broken.STALE));
   }
 
   /**
@@ -339,9 +343,17 @@ public final class Caller {
     };
   }
 
-  /** From now on, deeds that wait for the archive are handed back. */
+  /**
+   * From now on, calls that need a check are handed back unsent, rather than lost with the process.
+   * A check may wait for its service's rate for much longer than a stop takes.
+   */
   public void beginToStop() {
     stopping = true;
+    for (var held : awaitingChecks) {
+      held.check.cancel();
+      held.grants.forEach(this::handBack);
+    }
+    awaitingChecks.clear();
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.fermata.core.worker.calls;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ArchiveRequest;
 import dev.fermata.core.schema.ArchiveResponse;
@@ -12,6 +13,8 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.service.Prepares;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a home which calls of one grant are still to be sent, until it has a recent answer. That is
@@ -19,27 +22,20 @@ import java.util.List;
  * grant, so that a cluster which is promoted from it knows of every deed that has left.
  */
 final class GrantCheck {
-  /** What becomes of the calls that are still this sender's. */
-  interface Sender {
-    void release(List<ByteString> calls, boolean maySend);
-
-    /** If so, calls are handed back unsent, rather than lost with the process. */
-    boolean isStopping();
-  }
-
   private final Router router;
   private final Loop loop;
   private final AwaitCut.Builder request;
-  private final Sender sender;
+  private final Consumer<List<ByteString>> send;
+  private @Nullable PendingRequest pending;
 
   /** A home that is always slow must let calls go, so this doubles with each late answer. */
   private long freshMillis;
 
-  GrantCheck(Router router, Loop loop, AwaitCut.Builder request, Sender sender) {
+  GrantCheck(Router router, Loop loop, AwaitCut.Builder request, Consumer<List<ByteString>> send) {
     this.router = router;
     this.loop = loop;
     this.request = request;
-    this.sender = sender;
+    this.send = send;
     this.freshMillis = loop.timings().workflow().freshGrantMillis;
   }
 
@@ -53,7 +49,7 @@ final class GrantCheck {
 
   void ask() {
     long askedAtMillis = loop.millis();
-    var _ =
+    pending =
         router.ask(
             Groups.ofShard(router.shardOf(request.getWorkflow())),
             Request.newBuilder().setArchive(ArchiveRequest.newBuilder().setAwait(request)).build(),
@@ -61,11 +57,16 @@ final class GrantCheck {
             response -> onAnswer(response.getArchive(), loop.millis() - askedAtMillis));
   }
 
+  void cancel() {
+    if (pending != null) {
+      pending.cancel();
+    }
+  }
+
   private void onAnswer(ArchiveResponse answer, long tookMillis) {
     boolean fresh = tookMillis - answer.getWaitedMillis() <= freshMillis;
-    boolean archived = answer.getArchived() && fresh;
-    if (archived || answer.getCallsCount() == 0 || sender.isStopping()) {
-      sender.release(answer.getCallsList(), archived);
+    if ((answer.getArchived() && fresh) || answer.getCallsCount() == 0) {
+      send.accept(answer.getCallsList());
       return;
     }
     freshMillis *= answer.getArchived() ? 2 : 1;
