@@ -727,3 +727,15 @@ The other changes were not compared.
 | `SignInIT`, `OpenApiIT` | They also try a bad token, metrics, signing out, and the new route. | Steps were only added. |
 | The simulation's `doze` and `note` | They set a label. | Their models are unchanged. |
 | `DossierLoad`, as first written, failed some seeds as `NOTHING_LEFT`. | It resumes the paused dossiers of a restored cluster, resends notices whose keys seem expired, and has no child with a taken id in runs that purge. | The check is unchanged. What was left rightly waited for an operator. But taken ids are now tried only in runs that do not purge. |
+
+## Reservations
+
+**Second reader:** `SeatingModel` excused parties that had reserved in a cancelled branch. That was weaker, and hid [bug 582](bugs/582-a-dropped-branch-frees-the-seats.md). The excuse is gone.
+`OldCountsTest` and `FakeSpace` only gained parameters and cases, and are as strict.
+
+These two have had no second reader:
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `TicketsTest.aRequestGetsTheCopiesOfTheTicketThatItSupersedes` | `theTicketsOfOneWorkflowOverlap…` | Its two assertions come first, with no list of superseded tickets. |
+| `TicketWatch` summed all live tickets | It sums each workflow's, up to the most that it had taken at one of their grants | The sums differ only where [tickets overlap](bugs/581-own-tickets-are-rivals.md). It trusts the worker's number, but `SeatingModel` does not. |

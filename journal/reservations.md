@@ -52,8 +52,8 @@ A channel without tickets pays one test of a field in its cached record, and eac
 | A run stayed in a worker's memory | A rewind outside a callback did not schedule it. Tests passed, since the home woke it later. | `Run.rewindTo` schedules |
 | A restore from the archive read too many records in one task | A piece was bounded in bytes only, and no cache holds tickets. It was seen once, and we could not repeat it. | A piece ends after 32 tickets, or an expiry. A backup's short tail has no such bound. |
 
-The first version of the model also demanded the same seats of a party that had first reserved in a branch that it cancelled. That is more than the rule of participants gives:
-the rewound run makes the dropped reservation anew, which releases the cut-off ones on its channel. Such parties are now judged only by the serial order. Superseding only within a branch would help until stock is scarce, which is when it matters.
+The model also demands the same seats of a party that first reserved in a branch that it cancelled. We took that to be more than the rule of participants gives, and excused such parties.
+That was wrong: see [bug 582](bugs/582-a-dropped-branch-frees-the-seats.md).
 
 A find that shows reservations is confirmed with a majority, since no claim checks a refusal. That came from reading, and has no test of its own.
 

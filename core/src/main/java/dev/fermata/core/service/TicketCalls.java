@@ -4,10 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Participation;
+import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.tuple.Json;
 import java.math.BigDecimal;
-import java.util.Map;
+import java.util.List;
 import java.util.TreeMap;
 
 /**
@@ -24,17 +25,29 @@ public final class TicketCalls {
     return call.getService().equals(SERVICE);
   }
 
-  /** Returns all of the prepare but its key. */
+  /**
+   * Returns all of the prepare but its key.
+   *
+   * @param branch the path of the branch that makes it
+   */
   public static Intent.Builder prepare(
-      ChannelId channel, Map<ByteString, Long> copies, long millis) {
+      ChannelId channel, List<Row> rows, long millis, long branch) {
     var tuples = new TreeMap<String, Json>();
-    copies.forEach((tuple, count) -> tuples.put(tuple.toStringUtf8(), number(count)));
+    var besides = new TreeMap<String, Json>();
+    for (var row : rows) {
+      tuples.put(row.getTuple().toStringUtf8(), number(row.getCount()));
+      if (row.getBesides() > 0) {
+        besides.put(row.getTuple().toStringUtf8(), number(row.getBesides()));
+      }
+    }
     var request = new TreeMap<String, Json>();
+    request.put("besides", new Json.Fields(besides));
     request.put("channel", new Json.Text(channel.getName()));
     request.put("key", new Json.Text(channel.getKey()));
     request.put("millis", number(millis));
     request.put("tuples", new Json.Fields(tuples));
-    var group = channel.getName().length() + " " + channel.getName() + channel.getKey();
+    var group =
+        branch + " " + channel.getName().length() + " " + channel.getName() + channel.getKey();
     return Intent.newBuilder()
         .setKind(Intent.Kind.KEYED)
         .setQuestion(true)
@@ -52,6 +65,7 @@ public final class TicketCalls {
   /** What a prepare, or its ending, asks of the shard. */
   public static TicketRequest requestOf(String workflow, Intent call) {
     if (!(Json.parse(call.getRequest()) instanceof Json.Fields(var fields)
+        && fields.get("besides") instanceof Json.Fields(var besides)
         && fields.get("channel") instanceof Json.Text(var name)
         && fields.get("key") instanceof Json.Text(var key)
         && fields.get("millis") instanceof Json.Decimal(var millis)
@@ -62,17 +76,20 @@ public final class TicketCalls {
     var id = request.getIdBuilder().setWorkflow(workflow).setCall(IdempotencyKeys.subjectOf(call));
     id.getChannelBuilder().setName(name).setKey(key);
     if (call.getEnds() == Intent.Ends.NOTHING) {
-      request
-          .setMillis(millis.longValue())
-          .addAllSupersedes(call.getPrepares().getSupersedesList());
+      request.setMillis(millis.longValue());
       tuples.forEach(
           (tuple, count) ->
               request
                   .addRowsBuilder()
                   .setTuple(ByteString.copyFromUtf8(tuple))
-                  .setCount(((Json.Decimal) count).value().longValue()));
+                  .setCount(number(count))
+                  .setBesides(number(besides.getOrDefault(tuple, number(0)))));
     }
     return request.build();
+  }
+
+  private static long number(Json value) {
+    return ((Json.Decimal) value).value().longValue();
   }
 
   private static Json number(long value) {

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.ChannelId;
-import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Ticket;
 import dev.fermata.core.schema.TicketId;
 import dev.fermata.core.schema.TicketRequest;
@@ -14,9 +13,7 @@ import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.TicketTable;
 import dev.fermata.core.tuple.Patterns;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
@@ -43,7 +40,6 @@ public final class Tickets {
   /** Grants or ends a ticket. A repeat changes nothing, and an ended ticket is never granted. */
   Verdict apply(TicketRequest request, long time) {
     var id = request.getId();
-    request.getSupersedesList().forEach(call -> end(id.toBuilder().setCall(call).build(), time));
     if (request.getRowsCount() == 0) {
       end(id, time);
       return Verdict.SETTLED;
@@ -54,7 +50,8 @@ public final class Tickets {
     }
     var verdict = Verdict.GRANTED;
     for (var row : request.getRowsList()) {
-      verdict = Escrow.worse(verdict, roomFor(id.getChannel(), row.getTuple(), row.getCount()));
+      verdict =
+          Escrow.worse(verdict, roomFor(id.getChannel(), row.getTuple(), table.addedBy(id, row)));
     }
     if (verdict == Verdict.GRANTED) {
       var ticket = Ticket.newBuilder().setId(id).addAllRows(request.getRowsList());
@@ -79,8 +76,10 @@ public final class Tickets {
     if (!channels.hasTickets(channel)) {
       return _ -> 0;
     }
-    var own = ownCopies(channel, workflow);
-    return tuple -> table.reserved(channel, tuple) - own.getOrDefault(tuple, 0L);
+    if (table.liveOf(channel, workflow).isEmpty()) {
+      return tuple -> table.reserved(channel, tuple);
+    }
+    return tuple -> table.reserved(channel, tuple) - table.reservedBy(workflow, channel, tuple);
   }
 
   /** Ends a workflow's tickets on the channels that its commit takes from. */
@@ -113,12 +112,10 @@ public final class Tickets {
   private Verdict judge(String workflow, ChannelPart channelPart) {
     var channel = channelPart.channel();
     var verdict = Verdict.GRANTED;
-    Map<ByteString, Long> own = null;
     for (var change : channelPart.changes()) {
       long taken = -change.amount();
       if (taken > 0 && roomFor(channel, change.tuple(), taken) != Verdict.GRANTED) {
-        own = own == null ? ownCopies(channel, workflow) : own;
-        long beyond = taken - own.getOrDefault(change.tuple(), 0L);
+        long beyond = taken - table.reservedBy(workflow, channel, change.tuple());
         if (beyond > 0) {
           verdict = Escrow.worse(verdict, roomFor(channel, change.tuple(), beyond));
         }
@@ -135,16 +132,6 @@ public final class Tickets {
       return Verdict.GRANTED;
     }
     return copies <= free.max() ? Verdict.BUSY : Verdict.RESERVED;
-  }
-
-  private Map<ByteString, Long> ownCopies(ChannelId channel, String workflow) {
-    var own = new HashMap<ByteString, Long>();
-    for (var ticket : table.liveOf(channel, workflow)) {
-      for (Row row : ticket.getRowsList()) {
-        own.merge(row.getTuple(), row.getCount(), Long::sum);
-      }
-    }
-    return own;
   }
 
   private void end(TicketId id, long time) {

@@ -92,9 +92,7 @@ final class KnownPrepares {
         var facts = Prepares.factsOf(progress.getIntents(i));
         add(progress.getIntents(i).getCall(), facts);
         if (groups.add(facts.getGroup())) {
-          var superseded = cutOff(calls, facts.getGroup());
-          progress.addAllCancels(superseded);
-          progress.getIntentsBuilder(i).getPreparesBuilder().addAllSupersedes(superseded);
+          progress.addAllCancels(cutOff(calls, facts.getGroup()));
         }
       }
     }

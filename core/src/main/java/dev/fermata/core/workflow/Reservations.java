@@ -11,6 +11,7 @@ import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.service.TicketCalls;
 import dev.fermata.core.tuple.Limits;
@@ -42,14 +43,14 @@ final class Reservations {
   /**
    * A branch's reservation.
    *
-   * @param memo the key under which every run notes the copies that it last asked for
+   * @param wish a hash of its branch, pattern and number of copies
    * @param read what its ticket is for, if it has asked for one
    */
   record Open(
       Branch branch,
       Wait.Matching take,
       long millis,
-      ByteString memo,
+      ByteString wish,
       int refusals,
       @Nullable Read read) {
     ChannelId channel() {
@@ -71,12 +72,14 @@ final class Reservations {
   private final Interpreter interpreter;
   private final KnownCalls calls;
   private final JournalTail journal;
+  private final ByteString secret;
   private final Map<Integer, Open> byBranch = new LinkedHashMap<>(0);
 
   /** Those that wait for a sibling's ticket. A restored run finds that out again. */
   private final List<Open> waiting = new ArrayList<>(0);
 
-  Reservations(Interpreter interpreter, KnownCalls calls, JournalTail journal) {
+  Reservations(Interpreter interpreter, KnownCalls calls, JournalTail journal, ByteString secret) {
+    this.secret = secret;
     this.calls = calls;
     this.journal = journal;
     this.interpreter = interpreter;
@@ -92,8 +95,10 @@ final class Reservations {
               .formatted(Limits.MAX_RESERVATION.toDays(), duration));
     }
     var want = take.wants().getFirst();
-    var memo = interpreter.nextKey("reserved " + want.copies(), want.pattern().toByteString());
-    byBranch.put(branch.number(), new Open(branch, take, Requests.millis(duration), memo, 0, null));
+    var wish =
+        Keys.derive(
+            secret, branch.path, "reserved " + want.copies(), want.pattern().toByteString());
+    byBranch.put(branch.number(), new Open(branch, take, Requests.millis(duration), wish, 0, null));
   }
 
   /** Blocks a reservation's read while a sibling asks for tuples that it would find as well. */
@@ -120,7 +125,7 @@ final class Reservations {
   /** Returns the finding with the copies of an earlier run, whose ticket it then keeps. */
   Finding asBefore(Branch reader, Finding found, Fit fit) throws PageWanted {
     var open = requireNonNull(byBranch.get(reader.number()));
-    var memo = calls.answerTo(open.memo);
+    var memo = calls.answerTo(memoOf(open));
     if (memo == null || found.getPicksCount() == 0) {
       return found;
     }
@@ -142,11 +147,12 @@ final class Reservations {
   boolean asksForTicket(Branch branch, Finding finding, long event) {
     var open = requireNonNull(byBranch.remove(branch.number()));
     var staged = stagedOf(open, finding);
-    var copies = new LinkedHashMap<ByteString, Long>();
+    var copies = new ArrayList<Row>();
     for (int i = 0; i < staged.size(); i++) {
       long committed = finding.getPicks(i).getCopies() - Math.max(0, staged.get(i));
       if (committed > 0) {
-        copies.put(finding.getPicks(i).getTuple(), committed);
+        var row = Row.newBuilder().setTuple(finding.getPicks(i).getTuple()).setCount(committed);
+        copies.add(row.setBesides(Math.max(0, -staged.get(i))).build());
       }
     }
     if (copies.isEmpty()) {
@@ -158,13 +164,13 @@ final class Reservations {
               .formatted(branch.location(), Limits.MAX_RESERVED_TUPLES));
     }
     if (open.take.wants().getFirst().isSteerable() && journal.expected() == null) {
-      calls.replaceMemo(open.memo, finding.toByteString());
+      calls.replaceMemo(memoOf(open), finding.toByteString());
     }
-    var call = TicketCalls.prepare(open.channel(), copies, open.millis);
+    var call = TicketCalls.prepare(open.channel(), copies, open.millis, branch.path);
     call.setCall(interpreter.nextKey(branch, "reserve", Requests.message(call.getRequest())));
     var read = new Read(open.take, finding.toByteString(), event, staged);
     await(
-        new Open(branch, open.take, open.millis, open.memo, open.refusals, read),
+        new Open(branch, open.take, open.millis, open.wish, open.refusals, read),
         new Wait.Calling(call.build(), Record.class));
     return true;
   }
@@ -181,6 +187,7 @@ final class Reservations {
       var confirm = Confirm.newBuilder().setCall(call.getCall()).setEvent(event);
       confirm.setTicket(TicketCalls.requestOf("", call));
       AfterCommitActions.add(branch, CommitActions.newBuilder().addConfirms(confirm).build());
+      var _ = branch.occurrenceOf(Keys.number(open.wish));
       return read;
     }
     if (open.refusals + 1 == MAX_REFUSALS) {
@@ -188,7 +195,7 @@ final class Reservations {
       return new Read(open.take, contested.toByteString(), read.event, List.of());
     }
     interpreter.channels().pageCache().forget();
-    await(new Open(branch, open.take, open.millis, open.memo, open.refusals + 1, null), open.take);
+    await(new Open(branch, open.take, open.millis, open.wish, open.refusals + 1, null), open.take);
     return null;
   }
 
@@ -231,6 +238,14 @@ final class Reservations {
 
   void restore(Saved saved) {
     saved.open.forEach(it -> byBranch.put(it.branch.number(), it));
+  }
+
+  /**
+   * Returns the key under which each run notes the copies that it last asked for. It counts only
+   * grants, since runs may be refused a different number of times.
+   */
+  private ByteString memoOf(Open open) {
+    return Keys.derive(secret, open.branch.occurrences(Keys.number(open.wish)), "grant", open.wish);
   }
 
   private void await(Open open, Wait wait) {

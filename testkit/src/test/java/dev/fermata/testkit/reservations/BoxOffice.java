@@ -75,6 +75,35 @@ final class BoxOffice {
     flow.put(SEATS, hold(flow, order));
   }
 
+  @Workflow
+  static void holdMore(Flow flow, Order order) {
+    flow.put(SEATS, flow.reserve(SEATS, 1, Duration.ofMinutes(1)).tuple());
+    var _ = flow.reserve(SEATS, 1, Duration.ofDays(1)).tuple();
+    var _ = hold(flow, order);
+  }
+
+  @Workflow
+  static Seat holdAfterAWhim(Flow flow, Order order) {
+    var _ = flow.tryRead(PRICES);
+    var whim = flow.fork(branch -> branch.reserve(SEATS, 1, Duration.ofDays(1)));
+    flow.sleep(Duration.ofMinutes(1 + flow.count(PRICES)));
+    whim.cancel();
+    return hold(flow, order);
+  }
+
+  @Workflow
+  static Seat holdPatiently(Flow flow, Order order) {
+    var _ = flow.tryRead(PRICES);
+    while (true) {
+      var seat = flow.reserve(SEATS, 1, Duration.ofDays(1));
+      if (seat.isGranted()) {
+        var _ = flow.call(PAY, seat.tuple());
+        return seat.tuple();
+      }
+      flow.sleep(Duration.ofMinutes(1));
+    }
+  }
+
   @Workflow(pauseOnFailure = true)
   static Seat grab(Flow flow, Order order) {
     var seat = flow.take(SEATS, order.seats()).getFirst().tuple();

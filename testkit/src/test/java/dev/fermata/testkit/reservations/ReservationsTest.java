@@ -163,6 +163,54 @@ class ReservationsTest {
   }
 
   @Test
+  void aRewindKeepsASeatThatWasGrantedOnlyAtALaterTry() {
+    cluster.put(SEATS, ONE);
+    cluster.put(SEATS, TWO);
+    var first = start("hold", 1, 60);
+    var second = start("hold", 1, 60);
+    var patient = start("holdPatiently", 0, 0);
+    second.cancel();
+    cluster.skip(Duration.ofMinutes(5));
+    first.cancel();
+    cluster.skip(Duration.ofMinutes(1));
+    cluster.put(PRICES, new Price(1));
+
+    var _ = bank.next();
+    var _ = bank.next();
+    bank.next().answer(new Ok());
+
+    assertThat(patient.result(Seat.class)).isEqualTo(TWO);
+    assertThat(patient.status().getRewinds()).isEqualTo(1);
+  }
+
+  @Test
+  void copiesThatWerePutBackCanBeReservedAgainForLonger() {
+    cluster.put(SEATS, ONE, 3);
+    var holder = start("holdMore", 2, 60);
+    assertThat(holder.isRunning()).isTrue();
+    cluster.skip(Duration.ofMinutes(5));
+
+    assertThat(start("grab", 1, 0).abortReason()).isEqualTo("reserved");
+    bank.next().answer(new Ok());
+    holder.committed();
+    assertThat(cluster.count(SEATS)).isZero();
+  }
+
+  @Test
+  void aRewindKeepsSeatsThoughACancelledBranchReservesAgain() {
+    cluster.put(SEATS, ONE, 2);
+    var holder = start("holdAfterAWhim", 2, 60);
+    cluster.skip(Duration.ofSeconds(90));
+    cluster.put(PRICES, new Price(1));
+    bank.next().answer(new Ok());
+    cluster.skip(Duration.ofSeconds(1));
+
+    assertThat(start("grab", 1, 0).abortReason()).isEqualTo("reserved");
+    cluster.skip(Duration.ofMinutes(5));
+    holder.committed();
+  }
+
+  @Test
   void aMigrationKeepsIt() {
     cluster.put(SEATS, ONE);
     var holder = start("hold", 1, 60);

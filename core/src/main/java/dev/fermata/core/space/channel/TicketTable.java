@@ -8,9 +8,11 @@ import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.ListTickets;
+import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Ticket;
 import dev.fermata.core.schema.TicketId;
 import dev.fermata.core.schema.TicketPage;
+import dev.fermata.core.schema.TicketShare;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,10 +22,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's tickets as they are stored. None is kept in memory.
  *
- * <p>Invariant: each ticket has one entry among the deadlines, and the sums of each tuple, each
- * channel and the shard are those of the live tickets.
+ * <p>A workflow's tickets overlap if it reserves copies again that it has put back, or that it had
+ * in a dropped branch or an earlier run. So its <em>share</em> of a tuple is their sum, but no more
+ * than it had taken in all at the grant of one of them.
+ *
+ * <p>Invariant: each ticket has one entry among the deadlines. A tuple's sum is that of its shares,
+ * and each channel and the shard count their live tickets.
  */
 public final class TicketTable {
+  /** No workflow, combined hold or combined find has this name. */
+  private static final String EVERYBODY = "\t";
+
   private final Store store;
   private final Channels channels;
   private Predicate<String> ownsKey = _ -> true;
@@ -53,7 +62,19 @@ public final class TicketTable {
   }
 
   public long reserved(ChannelId channel, ByteString tuple) {
-    return number(sumKey(channel, tuple));
+    return number(sumKey(channel, EVERYBODY, tuple));
+  }
+
+  public long reservedBy(String workflow, ChannelId channel, ByteString tuple) {
+    return copies(share(channel, workflow, tuple));
+  }
+
+  /** Returns how many more copies a new ticket with this row would reserve. */
+  public long addedBy(TicketId id, Row row) {
+    var share = share(id.getChannel(), id.getWorkflow(), row.getTuple());
+    var after = changed(share, row, 1);
+    boolean overflows = after.getSum() < 0;
+    return overflows ? Long.MAX_VALUE : copies(after) - copies(share);
   }
 
   public List<Ticket> liveOf(ChannelId channel, String workflow) {
@@ -150,13 +171,40 @@ public final class TicketTable {
       return;
     }
     var channel = ticket.getId().getChannel();
+    var workflow = ticket.getId().getWorkflow();
     for (var row : ticket.getRowsList()) {
-      var key = sumKey(channel, row.getTuple());
-      write(key, (channels.hasTickets(channel) ? number(key) : 0) + sign * row.getCount());
+      var before = share(channel, workflow, row.getTuple());
+      var after = changed(before, row, sign);
+      if (after.getSum() == 0) {
+        store.delete(sumKey(channel, workflow, row.getTuple()));
+      } else {
+        store.put(sumKey(channel, workflow, row.getTuple()), after.toByteArray());
+      }
+      var key = sumKey(channel, EVERYBODY, row.getTuple());
+      write(key, (channels.hasTickets(channel) ? number(key) : 0) + copies(after) - copies(before));
     }
     channels.countTickets(channel, sign);
     live += sign;
     write(Tables.LIVE_TICKETS.bytes(), live);
+  }
+
+  private TicketShare share(ChannelId channel, String workflow, ByteString tuple) {
+    var stored = channels.hasTickets(channel) ? store.get(sumKey(channel, workflow, tuple)) : null;
+    return stored == null
+        ? TicketShare.getDefaultInstance()
+        : Stored.parse(TicketShare.parser(), stored);
+  }
+
+  private static TicketShare changed(TicketShare share, Row row, int sign) {
+    var totals = new ArrayList<>(share.getTotalsList());
+    Long total = row.getBesides() + row.getCount();
+    var _ = sign > 0 ? totals.add(total) : totals.remove(total);
+    long sum = share.getSum() + sign * row.getCount();
+    return TicketShare.newBuilder().setSum(sum).addAllTotals(totals).build();
+  }
+
+  private static long copies(TicketShare share) {
+    return Math.min(share.getSum(), share.getTotalsList().stream().reduce(0L, Math::max));
   }
 
   private long number(byte[] key) {
@@ -173,9 +221,9 @@ public final class TicketTable {
     }
   }
 
-  private static byte[] sumKey(ChannelId channel, ByteString tuple) {
+  private static byte[] sumKey(ChannelId channel, String workflow, ByteString tuple) {
     var name = TupleName.ofTuple(tuple).bytes().toByteArray();
-    return Tables.within(Tables.RESERVED, channel).andRaw(name).bytes();
+    return Tables.within(Tables.RESERVED, channel).and(workflow).andRaw(name).bytes();
   }
 
   private static byte[] deadlineKey(Ticket ticket) {

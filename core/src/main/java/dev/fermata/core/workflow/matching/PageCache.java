@@ -65,6 +65,8 @@ public final class PageCache {
     void add(Found page) {
       for (var row : page.getRowsList()) {
         rows.add(row);
+        // Steering passes over such a row, unless it has searched all the rest in vain.
+        refusesSteering |= row.getReserved() > 0 && row.getReserved() >= row.getCount();
         copies = Math.min(copies + row.getCount(), Long.MAX_VALUE / 2);
       }
       next = page.getNext();

@@ -133,13 +133,28 @@ class TicketsTest {
   }
 
   @Test
-  void aRequestGetsTheCopiesOfTheTicketThatItSupersedes() {
+  void theTicketsOfOneWorkflowOverlapAsFarAsItHasGivenTheirCopiesUp() {
     assertThat(reserve("ann", 4)).isEqualTo(GRANTED);
-    var next = request("ann", 5).addSupersedes(request("ann", 4).getId().getCall());
-    next.getIdBuilder().setCall(ByteString.copyFromUtf8("next"));
-
-    assertThat(apply(SpaceCommand.newBuilder().setTicket(next))).isEqualTo(GRANTED);
+    assertThat(reserveAgain("more", 5, 0)).isEqualTo(GRANTED);
     assertThat(reserved()).isEqualTo(5);
+    assertThat(reserveAgain("more", 0, 0)).isEqualTo(SETTLED);
+    assertThat(reserved()).isEqualTo(4);
+    assertThat(reserve("bob", 1)).isEqualTo(GRANTED);
+
+    assertThat(reserveAgain("too many", 2, 3)).isEqualTo(RESERVED);
+    assertThat(reserveAgain("put back", 2, 2)).isEqualTo(GRANTED);
+    assertThat(reserve("ann", 0)).isEqualTo(SETTLED);
+    assertThat(reserved()).isEqualTo(3);
+  }
+
+  @Test
+  void aTicketThatReplacesTheFirstOfTwoDoesNotOverlapTheSecond() {
+    assertThat(reserve("ann", 1)).isEqualTo(GRANTED);
+    assertThat(reserveAgain("second", 1, 1)).isEqualTo(GRANTED);
+    assertThat(reserve("ann", 0)).isEqualTo(SETTLED);
+
+    assertThat(reserveAgain("first anew", 1, 0)).isEqualTo(GRANTED);
+    assertThat(reserved()).isEqualTo(2);
   }
 
   @Test
@@ -185,6 +200,13 @@ class TicketsTest {
   /** No copies make it a release. */
   private Verdict reserve(String workflow, long copies) {
     return apply(SpaceCommand.newBuilder().setTicket(request(workflow, copies)));
+  }
+
+  private Verdict reserveAgain(String call, long copies, long besides) {
+    var request = request("ann", copies);
+    request.getIdBuilder().setCall(ByteString.copyFromUtf8(call));
+    request.getRowsBuilderList().forEach(row -> row.setBesides(besides));
+    return apply(SpaceCommand.newBuilder().setTicket(request));
   }
 
   private static TicketRequest.Builder request(String workflow, long copies) {

@@ -21,8 +21,7 @@ final class SeatingModel implements Model {
     }
     var seats =
         reason == null ? Models.result(ended, Seats.Seated.class).seats() : List.<Seats.Seat>of();
-    // A rewind makes a dropped reservation anew, which releases the later ones on its channel.
-    boolean isSound = party.reserveMillis() > Seats.FRAGILE_MILLIS && !party.dithers();
+    boolean isSound = party.reserveMillis() > Seats.FRAGILE_MILLIS;
     for (var call : ended.calls("keyed")) {
       if (isSound && !call.subject().equals(seats.toString())) {
         ended.violates(Rule.TRUE_RESULT, "it reserved %s, but got %s", call.subject(), seats);

@@ -6,10 +6,12 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Prepare;
+import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.TicketId;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.tuple.Member;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,7 +75,6 @@ public final class TicketWatch {
 
   private void onTicket(TicketRequest request, boolean isGranted, long time) {
     var id = request.getId();
-    request.getSupersedesList().forEach(it -> tickets.remove(id.toBuilder().setCall(it).build()));
     if (request.getRowsCount() == 0) {
       tickets.remove(id);
     } else if (isGranted && !tickets.containsKey(id)) {
@@ -111,14 +112,23 @@ public final class TicketWatch {
     }
   }
 
+  /** The tickets of one workflow may be for the same copies. */
+  private static long promised(List<Row> rows) {
+    long most = rows.stream().mapToLong(it -> it.getBesides() + it.getCount()).max().orElse(0);
+    return Math.min(most, rows.stream().mapToLong(Row::getCount).sum());
+  }
+
   private void check(Tuple tuple, long time) {
-    long reserved =
-        tickets.values().stream()
-            .filter(
-                it -> it.request.getId().getChannel().equals(tuple.channel) && it.deadline > time)
-            .flatMap(it -> it.request.getRowsList().stream())
-            .mapToLong(row -> row.getTuple().equals(tuple.bytes) ? row.getCount() : 0)
-            .sum();
+    var rows = new HashMap<String, List<Row>>();
+    tickets.forEach(
+        (id, ticket) -> {
+          if (id.getChannel().equals(tuple.channel) && ticket.deadline > time) {
+            ticket.request.getRowsList().stream()
+                .filter(row -> row.getTuple().equals(tuple.bytes))
+                .forEach(rows.computeIfAbsent(id.getWorkflow(), _ -> new ArrayList<>())::add);
+          }
+        });
+    long reserved = rows.values().stream().mapToLong(TicketWatch::promised).sum();
     long count = counts.getOrDefault(tuple, 0L);
     if (!isRestored && reserved > 0 && reserved > count) {
       world.fail(
