@@ -4,6 +4,7 @@ import dev.fermata.verification.history.History;
 import dev.fermata.verification.history.Json;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The items that some purchase reserves. Only they can explain the abort "reserved". */
 final class ReservedItems {
@@ -21,7 +22,7 @@ final class ReservedItems {
   }
 
   /** Whether a purchase that reserves the item was submitted before this workflow had ended. */
-  boolean mayHaveKept(String item, WorkflowEvidence ended) {
+  boolean mayHaveKept(@Nullable String item, WorkflowEvidence ended) {
     var askedAt = firstAskedAt.get(item);
     return askedAt != null && askedAt <= ended.outcome().seenAt();
   }
