@@ -277,6 +277,7 @@ def audit():
 
 def promote():
     """Every node dies amid cancels. An ending that was told must stand, and any other be told."""
+    os.mkdir(f"{DIR}/archive")
     fermata("archive", f"file:{DIR}/archive").check_returncode()
     names = [f"p{i}" for i in range(600)]
     for name in names:
