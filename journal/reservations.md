@@ -40,7 +40,7 @@ A guessed read used to be checked before the ticket was asked for, though it had
 
 `bench reservations`: of 5,000 purchases of one item, the 4,000 losers had been told after 2.23 s (cold), 0.86, 0.75, 0.78, 0.50, 0.69, 0.53 and 0.53 s. The right number won each time.
 
-A million tickets were not run on a node. `TicketTable` keeps two numbers in memory, and in `TicketsTest` a purchase does the same work in the store beside 5,000 tickets as beside one.
+A million tickets [took no heap on a node](checks/2027-01-08-reservations.md). `TicketTable` keeps two numbers in memory, and in `TicketsTest` a purchase does the same work in the store beside 5,000 tickets as beside one.
 A channel without tickets pays one test of a field in its cached record, and each find carries its workflow's id.
 
 ## What the simulation found
@@ -69,6 +69,7 @@ A find that shows reservations is confirmed with a majority, since no claim chec
 
 ## What is left
 
-- A home sends all its releases as calls of one service. Those for a shard without a majority may fill its window, and delay the others.
+- [Releases queue](bugs/583-releases-queue-behind-a-dead-shard.md) behind those for a shard without a majority.
+- Each loser of a crowd reads all the different tuples that are reserved under its key.
 - A ticket whose release was lost at a restore's position lasts until its time is up. No command ends it sooner.
 - After 32 refused tickets a reservation is `CONTESTED`, even if other copies are free.
