@@ -66,6 +66,7 @@ that was busy with other work; the pages say which.
 | [Upgrades](upgrades.md) | Switching a format on, the read-only mode, and converting what earlier releases stored |
 | [Placement and founding](placement-and-founding.md) | Where replicas go, and how a cluster begins |
 | [Many nodes](many-nodes.md) | Followers that lead, proxies for positions, a lost long poll, and steal time |
+| [Six machines, and 300 cores](six-and-many-machines.md) | Bytes and not packets, uneven leads, and where one item stops. [The earlier figures](earlier-scale-page.md) |
 | [Placement by load](placement-by-load.md) | Why leads are balanced over lanes, by measured weights |
 | [Triggers](triggers.md) | Schedules, consumers and expiry as one reconciliation loop |
 | [Renaming](renaming.md) | Replacing a private language with the field's words |

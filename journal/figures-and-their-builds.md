@@ -46,18 +46,18 @@ and a node that is killed or restarted there competes with the others. [Earlier 
 
 | Test | Target | Result | | Commit | Round trip, sync in ms |
 | --- | --- | --- | --- | --- | --- |
-| [The peak on 12 nodes](../docs/scale.md#the-peak-on-12-nodes), for five minutes | p99 within 50 ms | 108 ms | **missed** | `4ab5ebf7`¹ | 4.5, 2 |
-| [Growing](../docs/scale.md#growing) from 3 nodes and 8 shards to 27 and 64 | 50,000 parked purchases all finish | All did | met, not repeated | `fdc610b` | 1, 1 |
-| [Scaling](../docs/scale.md#scaling): CPU a purchase on 27 nodes | Within 1.5 times that on 3 | 1.0 times | met | `d129c86f` | 3 to 6, 2 to 2.5 |
+| [The peak on 12 nodes](earlier-scale-page.md#the-peak-on-12-nodes), for five minutes | p99 within 50 ms | 108 ms | **missed** | `4ab5ebf7`¹ | 4.5, 2 |
+| [Growing](earlier-scale-page.md#growing) from 3 nodes and 8 shards to 27 and 64 | 50,000 parked purchases all finish | All did | met, not repeated | `fdc610b` | 1, 1 |
+| [Scaling](earlier-scale-page.md#scaling): CPU a purchase on 27 nodes | Within 1.5 times that on 3 | 1.0 times | met | `d129c86f` | 3 to 6, 2 to 2.5 |
 | Scaling: the rate within 100 ms | 2.5 times for each tripling | 1.5 and 1.4 times | **missed** | `d129c86f` | 2 to 6, 1 to 2.5 |
-| [300 nodes](../docs/scale.md#300-nodes): a million suspended branches | All finish | All, in 7.0 s | met | `4ab5ebf7` | 2, 1 |
+| [300 nodes](earlier-scale-page.md#300-nodes): a million suspended branches | All finish | All, in 7.0 s | met | `4ab5ebf7` | 2, 1 |
 | The peak, for 110 s | p99 within 50 ms | 68 ms | **missed** | `4ab5ebf7` | 2, 1 |
 | A hot item | 5,000 purchases settle in 1.5 s | 0.94 s | met | `4ab5ebf7` | 2, 1 |
 | A lost coordinator | 2,000 open commits end in 3 s | Up to 2,200 in 1.9 s | met | `4ab5ebf7` | 2, 1 |
 | A control member is lost | p99 within 1 s | 78 ms | met | `4ab5ebf7` | 2, 1 |
 | The hottest shard's leader is lost | Affected p99 within 1 s | 0.65 s | met | `4ab5ebf7` | 2, 1 |
 | A zone is lost | Affected p99 within 2 s | 1.4 s | met | `4ab5ebf7` | 2, 1 |
-| [The ceiling](../docs/scale.md#the-ceiling) on 300 nodes | 50,000 a second within 100 ms | 20,000 at 80 ms; 50,000 at 1.6 s | **missed** | `4ab5ebf7` | 2 to 3.5, 1 |
+| [The ceiling](earlier-scale-page.md#the-ceiling) on 300 nodes | 50,000 a second within 100 ms | 20,000 at 80 ms; 50,000 at 1.6 s | **missed** | `4ab5ebf7` | 2 to 3.5, 1 |
 
 ¹ Before its last rebase, so without `0ac83871`, which concerns only large commits.
 

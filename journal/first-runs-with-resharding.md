@@ -1,6 +1,6 @@
 # The first runs with resharding, on 3 to 300 machines
 
-This page is kept as it was written, before [the second attempts](many-nodes.md). [docs/scale.md](../docs/scale.md) has today's results.
+This page is kept as it was written, before [the second attempts](many-nodes.md). [An earlier page](earlier-scale-page.md) has today's results.
 
 Tidewell's peak is 5,000 purchases a second with 50,000 live. This page says what 3 to 300 virtual machines did with it.
 Each figure is from one run. Every run was [checked](../docs/promises.md), and none gave a wrong answer. **Most of the latency targets were missed.**

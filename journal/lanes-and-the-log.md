@@ -126,3 +126,18 @@ These are single pairs at `043fbf97`, on a host that was somewhat short of CPUs.
 | A cold start at 1,000 a second: p99 in its first 5 s; about 25 s after the launch | starved | 1,745 ms; 16 ms |
 
 Not run: the peers, `overload`, ten minutes with purging, and the AOT cache.
+
+### Again, with messages, labels, participants and reservations in the build
+
+c80dc072 and 6d91cd84 in turn, three runs each, on a quiet host. The later build also has even leads, `FrameWriter` and combining.
+
+| A second | p50, old | New | p99, old | New | CPU ms, old | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 16.8, 13.4, 14.5 | 5.5, 6.2, 5.2 | 27, 22, 27 | 11.6, 15.3, 11.4 | 3.6, 3.4, 3.5 | 3.5, 3.8, 3.3 |
+| 3,000 | 22, 22, 23 | 8.3, 7.7, 7.2 | 41, 52, 44 | 21, 19, 22 | 3.0, 3.0, 3.1 | 3.0, 2.9, 2.8 |
+| 4,800 | 111, 73, 77 | 15, 21, 14 | 222, 156, 162 | 39, 54, 33 | 2.4, 2.4, 2.4 | 2.1, 2.2, 2.1 |
+
+A purchase allocates 445 KB at 3,000 a second, as before, so the new features cost one that does not use them nothing that shows.
+Three runs of e151b7d4 that warmed up at only 2,000 a second, for 25 s, had p99s of 17, 42 and 13 ms there.
+
+Offered 14,000 a second, c80dc072 committed 5,000 to 5,500 with a p99 of 9 to 13 s and a median near 235 ms. 4ac78ce4 committed 6,900 to 7,300, with a p99 of 4 s and a median of 400 to 845 ms.

@@ -1,7 +1,7 @@
 # What breaks on many nodes, and the second attempts
 
 The [first runs on 300 nodes](first-runs-with-resharding.md) missed the targets for a lost leader, a lost zone, the peak and the ceiling, and named a suspect for each.
-This page has what was done about each. [docs/scale.md](../docs/scale.md) has the results. Unless a line says otherwise, the figures here are from one run on 12 virtual
+This page has what was done about each. [An earlier page](earlier-scale-page.md) has the results. Unless a line says otherwise, the figures here are from one run on 12 virtual
 machines of 4 cores, with a round trip of 1 to 3 ms and a sync of 1 to 2 ms, and every result was checked.
 
 ## A new leader that had never led
@@ -73,7 +73,7 @@ Placement gives voters no weight. Where there are spare nodes, the voters are on
 A purchase sends its item's shard a check, a prepare and a settle. With hundreds of peers no two of them share a packet. Only the prepare is waited for by an ack. So a leader that serves over 3,000 requests a second advises
 its askers to hold the other two for up to 32 ms, until a packet to that node leaves anyway, and their responses wait likewise. Between nodes that talk all the time this delays nothing. Where it does, a read of a hot channel waits that much longer for its holds.
 It was not compared alone: the case needs hundreds of machines. With it and the proxies, 300 nodes had a p99 of 80 ms at 20,000 a second, and not 173, and 160 ms at 30,000, and not 6.8 s at 32,000.
-At 43,000 the hottest leader sent 2.2 packets with each write. [It is still the limit](../docs/scale.md#the-ceiling).
+At 43,000 the hottest leader sent 2.2 packets with each write. [It is still the limit](earlier-scale-page.md#the-ceiling).
 
 `GET /v1/cluster` asks every replica, and each client fetches it every 5 s. The load driver asked each node in turn, which made every node connect to all others. It now keeps to one node, as the Java client does.
 **With thousands of clients on hundreds of shards, the map should come from the view instead.** That was not built.

@@ -43,6 +43,10 @@ The last change saves no work, so its row's lower CPU shows how far runs differ.
 | Before, by service | 354 | 22.2 | 8.6 | 3.2 / 7.7 / 8.3 | 5,045; 10 |
 | All but the last change, by service | 287 | 17.8 | 6.0 | 1.6 / 4.5 / 5.3 | 304; 0 |
 | The same, by supplier | 698 | 40.4 | 6.5 | 1.5 / 4.8 / 6.2 | 1,153; 0 |
+| With overdue resumes, by service | 316 | 19.2 | 7.5 | 2.3 / 5.7 / 6.8 | 1,568; 0 |
+| And early answers sent with a load | 296 | 17.9 | 6.6 | 1.9 / 5.5 / 6.2 | 508; 0 |
+
+Each is one run, on a host of its own. So overdue resumes, which helped at a sixth of the size, show no gain at full size.
 
 ## What it costs, and what is left
 

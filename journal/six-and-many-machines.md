@@ -10,6 +10,7 @@ One machine cannot answer these, since its packets are nearly free, and 32 cores
 | Does pipelining the log still win where packets are dear? | The same, with c80dc072 and this build in turn |
 | Do 300 cores carry 50,000 purchases a second within 100 ms? Does the hot leader's lane or its network give out? | 75 machines of 4 cores, and about 20 for the load. Only once the hot item's holds are combined |
 | Added after the first run: does one paced link to each peer, in place of one for each pair of lanes, shorten the wait? | The first nine machines. One warm cluster switches between the two |
+| Added after the second: does compressing what peers send shorten it? | The same |
 
 ## The first two sets
 
@@ -42,3 +43,35 @@ We then counted, over 102 layouts whose shards divide evenly among the lanes, th
 | **Both** | 0 |
 
 Where shards do not divide evenly, the control group still counts as a whole one, so that its leader is among those that lead fewer.
+
+## The third set
+
+d37a7d43, with even leads, on 3 lanes and 18 shards. No node lost over 4% of its time. One warm cluster switched two things every 15 s, in this order. All 629,417 purchases were checked, and none was refused.
+
+| Compression | Entries pass a slow sync | p50 of three reports, in ms | Segments a second, on the mean node |
+| --- | --- | --- | --- |
+| off | off | 79, 76, 69 | 80,000 |
+| on | off | 68, 73, 67 | 64,000 |
+| off | off | 74, 92, 117 | 76,000 |
+| on | off | 106, 88, 84 | 59,000 |
+| on | on | 84, 80, 79 | 62,000 |
+
+**Compression saves a fifth of the segments, and no wait that we could see.** So the guess that the delay follows the bytes was at best partly right. The machines were 65 to 85% busy either way.
+It stays, since it costs 1.5 ns a byte, and clouds charge for bytes between zones.
+
+Then one node was killed at the peak. The p99 was 3 to 5 s for 15 s, and after that 0.3 to 1 s, with up to a third refused. Five machines do not carry this load.
+**That run has no verdict.** Our script failed to write the fault into the history, and we gave the machines back before we read its output. So the checker reported all 336 repeated calls as violations.
+The two workflows that we saw of those were started in the two seconds before the kill, when a keyed repeat is allowed. We did not see the other 26.
+
+## 300 cores
+
+ddeeee6f on 75 machines, with 15 of 8 cores for the load, for 12 minutes. [The manual](../docs/scale.md#300-cores) has the figures.
+
+- **The hot leader's lane gives out, and not its network.** At 26,000 a second that lane had 75% of a core, or 29 µs a purchase, on a machine that lost 13%. RocksDB had half a core beside it. The machine handled 43,000 segments a second, fewer than many others.
+  The earlier build stopped at 2,000 to 3,600 on such machines.
+- **The hottest item no longer limits ordinary traffic.** At 20,000 a second its shard was in 10% of the slowest hundredth, and in 9% of all. Two of the 150 homes had 20%.
+- **Beyond 30,000 the tail is tens of seconds.** We did not find out why. One node that lost 58% of its time handled an eighth of the others' traffic, leads and replicas moved, and four of the load machines lost over 40%.
+  Some stubs were also not yet listening when that run began. Its check ran out of time.
+- A profile of five nodes at the top rate has storage (17%), the transport (15%) and the lanes' own loop (13%) on top. With 150 peers a lane, batches are thin.
+
+The shares of the load began 4 s apart in two runs, which is why their windows are short.
