@@ -42,6 +42,8 @@ public final class TicketCalls {
     }
     var request = new TreeMap<String, Json>();
     request.put("besides", new Json.Fields(besides));
+    // After a rewind an equal request is the same call. Another branch could take it, and drop it.
+    request.put("branch", new Json.Text(Long.toHexString(branch)));
     request.put("channel", new Json.Text(channel.getName()));
     request.put("key", new Json.Text(channel.getKey()));
     request.put("millis", number(millis));

@@ -92,6 +92,16 @@ final class BoxOffice {
   }
 
   @Workflow
+  static Seat holdLongAfterAWhim(Flow flow, Order order) {
+    var _ = flow.tryRead(PRICES);
+    var whim = flow.fork(branch -> branch.reserve(SEATS, 1, Duration.ofMinutes(order.minutes())));
+    flow.sleep(Duration.ofMinutes(1));
+    whim.cancel();
+    flow.sleep(Duration.ofMinutes(10));
+    return hold(flow, order);
+  }
+
+  @Workflow
   static Seat holdPatiently(Flow flow, Order order) {
     var _ = flow.tryRead(PRICES);
     while (true) {

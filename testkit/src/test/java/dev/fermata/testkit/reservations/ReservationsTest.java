@@ -211,6 +211,20 @@ class ReservationsTest {
   }
 
   @Test
+  void aCancelledBranchDoesNotTakeOverAnEqualReservationOfAnother() {
+    cluster.put(SEATS, ONE);
+    var holder = start("holdLongAfterAWhim", 1, 60);
+    cluster.skip(Duration.ofMinutes(12));
+    cluster.put(PRICES, new Price(1));
+    bank.next().answer(new Ok());
+    cluster.skip(Duration.ofMinutes(5));
+
+    assertThat(start("grab", 1, 0).abortReason()).isEqualTo("reserved");
+    cluster.skip(Duration.ofMinutes(10));
+    holder.committed();
+  }
+
+  @Test
   void aMigrationKeepsIt() {
     cluster.put(SEATS, ONE);
     var holder = start("hold", 1, 60);
