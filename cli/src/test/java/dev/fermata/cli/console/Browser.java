@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
@@ -100,9 +102,15 @@ final class Browser implements AutoCloseable {
 
   /** Waits until the page shows all of these. */
   Browser shows(String... texts) {
-    var _ = Await.until(TIMEOUT, () -> Stream.of(texts).allMatch(text()::contains));
-    assertThat(text()).contains(texts);
+    assertThat(awaitText(it -> Stream.of(texts).allMatch(it::contains))).contains(texts);
     return this;
+  }
+
+  /** Returns the very text that was good, or else the last. The page may have moved on since. */
+  private String awaitText(Predicate<String> isGood) {
+    var seen = new AtomicReference<String>();
+    var _ = Await.until(TIMEOUT, () -> isGood.test(seen.updateAndGet(_ -> text())));
+    return seen.get();
   }
 
   /** Clicks the first link or button of the page's body that has this text. */
@@ -113,6 +121,12 @@ final class Browser implements AutoCloseable {
     } catch (StaleElementReferenceException _) {
       return click(text); // The page was drawn again just then.
     }
+  }
+
+  /** Clicks a list's button "Show", but not before the menu of types has grown and moved it. */
+  Browser clickShow() {
+    var _ = driver.findElement(By.cssSelector("select[name=type] option"));
+    return click("Show");
   }
 
   Browser type(String field, String text) {
@@ -143,8 +157,7 @@ final class Browser implements AutoCloseable {
 
   /** Waits until the page no longer shows this. */
   Browser hides(String text) {
-    var _ = Await.until(TIMEOUT, () -> !text().contains(text));
-    assertThat(text()).doesNotContain(text);
+    assertThat(awaitText(it -> !it.contains(text))).doesNotContain(text);
     return this;
   }
 

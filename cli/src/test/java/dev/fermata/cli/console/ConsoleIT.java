@@ -103,7 +103,7 @@ class ConsoleIT {
   void aPurchaseIsFoundAndCancelled() throws IOException {
     browser.open(approver).click("Order something else").shows("for-you-04");
     browser.open(console + "/#/workflows").shows("Look further").photograph("workflows");
-    browser.type("state", "running").type("prefix", "for-you").click("Show").click("for-you-04");
+    browser.type("state", "running").type("prefix", "for-you").clickShow().click("for-you-04");
 
     browser.click("Cancel").confirm().shows("aborted", "cancelled", "stopped", "Discarded effects");
   }
@@ -118,7 +118,7 @@ class ConsoleIT {
       client.start("careless-1", "file", Map.of("lines", 1));
       Await.require("the pause", () -> client.status("careless-1").paused() != null);
 
-      browser.open(console + "/#/workflows").type("state", "paused").click("Show");
+      browser.open(console + "/#/workflows").type("state", "paused").clickShow();
       browser.shows("careless-1", "failed").photograph("paused-list").click("careless-1");
       browser.shows("Careless.java:", "1 malformed tuple", "Resume").photograph("paused");
 

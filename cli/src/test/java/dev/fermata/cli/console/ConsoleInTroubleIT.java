@@ -62,6 +62,7 @@ class ConsoleInTroubleIT {
       cluster.resume("n1");
     }
     browser.hides("This node does not answer");
+    cluster.awaitLeaders(); // Or a banner would move the next test's page under its clicks.
   }
 
   @Test
@@ -117,10 +118,10 @@ class ConsoleInTroubleIT {
 
   @Test
   void showAsksAgainAndIgnoresSpacesAroundAnId() {
-    open("workflows").type("prefix", " fresh ").click("Show").shows("There are none.");
+    open("workflows").type("prefix", " fresh ").clickShow().shows("There are none.");
     hoard("fresh-1", 0);
 
-    browser.click("Show").shows("fresh-1");
+    browser.clickShow().shows("fresh-1");
   }
 
   @Test

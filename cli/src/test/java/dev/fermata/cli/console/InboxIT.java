@@ -222,10 +222,10 @@ class InboxIT {
     unpayable.add("shown");
     request("shown", "<b>", "hal");
     try (var browser = new Browser()) {
-      browser.open(url + "/#/workflows").type("label", "approver=hal").click("Show");
+      browser.open(url + "/#/workflows").type("label", "approver=hal").clickShow();
       browser
           .type("label1", "buyer=<b>")
-          .click("Show")
+          .clickShow()
           .shows("buyer=<b>", "approval")
           .photograph("inbox");
       browser

@@ -63,7 +63,12 @@ class LedgerIT {
       lock.setString(1, item + "-within");
       lock.execute();
       all.forEach(id -> client.start(id, "sell", new Sale(item, id, 10)));
-      site.await("each to reach its step", () -> wire.held.size() == all.size() - 1);
+      site.await(
+          "each to reach its step",
+          () -> {
+            all.stream().filter(id -> !wire.held.contains(id)).forEach(LedgerIT::resumeIfNoVote);
+            return wire.held.size() == all.size() - 1;
+          });
       cancelled.forEach(client::cancel);
       site.await(
           "the method to run",
@@ -170,13 +175,18 @@ class LedgerIT {
     return status.committed() ? "committed" : status.reason();
   }
 
-  /** On a slow machine a restart outlasts a vote, so this resumes as an operator would. */
   private static boolean hasEnded(String id) {
+    resumeIfNoVote(id);
     var status = client.status(id);
-    if (status.paused() != null && status.paused().reason().equals("no-vote")) {
+    return !status.running() && status.afterCommit() == null;
+  }
+
+  /** On a slow machine a restart outlasts a vote, so this resumes as an operator would. */
+  private static void resumeIfNoVote(String id) {
+    var paused = client.status(id).paused();
+    if (paused != null && paused.reason().equals("no-vote")) {
       client.admin().resume(id);
     }
-    return !status.running() && status.afterCommit() == null;
   }
 
   private static List<String> named(String item, String... steps) {
