@@ -204,10 +204,10 @@ Someone who wrote none of them read every change to an existing test, up to eae9
 It now demands that the call is open just before the two hours, and has timed out just after. The migration must still be accepted. A second reader found it **right, and as strict**, by reading: only a stop for a failed disk writes that line, and an older one does not count.
 
 `KnownSandboxBugsTest` demanded that one request to a sandbox is never stopped early. The fix of [bug 131](bugs/131-stopped-early-at-a-line.md) keeps that stop, and adds a second try.
-The test gave way to `TornViewTest.aWorkflowHasItsWholeTimeWhereAnotherHasRunAway`, which demands that the whole workflow commits, with the same 2 s at the same kind of line. It has had no second reader yet.
+The test gave way to `TornViewTest.aWorkflowHasItsWholeTimeWhereAnotherHasRunAway`, which demands that the whole workflow commits, with the same 2 s at the same kind of line. A second reader found it **right**, by reading: it demands what a user sees, a commit with no pause.
 
 Two tests of `ReplacedItemsTest` demanded that a new item sleeps again in a spawned branch while its parent waits for a call. That part of the fix of [bug 106](bugs/106-new-item-inherits-a-sleep.md#a-part-that-was-undone) paid twice, and was undone.
-They lost that one case. `KnownOrderBugsTest.aNewItemTakesItsWholeSleepWhileAnotherBranchWaits` now demands it, and is expected to fail. It has had no second reader yet.
+They lost that one case. `KnownOrderBugsTest.aNewItemTakesItsWholeSleepWhileAnotherBranchWaits` now demands it, and was expected to fail. A second reader found that case again in `OrdersTest`, where it must pass.
 
 ## A second reading of the changes since f01b6aa9
 
@@ -573,6 +573,10 @@ The test of 96 is stricter without its mark, but no run shows that its rare time
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `ResumingTest.aWorkflowThatHoldsTooMuchForAnyCheckpointCommitsByItself`, and the known bug's `aLongHistoryIsNotReplayedFromItsStartThoughTheWorkflowHoldsOver64MiB` | The case `hoardMore` of `anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed` | It demands a pause within 10,000 events, so no longer replay comes unasked, and a commit after a resume. It no longer demands a commit without an operator: that is the new limit. |
+
+**Second reader, by reading: not as strict, as the row says.** The deleted `known/Hoarder` had to commit after a failover with at most 10,000 events replayed. `hoardMore` is held to the pause, to a failover and to a commit after a resume,
+but nothing bounds its replay after that. The bug has become a stated limit, and was not fixed.
+
 ## A read confirms its leader itself
 
 `SpaceModelTest` and `ArchiveTest` pass two new arguments, an empty map and a confirmation that comes at once, and assert what they did. The planted `unconfirmed-shard-leader` and `read-skips-holds` make the same mistakes in `SnapshotReader`.
@@ -637,7 +641,8 @@ and its requests stay open ten times as long. Snapshot reads and the change feed
 | `BatchedAttemptTest.whileVotesAreSlow…`, with 1 ms on each link | 5 ms | "Slow" meant over half the batch window, by a guess that is gone. It now means over the whole window. |
 | `DamagedFilesTest` listed tables with `Files.walk` | It lists folders itself | The walk failed when RocksDB deleted a trash file under it. The same files are listed. |
 
-These two rows have had no second reader.
+**Second reader, by reading.** `DamagedFilesTest` lists the same names, and is as strict. `BatchedAttemptTest` keeps its assertion, but its delay follows the new rule, so it no longer
+says what happens at 1 ms. It counts log entries, and guards no promise.
 
 ## Three known issues that were closed
 
@@ -697,12 +702,15 @@ The gaps between letters were doubled, since too few came after a silence for `l
   The result that the workflow commits in the promoted cluster must then hold that reply, unless it had a waiver.
 - Doubled gaps made long exchanges rare. Half of the workflows now have the old gaps, and half the doubled ones. The doubling hid no failure in seeds 1 to 40, which pass with the old gaps alone.
 
-These changes of that reader's have had no second reader:
+That reader also changed these:
 
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `OverrunsTest.aMessageWhoseCheckOverrunsIsNotLetIn` | Its sandbox is revoked, and it sends 100 messages for 10 | Each must still be refused as not checked ([570](bugs/570-message-of-a-suspect-unchecked.md)). |
 | `MessageRacesTest.aWorkflowHasOnlySoManyBytesOfMessages` | It demands `FULL` until the messages are read, and then `EXHAUSTED` | The message is refused both times ([571](bugs/571-exhausted-workflow-asks-for-retries.md)). |
+
+**Another reader, by reading: both are stricter.** The first still demands that no unchecked message gets in, and fewer than 10 overruns on the lane, now of 100 messages. It also demands a verdict for each, and a bounded queue.
+The second keeps its old assertion after the restart, and adds that reading the messages gives no room back.
 
 ## Combining
 
@@ -715,10 +723,11 @@ These changes of that reader's have had no second reader:
 **Second reader: the first two are as strict. The third was needed, but too wide.** It accepted `reserved` even if the purchase that reserves was submitted after the abort had been seen.
 `ReservedItems` now demands that order, of purchases too, and `CheckerTest` has the case. Neither asks whether a ticket was still live, which a history does not show.
 
+**Another reader, of `ReservedItems`: stricter, and sound.** It accepts a subset of what was accepted before. It compares the beginning of the earliest submission with the time at which the abort was seen, so it cannot blame a right one.
+
 ## Progress, labels and retries by hand
 
 A second reader compared the diffs of the first two rows and of `SignInIT`: each is as strict. The last row leaves a gap, which is still open: no test purges the workflow that holds a taken id.
-The other changes were not compared.
 
 | Old | New | Why it is as strict |
 | --- | --- | --- |
@@ -728,14 +737,32 @@ The other changes were not compared.
 | The simulation's `doze` and `note` | They set a label. | Their models are unchanged. |
 | `DossierLoad`, as first written, failed some seeds as `NOTHING_LEFT`. | It resumes the paused dossiers of a restored cluster, resends notices whose keys seem expired, and has no child with a taken id in runs that purge. | The check is unchanged. What was left rightly waited for an operator. But taken ids are now tried only in runs that do not purge. |
 
+**Another reader compared the rest, by reading.** `OpenApiIT` only gained requests, and still demands that every operation is tried. `doze` and `note` only gained a label.
+As for `DossierLoad`, **the load was wrong, and not the system**: in all three cases it left something for which the manual asks an operator.
+
+| What it left | Verdict |
+| --- | --- |
+| Paused dossiers in a restored cluster | Right to resume them. It does so whatever the reason, so only the first cluster judges reasons. |
+| A notice whose key seemed expired | As strict. It resends only after jumps of over 23 hours, the rule by which purchases are resumed. Key and body must stay the same. |
+| A child paused as `id-taken`, on purpose, in runs that purge | **Weaker.** The case was dropped, where the child could have been resumed. No bug is known to hide there: a refused start pins the id's holder too, so that outlives the parent's last try. |
+
 ## Reservations
 
 **Second reader:** `SeatingModel` excused parties that had reserved in a cancelled branch. That was weaker, and hid [bug 582](bugs/582-a-dropped-branch-frees-the-seats.md). The excuse is gone.
 `OldCountsTest` and `FakeSpace` only gained parameters and cases, and are as strict.
 
-These two have had no second reader:
+That reader also changed these:
 
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `TicketsTest.aRequestGetsTheCopiesOfTheTicketThatItSupersedes` | `theTicketsOfOneWorkflowOverlap…` | Its two assertions come first, with no list of superseded tickets. |
 | `TicketWatch` summed all live tickets | It sums each workflow's, up to the most that it had taken at one of their grants | The sums differ only where [tickets overlap](bugs/581-own-tickets-are-rivals.md). It trusts the worker's number, but `SeatingModel` does not. |
+
+**Another reader, by reading.** `TicketsTest` is as strict: both old assertions stand. `TicketWatch` had to change, but is **weaker**. It now repeats the shard's formula with the worker's numbers,
+so it cannot see two tickets that overlap though the workflow needs both. [Bug 584](bugs/584-swapped-branches-share-a-copy.md) is such a case.
+
+## The cache of flows is gone
+
+`FlowCacheTest` was deleted with `FlowCache`, and `SleepersTest` only passes a new argument.
+
+**Second reader, by reading: its subject is gone.** It tested only the hit rate of that table. [Answers to sleepers](mass-approval.md) are now one flow, which `MassAnswersTest` and `LaneSchedulerTest` cover.

@@ -70,6 +70,7 @@ A find that shows reservations is confirmed with a majority, since no claim chec
 ## What is left
 
 - [Releases queue](bugs/583-releases-queue-behind-a-dead-shard.md) behind those for a shard without a majority.
+- [A rewind that swaps two branches](bugs/584-swapped-branches-share-a-copy.md) can leave one of their copies unreserved.
 - Each loser of a crowd reads all the different tuples that are reserved under its key.
 - A ticket whose release was lost at a restore's position lasts until its time is up. No command ends it sooner.
 - After 32 refused tickets a reservation is `CONTESTED`, even if other copies are free.
