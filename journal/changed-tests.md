@@ -766,3 +766,9 @@ so it cannot see two tickets that overlap though the workflow needs both. [Bug 5
 `FlowCacheTest` was deleted with `FlowCache`, and `SleepersTest` only passes a new argument.
 
 **Second reader, by reading: its subject is gone.** It tested only the hit rate of that table. [Answers to sleepers](mass-approval.md) are now one flow, which `MassAnswersTest` and `LaneSchedulerTest` cover.
+
+## The ticket thief
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `TicketThief` used any node's router directly. In seed 2018 that node was blank, and the thief's own request threw | It sends nothing from a node that has no view | No check changed. Every theft that could be sent still is, and one through a dead node was always lost |

@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation.load;
 
+import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.TicketRequest;
@@ -25,6 +26,9 @@ public record TicketThief(SimulatedCluster fleet, Clients clients)
   private void send(TicketRequest release) {
     clients.<Boolean>ask(
         (lane, then) -> {
+          if (!Views.isBootstrapped(lane.router().view())) {
+            return; // A blank node knows no shards yet.
+          }
           int shard = lane.router().shardOf(release.getId().getChannel().getKey());
           var request = SpaceRequest.newBuilder().setTicket(release);
           lane.router().askSpace(shard, request, 0, _ -> then.accept(new Outcome.Done<>(true)));
