@@ -772,3 +772,6 @@ so it cannot see two tickets that overlap though the workflow needs both. [Bug 5
 | Old | New | Why it is as strict |
 | --- | --- | --- |
 | `TicketThief` used any node's router directly. In seed 2018 that node was blank, and the thief's own request threw | It sends nothing from a node that has no view | No check changed. Every theft that could be sent still is, and one through a dead node was always lost |
+
+**Second reader, by reading:** the test was wrong, since the product reaches `Router.askSpace` only through `Worker.wake` and `Inspector`, which both check for a view, and from shard leaders, whose replicas open only after the router has one.
+The new thief is as strict: no check changed, and a blank node worked out a shard that does not exist, so no theft through it ever arrived.
