@@ -44,3 +44,7 @@ Findings 2 and 3 come from reading the documents. No run staged them.
 
 Bookings met no resharding, migration, restore, clock jump or lost unsynced write. Each makes one reservation, of equal tuples.
 The runs before 160baf86 passed although a rewind could then lose a reservation in two ways, which other tests found. So this load is no search of programs.
+
+## After the last fix
+
+`5-booked` passed again at 009624c2, with seed 6637, on eight cores of its own. It caught all 42 forged records.
