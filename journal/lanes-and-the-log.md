@@ -141,3 +141,5 @@ A purchase allocates 445 KB at 3,000 a second, as before, so the new features co
 Three runs of e151b7d4 that warmed up at only 2,000 a second, for 25 s, had p99s of 17, 42 and 13 ms there.
 
 Offered 14,000 a second, c80dc072 committed 5,000 to 5,500 with a p99 of 9 to 13 s and a median near 235 ms. 4ac78ce4 committed 6,900 to 7,300, with a p99 of 4 s and a median of 400 to 845 ms.
+
+Deaths cost what they did. With two silent deaths at 2,000 a second (`death-at-peak --scale 0.2`), in turn, the affected purchases' p99 was 874, 918 and 833 ms on c80dc072, and 842, 1,020 and 910 ms on 2e6f145b. None was refused, and every promise held.
