@@ -129,7 +129,7 @@ final class DatabaseRecovery {
   private static void setLinksAside(Path folder) throws IOException {
     Path links = Files.createTempDirectory(folder.resolveSibling("."), "links");
     try (var files = Files.list(folder)) {
-      for (Path file : files.filter(it -> !ManifestLength.isItsFile(it)).toList()) {
+      for (Path file : files.filter(it -> !ManifestLength.isItsFile(it) && !isTrash(it)).toList()) {
         linkOrCopy(file, links.resolve(file.getFileName()));
       }
     }
@@ -139,6 +139,11 @@ final class DatabaseRecovery {
         "The manifest of {} may have lost its end. Its files as they were are kept in {}",
         folder,
         SetAside.move(links, groupOf(folder)));
+  }
+
+  /** RocksDB deletes such a file at any time, even after its database has been closed. */
+  static boolean isTrash(Path file) {
+    return file.toString().endsWith(".trash");
   }
 
   private static void linkOrCopy(Path file, Path link) throws IOException {

@@ -473,7 +473,7 @@ class DamagedFilesTest {
   private static Path copy(Path from, Path to) throws IOException {
     Files.createDirectories(to);
     try (var files = Files.list(from)) {
-      for (Path file : files.toList()) {
+      for (Path file : files.filter(it -> !DatabaseRecovery.isTrash(it)).toList()) {
         Files.copy(file, to.resolve(file.getFileName()));
       }
     }
