@@ -75,3 +75,11 @@ ddeeee6f on 75 machines, with 15 of 8 cores for the load, for 12 minutes. [The m
 - A profile of five nodes at the top rate has storage (17%), the transport (15%) and the lanes' own loop (13%) on top. With 150 peers a lane, batches are thin.
 
 The shares of the load began 4 s apart in two runs, which is why their windows are short.
+
+## The questions of the second attempt, written first
+
+| Question | The smallest cluster that answers it |
+| --- | --- |
+| Why is the tail tens of seconds beyond 30,000 a second? Do half as many machines of twice the size, with thicker batches and fewer stragglers, reach 50,000? | 37 machines of 8 cores, and 16 for the load. Each rate has a history of its own, so that each can be checked |
+| On that cluster at full load, what does the loss of the hottest leader cost, and that of a zone? Is one item's lane still the limit if it has a whole core? | The same |
+| Do six machines keep the peak for five minutes? Are the promises kept when one loses power at the peak, which the third set left without a verdict? | Those six, and three of 8 cores |
