@@ -1,0 +1,131 @@
+package dev.fermata.core.tuple;
+
+import dev.fermata.core.schema.ChannelId;
+import java.util.Collection;
+import java.util.regex.Pattern;
+
+/**
+ * One team's part of a cluster, and the only class that adds or strips its prefix. Users give and
+ * see the <em>local</em> names of workflows, types, channels, services and triggers. The cluster
+ * works with their <em>stored</em> names, which begin with that prefix. {@link #DEFAULT} has none.
+ *
+ * <p>Invariant: no local name begins like a prefix, so each stored name has one namespace.
+ */
+public final class Namespace {
+  public static final int MAX_NAME_CHARS = 63;
+  public static final Namespace DEFAULT = new Namespace("");
+
+  /** "Shift out" and "shift in", which enclose a namespace's name. No id has such characters. */
+  private static final char OPEN = 0x0e;
+
+  private static final char CLOSE = 0x0f;
+
+  private static final String DEFAULT_NAME = "default";
+  private static final Pattern NAME =
+      Pattern.compile("[a-z0-9][a-z0-9_-]{0," + (MAX_NAME_CHARS - 1) + "}");
+  private static final Pattern PREFIX = Pattern.compile(OPEN + "(" + NAME + ")" + CLOSE);
+
+  private final String prefix;
+
+  private Namespace(String prefix) {
+    this.prefix = prefix;
+  }
+
+  /** Throws an {@link IllegalArgumentException} if no namespace can have this name. */
+  public static Namespace named(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "A namespace's name has 1 to %d small letters, digits, '-' and '_', and begins with a letter or a digit."
+              .formatted(MAX_NAME_CHARS));
+    }
+    return name.equals(DEFAULT_NAME) ? DEFAULT : new Namespace(OPEN + name + CLOSE);
+  }
+
+  /** The namespace of a stored name or id. For the default one, this reads one character. */
+  public static Namespace of(String stored) {
+    int length = prefixLength(stored);
+    return length == 0 ? DEFAULT : new Namespace(stored.substring(0, length));
+  }
+
+  /** A stored name as its own namespace knows it. */
+  public static String localName(String stored) {
+    return stored.substring(prefixLength(stored));
+  }
+
+  private static int prefixLength(String stored) {
+    return stored.isEmpty() || stored.charAt(0) != OPEN ? 0 : stored.indexOf(CLOSE) + 1;
+  }
+
+  public String name() {
+    return isDefault() ? DEFAULT_NAME : prefix.substring(1, prefix.length() - 1);
+  }
+
+  public boolean isDefault() {
+    return prefix.isEmpty();
+  }
+
+  public boolean owns(String stored) {
+    return isDefault() ? prefixLength(stored) == 0 : stored.startsWith(prefix);
+  }
+
+  /** Throws an {@link IllegalArgumentException} for a name that could pass for another's. */
+  public String stored(String local) {
+    if (prefixLength(local) > 0) {
+      throw new IllegalArgumentException("A name or an id cannot begin with the character U+000E.");
+    }
+    return isDefault() ? local : prefix + local;
+  }
+
+  /** The stored form of one of its channels. */
+  public ChannelId stored(ChannelId local) {
+    var name = stored(local.getName());
+    return isDefault() ? local : local.toBuilder().setName(name).build();
+  }
+
+  /**
+   * The ids of a namespace are next to each other in a sorted table, and so are its services. They
+   * begin here.
+   */
+  public String lowerBound() {
+    return isDefault() ? String.valueOf(CLOSE) : prefix;
+  }
+
+  /** A stored name for people in this namespace. Another's is shown as {@code NAMESPACE/NAME}. */
+  public String label(String stored) {
+    return owns(stored) ? localName(stored) : of(stored).name() + "/" + localName(stored);
+  }
+
+  /**
+   * Finds the stored name that has this {@link #label}. If none has, it is taken as a local one.
+   */
+  public String labelled(String label, Collection<String> among) {
+    var own = stored(label);
+    return among.contains(own)
+        ? own
+        : among.stream().filter(it -> label(it).equals(label)).findAny().orElse(own);
+  }
+
+  /**
+   * Rewrites the stored names in one of the cluster's own messages. Never use it on users' data.
+   */
+  public String readable(String message) {
+    return message.indexOf(OPEN) < 0
+        ? message
+        : PREFIX.matcher(message).replaceAll(it -> label(it.group()));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Namespace that && prefix.equals(that.prefix);
+  }
+
+  @Override
+  public int hashCode() {
+    return prefix.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}
