@@ -19,7 +19,6 @@ import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Await;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
-import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
@@ -33,8 +32,6 @@ import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
-import dev.fermata.core.worker.calls.Caller;
-import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
 import java.util.List;
@@ -353,48 +350,13 @@ public final class ClientService {
   /** The same for text in a charset that {@link DeclaredCharsets} has named. */
   public void reply(
       String token, int status, ByteString body, String charset, Consumer<Outcome<Receipt>> then) {
-    reply(token, status, body, charset, false, then);
+    new ReplySender(this, loop).send(token, status, body, charset, false, then);
   }
 
   /** The same for an operator, for whom a repeat counts as recorded if it is the same answer. */
   public void answerByHand(
       String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
-    reply(token, status, body, "", true, then);
-  }
-
-  private void reply(
-      String token,
-      int status,
-      ByteString body,
-      String charset,
-      boolean byHand,
-      Consumer<Outcome<Receipt>> then) {
-    var parsed = ReplyToken.parse(token);
-    if (parsed.isEmpty()) {
-      then.accept(new Outcome.Refused<>(Why.NOT_FOUND, "That is not a reply token."));
-      return;
-    }
-    var id = parsed.get().workflow();
-    var answer = Caller.answer(parsed.get().call(), status, body).toBuilder().setCharset(charset);
-    var input =
-        Input.newBuilder()
-            .setWorkflow(id)
-            .setArrivedWallMillis(loop.arrivalWallMillis())
-            .setByHand(byHand)
-            .setPosted(true)
-            .setKeepsReceipt(true)
-            .addAnswers(answer);
-    begin(
-        id,
-        timings.timeoutMillis,
-        then,
-        clientRequest -> {
-          if (holdAsAnswer(clientRequest, id, body.size())) {
-            clientRequest.ask(
-                HomeRequest.newBuilder().setInput(input),
-                response -> onReceipt(clientRequest, response));
-          }
-        });
+    new ReplySender(this, loop).send(token, status, body, "", true, then);
   }
 
   /** Counts a body against its home's bound. If there is no room, this refuses the request. */
@@ -528,32 +490,6 @@ public final class ClientService {
           clientRequest.refuse(
               Why.NOT_FOUND, "'" + id + "' has no such call that is pending or failed.");
       case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> found.accept(response.getStatus());
-    }
-  }
-
-  private static void onReceipt(ClientRequest<Receipt> clientRequest, HomeResponse response) {
-    if (response.getRefusal() == HomeResponse.Refusal.OVERLOADED) {
-      clientRequest.refuseForOverload();
-      return;
-    }
-    if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
-      clientRequest.deferForReadOnly();
-      return;
-    }
-    if (response.hasUnreadable()) {
-      var why = "The program could not read this answer, so it is not recorded: ";
-      clientRequest.refuse(Why.INVALID, why + response.getUnreadable() + ".");
-      return;
-    }
-    var receipt = response.getSameAnswer() ? Receipt.RECORDED : response.getReceipt();
-    switch (receipt) {
-      case RECORDED, REPEATED -> clientRequest.done(receipt);
-      case TOO_LATE ->
-          clientRequest.refuse(
-              Why.GONE,
-              "The call has timed out, was lost or cancelled, or its workflow has ended.");
-      case NO_SUCH_CALL, RECEIPT_UNSPECIFIED, UNRECOGNIZED ->
-          clientRequest.refuse(Why.NOT_FOUND, "No call has that reply token.");
     }
   }
 

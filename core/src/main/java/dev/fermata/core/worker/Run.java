@@ -4,7 +4,6 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.home.state.Phase;
-import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
 import dev.fermata.core.schema.Append;
@@ -13,19 +12,11 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
-import dev.fermata.core.schema.History;
-import dev.fermata.core.schema.HomeRequest;
-import dev.fermata.core.schema.HomeResponse;
-import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Load;
-import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.schema.Wake;
 import dev.fermata.core.worker.ClaimChecker.Purpose;
-import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
-import dev.fermata.core.workflow.Program;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -63,9 +54,6 @@ final class Run {
     record Stopped() implements State {}
   }
 
-  /** How the execution's history was asked for, and the event of its checkpoint. */
-  private record Origin(Load load, long checkpointAt) {}
-
   /** Its place in the worker's queues. */
   enum Scheduling {
     UNQUEUED,
@@ -96,18 +84,16 @@ final class Run {
   /** Whether it has appended since then. */
   boolean hasProgressed;
 
-  private final Worker worker;
-  private final HomeLink home;
+  final Worker worker;
+  final HomeLink home;
+  final Retrial retrial = new Retrial();
+
+  private final RunLoader loader = new RunLoader(this);
   private final SpaceReads spaceReads;
-  private final Retrial retrial = new Retrial();
 
   private State state = State.READY;
   private @Nullable ExecutionHandle execution;
 
-  /** Those of the execution before a rewind, while the next one is loaded. */
-  private List<Intent> unsentMemos = List.of();
-
-  private Origin origin = new Origin(Load.getDefaultInstance(), 0);
   private int refusalsInARow;
 
   /** Whether a watch has fired since the last check, so that a claim may be false. */
@@ -117,7 +103,7 @@ final class Run {
   private boolean woken;
 
   /** Cancels the last snapshot read or load, which would keep the run on the heap. */
-  private Runnable cancelRequest = () -> {};
+  Runnable cancelRequest = () -> {};
 
   Run(String id, Worker worker) {
     this.id = id;
@@ -198,9 +184,9 @@ final class Run {
       conflictRetry.met(wake.getConflict());
     }
     if (execution == null && home.revision() == 0 && inbox.first().hasStart()) {
-      begin(inbox.first());
+      loader.begin(inbox.first());
     } else if (execution == null || wake.getRevision() > home.revision()) {
-      load(Load.newBuilder());
+      loader.load(Load.newBuilder());
     } else if (home.phase() instanceof Phase.Committing) {
       worker.markIdle(this);
     } else {
@@ -209,9 +195,8 @@ final class Run {
     }
   }
 
-  private void begin(Wake wake) {
-    home.openAt(wake.getRevision(), wake.getStartNonce(), wake.getStart());
-    open(History.newBuilder().setStart(wake.getStart()), false);
+  void opened(ExecutionHandle loaded) {
+    execution = loaded;
   }
 
   private void feed(ExecutionHandle execution) {
@@ -276,7 +261,7 @@ final class Run {
     memory.loadingBytes = 0;
     worker.stepped(this);
     if (!(state instanceof State.Stopped)) {
-      skippingDamage(() -> proceed(execution, false));
+      loader.skippingDamage(() -> proceed(execution, false));
     }
   }
 
@@ -421,8 +406,7 @@ final class Run {
     conflictRetry.takeConflict();
     execution = from.rewind(event);
     if (execution == null) {
-      unsentMemos = from.undrainedMemos();
-      load(Load.newBuilder().setUntil(event));
+      loader.loadUntil(event, from.undrainedMemos());
     } else {
       worker.schedule(this);
     }
@@ -472,109 +456,9 @@ final class Run {
     }
   }
 
-  private void continueAfterAPause() {
+  void continueAfterAPause() {
     Consumer<Boolean> later = then(_ -> {});
     worker.loop.after(worker.loop.timings().rpc().retryPauseMillis, () -> later.accept(true));
-  }
-
-  private void load(Load.Builder load) {
-    drop();
-    // Discard earlier wakes, since the history will have every answer recorded so far.
-    inbox.takeAnswers();
-    inbox.takeWoken();
-    long heardOf = inbox.newest().getRevision();
-    retrial.cut().ifPresent(load::setUntil);
-    load.setWorkflow(id).setWorker(worker.router.self().getNode());
-    loadPage(new HistoryAssembly(load.build()), heardOf);
-  }
-
-  private void loadPage(HistoryAssembly assembly, long heardOf) {
-    Consumer<HomeResponse> onPage =
-        response -> {
-          var whole = assembly.add(response.getLoaded());
-          memory.loadingBytes = assembly.checkpointBytes(); // Without room, it gives way at once.
-          if (whole == null) {
-            loadPage(assembly, heardOf);
-          } else {
-            onLoaded(assembly.load, heardOf, whole);
-          }
-        };
-    var request = HomeRequest.newBuilder().setLoad(assembly.nextRequest());
-    cancelRequest = worker.router.askHome(id, request, then(onPage))::cancel;
-  }
-
-  private void onLoaded(Load load, long heardOf, Loaded loaded) {
-    if (!loaded.hasHistory()) {
-      if (!inbox.takeWoken()) {
-        worker.forget(this);
-      }
-      return;
-    }
-    if (loaded.getRevision() < heardOf) {
-      // The answer came from a deposed leader, so ask again shortly.
-      continueAfterAPause();
-      return;
-    }
-    if (loaded.getRevision() != home.revision()) {
-      // Another worker may have rewound it.
-      checker.forgetView();
-      retrial.abandon();
-      unsentMemos = List.of();
-      if (load.hasUntil()) {
-        return;
-      }
-    }
-    home.openAt(loaded.getRevision(), 0, loaded.getHistory().getStart());
-    home.pending.sawInstead(loaded.getUnseenList());
-    conflictRetry.restore(loaded.getContender());
-    if (loaded.hasConflict() && !load.hasUntil()) {
-      conflictRetry.met(loaded.getConflict());
-    }
-    origin = new Origin(load, loaded.getHistory().getCheckpoint().getAt());
-    open(loaded.getHistory().toBuilder(), true);
-  }
-
-  /** Builds the execution. */
-  private void open(History.Builder loaded, boolean resumes) {
-    var start = loaded.getStart();
-    if (worker.converter.isNeededFor(start)) {
-      Consumer<Boolean> loadAgain = then(_ -> {});
-      worker.converter.convert(id, home.revision(), () -> loadAgain.accept(true));
-      return;
-    }
-    if (!unsentMemos.isEmpty()) {
-      loaded.addAllUnsentMemos(unsentMemos);
-    }
-    var history = loaded.setMaxCheckpointBytes(supervision.maxCheckpointBytes()).build();
-    permit.startedBy(start);
-    memory.opened(history);
-    parkNow |= resumes && Flows.isLarge(history.getSerializedSize());
-    var opening =
-        new Callback<Program>(
-            then(program -> skippingDamage(() -> open(program, history, resumes))));
-    cancelRequest = opening::cancel;
-    worker.programLoader.accept(start.getProgram(), opening);
-  }
-
-  private void open(Program program, History history, boolean resumes) {
-    if (history.getUntil() > 0 && !program.isReadOnly(history.getStart().getType())) {
-      retrial.loadedEvents();
-    }
-    execution = supervision.open(program, history);
-    unsentMemos = List.of();
-    if (resumes) {
-      home.pending.resumed(execution.replayed());
-    }
-  }
-
-  private void skippingDamage(Runnable restoring) {
-    try {
-      restoring.run();
-    } catch (Execution.DamagedCheckpoint damage) {
-      long at = origin.checkpointAt();
-      LOG.warn("{}: the checkpoint at event {} is damaged, so it is skipped", id, at, damage);
-      load(origin.load().toBuilder().setCheckpointBefore(at));
-    }
   }
 
   /**
@@ -666,7 +550,7 @@ final class Run {
     }
     conflictRetry.takeConflict();
     retrial.begin(stopped.firstEventBehind(stopped.claims()));
-    load(Load.newBuilder());
+    loader.load(Load.newBuilder());
   }
 
   private void giveUp(Ending ending) {

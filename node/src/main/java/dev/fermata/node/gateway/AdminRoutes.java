@@ -13,20 +13,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.AutoSplitter;
-import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.AutoSplit;
 import dev.fermata.core.schema.BackupRequest;
-import dev.fermata.core.schema.CallRate;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Stamp;
-import dev.fermata.core.service.ServiceLimits;
-import dev.fermata.node.calls.Target;
 import dev.fermata.node.transport.Address;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -49,8 +43,6 @@ final class AdminRoutes {
         new Route(ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
         new Route(ANYONE, GET, "/health/ready", this::ready),
         new Route(ADMIN, POST, "/v1/admin/founding", this::bootstrap),
-        new Route(
-            ADMIN, POST, "/v1/admin/programs", Admin.MAX_JAR_BYTES, stamping.of(this::deploy)),
         new Route(ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
         new Route(ADMIN, PUT, "/v1/admin/shards", stamping.of(this::reshard)),
         new Route(ADMIN, PUT, "/v1/admin/preferred-zones", stamping.of(this::preferZones)),
@@ -112,52 +104,6 @@ final class AdminRoutes {
         form.count("replicas", 3, MAX_REPLICAS),
         form.has("origin") ? Backups.parse(form.text("origin")) : null,
         answering(exchange, id -> json -> json.writeStringField("id", id)));
-  }
-
-  /**
-   * Deploys the JAR in the body. The parameters give services their addresses and limits, and
-   * "changeShared" names those that may be changed although other programs use them. "replace"
-   * names the workflow types that it may take from unrelated programs.
-   */
-  private void deploy(Exchange exchange, Stamp stamp) {
-    var services = new LinkedHashMap<String, String>();
-    for (var service : exchange.parameters("service")) {
-      int equals = service.indexOf('=');
-      if (equals < 1) {
-        throw new IllegalArgumentException("'service' must be of the form NAME=BASE_URL.");
-      }
-      var baseUrl = service.substring(equals + 1);
-      var _ = Target.parse(baseUrl);
-      services.put(service.substring(0, equals), baseUrl);
-    }
-    var limits = new LinkedHashMap<String, Integer>();
-    for (var limit : exchange.parameters("limit")) {
-      if (!limit.matches("[^=]+=[0-9]{1,7}")) {
-        throw new IllegalArgumentException("'limit' must be of the form NAME=CALLS.");
-      }
-      var pair = limit.split("=", 2);
-      limits.put(pair[0], Integer.parseInt(pair[1]));
-    }
-    var rates = new LinkedHashMap<String, CallRate>();
-    for (var rate : exchange.parameters("rate")) {
-      int equals = rate.indexOf('=');
-      var parsed = ServiceLimits.parseRate(equals < 1 ? "" : rate.substring(equals + 1));
-      rates.put(rate.substring(0, equals), parsed);
-    }
-    var settings =
-        new ServiceSettings(
-            services, limits, rates, Set.copyOf(exchange.parameters("changeShared")));
-    var replaced = Set.copyOf(exchange.parameters("replace"));
-    admin.deploy(
-        exchange.body(), settings, replaced, stamp, answering(exchange, AdminRoutes::deployed));
-  }
-
-  private static Documents.Fields deployed(Admin.Deployed program) {
-    return json -> {
-      json.writeStringField("hash", program.hash());
-      Documents.writeTexts(json, "types", program.types());
-      Documents.writeTexts(json, "warnings", program.warnings());
-    };
   }
 
   private void backup(Exchange exchange) {
@@ -246,7 +192,7 @@ final class AdminRoutes {
     };
   }
 
-  private static <T> Consumer<Outcome<T>> answering(
+  static <T> Consumer<Outcome<T>> answering(
       Exchange exchange, Function<T, Documents.Fields> fields) {
     return exchange.whenDone(value -> exchange.answer(200, Documents.object(fields.apply(value))));
   }

@@ -59,11 +59,13 @@ public final class Gateway implements Request.Handler {
     bodies = memory.bodies();
     bodiesOfStrangers = memory.bodiesOfStrangers();
     var parser = new BodyParser(loop, clientService, memory.bytesOfAWaitingConnection());
+    routes.addAll(new ReplyRoutes(clientService).routes());
     routes.addAll(new ClientRoutes(clientService, parser).routes());
     var stamping = new Stamping(admin, loop);
     routes.add(stamping.route());
     routes.addAll(new MessageRoutes(clientService.messages(), parser).routes());
     routes.addAll(new AdminRoutes(admin).routes(stamping));
+    routes.addAll(new ProgramRoutes(admin).routes(stamping));
     routes.addAll(new ArchiveRoutes(admin).routes(stamping));
     var inspectionExecutor = new InspectionExecutor(loop);
     routes.addAll(new InspectRoutes(inspector, inspectionExecutor, guards).routes());

@@ -127,8 +127,7 @@ record RepairRoutes(
       return () -> exchange.refuse(new Problem(400, why));
     }
     var token = new ReplyToken(workflowExport.status().getWorkflow(), call).text();
-    return () ->
-        clientService.answerByHand(token, status, body, ClientRoutes.withReceipt(exchange));
+    return () -> clientService.answerByHand(token, status, body, ReplyRoutes.withReceipt(exchange));
   }
 
   private Optional<String> problemWith(

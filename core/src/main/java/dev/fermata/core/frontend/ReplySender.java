@@ -1,0 +1,77 @@
+package dev.fermata.core.frontend;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.worker.calls.Caller;
+import dev.fermata.core.worker.calls.ReplyToken;
+import java.util.function.Consumer;
+
+/** Takes the answer to a call to its workflow's home. */
+record ReplySender(ClientService service, Loop loop) {
+  void send(
+      String token,
+      int status,
+      ByteString body,
+      String charset,
+      boolean byHand,
+      Consumer<Outcome<Receipt>> then) {
+    var parsed = ReplyToken.parse(token);
+    if (parsed.isEmpty()) {
+      then.accept(new Outcome.Refused<>(Why.NOT_FOUND, "That is not a reply token."));
+      return;
+    }
+    var id = parsed.get().workflow();
+    var answer = Caller.answer(parsed.get().call(), status, body).toBuilder().setCharset(charset);
+    var input =
+        Input.newBuilder()
+            .setWorkflow(id)
+            .setArrivedWallMillis(loop.arrivalWallMillis())
+            .setByHand(byHand)
+            .setPosted(true)
+            .setKeepsReceipt(true)
+            .addAnswers(answer);
+    service.begin(
+        id,
+        loop.timings().request().timeoutMillis,
+        then,
+        clientRequest -> {
+          if (service.holdAsAnswer(clientRequest, id, body.size())) {
+            clientRequest.ask(
+                HomeRequest.newBuilder().setInput(input),
+                response -> onReceipt(clientRequest, response));
+          }
+        });
+  }
+
+  private static void onReceipt(ClientRequest<Receipt> clientRequest, HomeResponse response) {
+    if (response.getRefusal() == HomeResponse.Refusal.OVERLOADED) {
+      clientRequest.refuseForOverload();
+      return;
+    }
+    if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
+      clientRequest.deferForReadOnly();
+      return;
+    }
+    if (response.hasUnreadable()) {
+      var why = "The program could not read this answer, so it is not recorded: ";
+      clientRequest.refuse(Why.INVALID, why + response.getUnreadable() + ".");
+      return;
+    }
+    var receipt = response.getSameAnswer() ? Receipt.RECORDED : response.getReceipt();
+    switch (receipt) {
+      case RECORDED, REPEATED -> clientRequest.done(receipt);
+      case TOO_LATE ->
+          clientRequest.refuse(
+              Why.GONE,
+              "The call has timed out, was lost or cancelled, or its workflow has ended.");
+      case NO_SUCH_CALL, RECEIPT_UNSPECIFIED, UNRECOGNIZED ->
+          clientRequest.refuse(Why.NOT_FOUND, "No call has that reply token.");
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.fermata.node.gateway;
+
+import static dev.fermata.node.security.Role.ADMIN;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.schema.CallRate;
+import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.service.ServiceLimits;
+import dev.fermata.node.calls.Target;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+
+/** The route by which programs are deployed. */
+record ProgramRoutes(Admin admin) {
+  List<Route> routes(Stamping stamping) {
+    return List.of(
+        new Route(
+            ADMIN, POST, "/v1/admin/programs", Admin.MAX_JAR_BYTES, stamping.of(this::deploy)));
+  }
+
+  /**
+   * Deploys the JAR in the body. The parameters give services their addresses and limits, and
+   * "changeShared" names those that may be changed although other programs use them. "replace"
+   * names the workflow types that it may take from unrelated programs.
+   */
+  private void deploy(Exchange exchange, Stamp stamp) {
+    var services = new LinkedHashMap<String, String>();
+    for (var service : exchange.parameters("service")) {
+      int equals = service.indexOf('=');
+      if (equals < 1) {
+        throw new IllegalArgumentException("'service' must be of the form NAME=BASE_URL.");
+      }
+      var baseUrl = service.substring(equals + 1);
+      var _ = Target.parse(baseUrl);
+      services.put(service.substring(0, equals), baseUrl);
+    }
+    var limits = new LinkedHashMap<String, Integer>();
+    for (var limit : exchange.parameters("limit")) {
+      if (!limit.matches("[^=]+=[0-9]{1,7}")) {
+        throw new IllegalArgumentException("'limit' must be of the form NAME=CALLS.");
+      }
+      var pair = limit.split("=", 2);
+      limits.put(pair[0], Integer.parseInt(pair[1]));
+    }
+    var rates = new LinkedHashMap<String, CallRate>();
+    for (var rate : exchange.parameters("rate")) {
+      int equals = rate.indexOf('=');
+      var parsed = ServiceLimits.parseRate(equals < 1 ? "" : rate.substring(equals + 1));
+      rates.put(rate.substring(0, equals), parsed);
+    }
+    var settings =
+        new ServiceSettings(
+            services, limits, rates, Set.copyOf(exchange.parameters("changeShared")));
+    var replaced = Set.copyOf(exchange.parameters("replace"));
+    admin.deploy(
+        exchange.body(),
+        settings,
+        replaced,
+        stamp,
+        AdminRoutes.answering(exchange, ProgramRoutes::deployed));
+  }
+
+  private static Documents.Fields deployed(Admin.Deployed program) {
+    return json -> {
+      json.writeStringField("hash", program.hash());
+      Documents.writeTexts(json, "types", program.types());
+      Documents.writeTexts(json, "warnings", program.warnings());
+    };
+  }
+}

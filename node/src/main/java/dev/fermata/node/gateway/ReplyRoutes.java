@@ -1,0 +1,79 @@
+package dev.fermata.node.gateway;
+
+import static dev.fermata.node.security.Role.ANYONE;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.service.Compression;
+import dev.fermata.core.service.DeclaredCharsets;
+import dev.fermata.core.service.Retries;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.JsonText;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The route by which services answer calls. Its reply token is all that a service needs. */
+record ReplyRoutes(ClientService clientService) {
+  private static final ByteString REPEAT = ByteString.copyFromUtf8("{\"repeat\":true}");
+  private static final ByteString NO_REPEAT = ByteString.copyFromUtf8("{\"repeat\":false}");
+
+  List<Route> routes() {
+    return List.of(new Route(ANYONE, POST, "/v1/replies/{token}", this::reply));
+  }
+
+  private void reply(Exchange exchange) {
+    int status = Parameters.replyStatus(exchange.parameter("status"));
+    var format = exchange.parameter("format");
+    if (format != null && !format.equals("text")) {
+      throw new IllegalArgumentException("'format' must be text, or be left out for JSON.");
+    }
+    boolean empty = status == 204 && exchange.body().isEmpty();
+    boolean isJson = Retries.isSuccess(status) && format == null;
+    if (isJson && !empty) {
+      // Only the first answer is recorded, so malformed JSON is refused before it can become that.
+      var _ = JsonText.ofAnswer(exchange.body());
+    }
+    var charset = isJson ? "" : DeclaredCharsets.of(exchange.header(HttpHeaderNames.CONTENT_TYPE));
+    if (Compression.isNamedBy(exchange.header(HttpHeaderNames.CONTENT_ENCODING))) {
+      throw new IllegalArgumentException("A reply cannot be compressed.");
+    }
+    var text = format == null ? null : wrappedText(exchange, charset);
+    var body = text == null ? exchange.body() : ByteString.copyFromUtf8(text);
+    clientService.reply(
+        exchange.subject(), status, body, text == null ? charset : "", withReceipt(exchange));
+  }
+
+  /** A generated client sends every body as JSON, and so a text as a JSON string. */
+  private static @Nullable String wrappedText(Exchange exchange, String charset) {
+    var type = String.valueOf(exchange.header(HttpHeaderNames.CONTENT_TYPE));
+    if (!type.matches("(?i)application/json\\s*(;.*)?")) {
+      return null;
+    }
+    try {
+      var body = exchange.body();
+      if (!charset.isEmpty()) {
+        var decoder = Charset.forName(charset, UTF_8).newDecoder();
+        body = ByteString.copyFromUtf8(decoder.decode(body.asReadOnlyByteBuffer()).toString());
+      }
+      return Json.parse(body) instanceof Json.Text(var text) ? text : null;
+    } catch (Json.Malformed | CharacterCodingException _) {
+      return null;
+    }
+  }
+
+  static Consumer<Outcome<Receipt>> withReceipt(Exchange exchange) {
+    return exchange.whenDone(receipt -> exchange.answer(200, acknowledgement(receipt)));
+  }
+
+  private static ByteString acknowledgement(Receipt receipt) {
+    return receipt == Receipt.REPEATED ? REPEAT : NO_REPEAT;
+  }
+}
