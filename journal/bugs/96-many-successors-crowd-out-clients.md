@@ -54,3 +54,8 @@ They now have [queues and half of the limit of their own](../admission.md), and 
 
 On two cores, for 25 s, the slowest puts took 4.1, 4.0 and 2.2 s in one run before. In two runs after, they took 0.8, 0.7 and 0.6 s, and 3.2, 2.0 and 1.4 s. The timeout showed in neither build, so these runs do not prove that it is gone.
 Cold code still overruns its CPU time, and moves to sandboxes: 4 and 22 workflows did.
+
+## Verdict
+
+**Fixed.** `LaneSchedulerTest` shows that a backlog of children holds back no client, `RunPermitTest.childrenAreStartedNoFasterThanTheLaneRunsThem` that it stays in the store,
+and `ReproductionsIT` runs `many_successors.py` on real nodes, with no mark. A program that starts successors for ever still fills the disk, as any that puts for ever does.

@@ -46,3 +46,23 @@ A healthy workflow that a timer wakes may have to wait for a pass. All this was 
 
 The disk was no bound that an operator would choose. `Overflow` now counts, by type, the bytes that it leaves out, and a type is refused at half the heap's size on each home: some 800,000 small workflows at 1.6 GB.
 The count is soft state, which each pass renews, so nothing stored changed. A stored counter would be exact, but earlier releases' data lack it. `MemoryBudgetTest.butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk` has it.
+
+## The fourth step
+
+The check of the promises noted that all transactions are one type, so that bound refused every one of them. A transaction names its keys. So once its type is full, and only then,
+the home parses it, and refuses it only if one of its shards or the control group is down (`BacklogLimit`). Without the control group nothing commits, and such transactions would have had no bound.
+
+Reading that path showed a far nearer bound. A transaction kept its bytes at the door until it ended, so 16 MiB of stuck ones shut a lane's door to their home, for starts of every kind.
+It now gives them back once it is durable. The node's budget for open requests still counts them.
+
+Refusing at the door every transaction that names a dead shard would be simpler. But the repeat of one that has committed must get its outcome, and a short outage should delay and not refuse.
+
+## Verdict
+
+| | | Test |
+| --- | --- | --- |
+| Transactions that need no dead shard | **Fixed** | `MemoryBudgetTest.aTransactionIsThenRefusedOnlyIfItNeedsThatShard`, `StuckCommitsTest.theBodiesOfStuckTransactionsKeepNoOtherAtTheDoor` |
+| Workflows of other types, and of the stuck type below the bound | **Fixed**: the stuck ones cost disk, and no place | `StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` |
+| The stuck type beyond the bound | **A stated limit**, in `docs/sizing.md`. The 429 says "Too many of the type 'purchase' wait while shard 1 has no majority" | `MemoryBudgetTest.butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk` |
+
+One more rule was weighed for that last row: let one start in for each of its type that ends. If one in 64 sticks, each such credit lasts for 64 starts on average, so it too only moves the end.

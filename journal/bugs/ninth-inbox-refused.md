@@ -24,3 +24,6 @@ Lists were for operators, and shared a limit of eight with inspections. Labels m
 ## Cost
 
 One thread. While a shard is silent each list takes 3 s, so a lane then serves under three a second. The rest now wait over 10 s for their 429, and the console's activity waits among them.
+
+Later, a list stopped waiting for a shard that has no leader, once the view also has most of its voters down (`Outages.isDown`). Either sign alone would do harm: the first drops a shard during any election,
+and the second for a moment after it is back. Until the view says so, or if the control group is down too, a list still takes 3 s. The test is `StuckCommitsTest.aListDoesNotWaitForTheShardAndHasItAgainOnceItIsBack`.

@@ -463,6 +463,7 @@ public final class ClientService {
       clientRequest.done(status);
       return;
     }
+    clientRequest.releaseBody(); // It may wait for a dead shard, and must keep no other out.
     var id = status.getWorkflow();
     clientRequest.ask(
         await(id, timings.longTimeoutMillis),
@@ -481,7 +482,9 @@ public final class ClientService {
       case ID_TAKEN ->
           clientRequest.refuse(
               Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
-      case OVERLOADED -> clientRequest.refuseForOverload();
+      case OVERLOADED ->
+          clientRequest.refuseForOverload(
+              response.getBacklog().isEmpty() ? ClientRequest.OVERLOADED : response.getBacklog());
       case OVERTAKEN -> clientRequest.end(Stamps.overtaken());
       case READ_ONLY -> clientRequest.deferForReadOnly();
       case NOTHING_TO_RETRY ->

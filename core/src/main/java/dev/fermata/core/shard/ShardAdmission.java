@@ -15,8 +15,9 @@ import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.tuple.ChannelHashes;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /**
@@ -38,7 +39,7 @@ final class ShardAdmission implements Server {
   private final LaneScheduler scheduler;
   private final Log<?, ?> log;
   private final ToIntFunction<HomeRequest> flowOfAnswers;
-  private final Predicate<Start> findsNoRoom;
+  private final Function<Start, Optional<String>> backlogRefusal;
   private final Server leader;
   private boolean closed;
 
@@ -46,9 +47,9 @@ final class ShardAdmission implements Server {
       LaneScheduler scheduler,
       Log<?, ?> log,
       ToIntFunction<HomeRequest> flowOfAnswers,
-      Predicate<Start> findsNoRoom,
+      Function<Start, Optional<String>> backlogRefusal,
       Server leader) {
-    this.findsNoRoom = findsNoRoom;
+    this.backlogRefusal = backlogRefusal;
     this.scheduler = scheduler;
     this.log = log;
     this.flowOfAnswers = flowOfAnswers;
@@ -169,15 +170,23 @@ final class ShardAdmission implements Server {
               } else if (timeoutMillis > 0 && log.backlogBytes() > maxBytes) {
                 scheduler.countRefusal(priority, Cause.LOG_FULL);
                 permit.releasing(reply).accept(OVERLOADED);
-              } else if (timeoutMillis > 0
-                  && priority == Priority.START
-                  && findsNoRoom.test(request.getHome().getStart())) {
-                scheduler.countRefusal(priority, Cause.BACKLOG);
-                permit.releasing(reply).accept(OVERLOADED);
+              } else if (timeoutMillis > 0 && priority == Priority.START) {
+                startIfThereIsRoom(request, permit.releasing(reply));
               } else {
                 leader.serve(request, permit.releasing(reply));
               }
             },
             _ -> reply.accept(OVERLOADED));
+  }
+
+  private void startIfThereIsRoom(Request request, Consumer<Response> reply) {
+    var why = backlogRefusal.apply(request.getHome().getStart());
+    if (why.isEmpty()) {
+      leader.serve(request, reply);
+      return;
+    }
+    scheduler.countRefusal(Priority.START, Cause.BACKLOG);
+    var refusal = OVERLOADED.getHome().toBuilder().setBacklog(why.get());
+    reply.accept(Response.newBuilder().setHome(refusal).build());
   }
 }

@@ -70,7 +70,7 @@ final class ShardLeader implements Server {
     cleaner = new SplitCleaner(shard, term);
     admission =
         new ShardAdmission(
-            shard.scheduler, shard.log, home::flowOf, home::mustRefuse, this::dispatch);
+            shard.scheduler, shard.log, home::flowOf, home::refusalOf, this::dispatch);
     gate = new WriteGate(shard, term, admission);
     front = home.guarding(gate);
     ticker = shard.loop.every(ShardTimings.TICK_MILLIS, this::tick);

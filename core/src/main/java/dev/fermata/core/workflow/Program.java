@@ -15,6 +15,7 @@ import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.workflow.binding.Decoder;
@@ -35,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A JAR's types of workflow, checked and ready to run. Immutable, and shared by all threads. */
@@ -190,6 +192,11 @@ public final class Program {
   /** Empty for a built-in program, which runs no user's code. */
   public ByteString jar() {
     return jar;
+  }
+
+  /** The keys that a transaction names. Its input must have been checked. */
+  public static Stream<String> keysOfTransaction(Start start) {
+    return Transaction.parse(start.getInput()).keys();
   }
 
   public Set<String> types() {

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The one built-in program. It counts the tuples that must be absent, makes one join of its reads
@@ -67,6 +68,12 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
           var put = put(op);
           Limits.copies(sums.merge(put, put.getChange(), Long::sum));
         });
+  }
+
+  /** The keys of all its channels. */
+  Stream<String> keys() {
+    var wanted = Stream.concat(absent.stream(), takes.stream()).map(Want::channel);
+    return Stream.concat(wanted, puts.stream().map(Delta::getChannel)).map(ChannelId::getKey);
   }
 
   /** Lets the takes that these outlines describe find their records in any spelling. */

@@ -141,6 +141,37 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aTransactionIsThenRefusedOnlyIfItNeedsThatShard() {
+    var down = namesOn(1).findFirst().orElseThrow();
+    cluster.lane().router().unhost(Groups.ofShard(1));
+    var names = namesOn(0).iterator();
+    var refusals = new ArrayList<String>();
+    var bystanders = new ArrayList<Outcome<Status>>();
+    var clients = cluster.lane().clientService();
+
+    for (int i = 0; i < 4_000 && refusals.size() < 50; i++) {
+      clients.transact(
+          names.next(),
+          putAt(down),
+          outcome -> {
+            if (outcome instanceof Outcome.Refused<Status>(var _, var detail)) {
+              refusals.add(detail);
+              var healthy = names.next();
+              clients.transact(healthy, putAt(healthy), bystanders::add);
+            }
+          });
+      cluster.pass(Duration.ofMillis(5));
+    }
+    cluster.pass(Duration.ofSeconds(5));
+
+    assertThat(refusals).isNotEmpty().allMatch(it -> it.contains("shard 1 has no majority"));
+    assertThat(bystanders)
+        .hasSameSizeAs(refusals)
+        .allMatch(
+            it -> it instanceof Outcome.Done<Status>(var end) && end.getEnding().getCommitted());
+  }
+
+  @Test
   void norDoesOneOfWorkflowsThatWaitToReadFromIt() {
     startAudits(600);
     cluster.pass(Duration.ofSeconds(30));

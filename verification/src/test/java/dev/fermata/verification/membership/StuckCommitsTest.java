@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.inspect.Page;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.lane.Lane;
@@ -69,6 +71,47 @@ class StuckCommitsTest {
         .as("the start of a workflow for a healthy shard")
         .isInstanceOf(Outcome.Done.class);
     expectAHealthyCommit();
+  }
+
+  @Test
+  void theBodiesOfStuckTransactionsKeepNoOtherAtTheDoor() {
+    fleet.kill(nodeOf(down));
+    for (var id : namesOn(true).skip(STUCK + 1).limit(700).toList()) {
+      lane().clientService().transact(id, put(down, 30_000), _ -> {});
+      fleet.scheduler.runFor(1);
+    }
+
+    var id = healthy.getLast();
+    Outcome<Status> outcome =
+        fleet.await(then -> lane().clientService().transact(id, put(id, 1), then));
+    assertThat(outcome).isInstanceOf(Outcome.Done.class);
+  }
+
+  @Test
+  void aListDoesNotWaitForTheShardAndHasItAgainOnceItIsBack() {
+    var dead = nodeOf(down);
+    fleet.kill(dead);
+    fleet.scheduler.runFor(20_000);
+
+    long askedAt = fleet.scheduler.millis();
+    assertThat(silentInAList()).containsExactly(lane().router().shardOf(down));
+    assertThat(fleet.scheduler.millis() - askedAt).isLessThan(500);
+
+    fleet.start(dead);
+    fleet.awaitRest();
+    assertThat(silentInAList()).isEmpty();
+  }
+
+  private List<Integer> silentInAList() {
+    var browse = Browse.newBuilder().setLimit(10).build();
+    Outcome<Page> page = fleet.await(then -> lane().inspector().list(browse, then));
+    return ((Outcome.Done<Page>) page).value().silent();
+  }
+
+  private static ByteString put(String key, int bytes) {
+    return ByteString.copyFromUtf8(
+        "{\"put\":[{\"channel\":\"notes\",\"key\":\"%s\",\"tuple\":{\"text\":\"%s\"}}]}"
+            .formatted(key, "x".repeat(bytes)));
   }
 
   private void commitBesideStuckCommitsTo(List<String> keys) {

@@ -11,7 +11,7 @@ import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Sequencer;
-import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Append;
@@ -30,15 +30,13 @@ import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListedCalls;
-import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.WorkflowIds;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a home's requests and runs its {@link LeaderTask tasks}, for one term of leadership. */
@@ -51,6 +49,7 @@ public final class HomeLeader implements Home.Listener {
   private final Loop loop;
   private final Coordinator coordinator;
   private final WorkflowScheduler scheduler;
+  private final BacklogLimit backlogLimit;
   private final Slices slices;
   private final TimerQueue timers;
   private final Watches watches;
@@ -94,10 +93,11 @@ public final class HomeLeader implements Home.Listener {
             router.pinger(),
             loop,
             lane.memory(),
-            () -> isAShardMissing(router),
+            () -> Outages.shardGroups(router).findAny().isPresent(),
             lane::isBehindOnAnswers,
             coordinator::hasRoomAt,
             this::watchAgain);
+    backlogLimit = new BacklogLimit(scheduler, router);
     slices = new Slices(loop, lane, shard);
     timers =
         new TimerQueue(
@@ -242,9 +242,9 @@ public final class HomeLeader implements Home.Listener {
         : Flows.of(id, home.workflows.flowOf(id));
   }
 
-  /** Whether so much accepted work waits for memory that this start must be refused. */
-  public boolean mustRefuse(Start start) {
-    return scheduler.mustRefuse(start);
+  /** Why this start must be refused, if too much accepted work waits for memory. */
+  public Optional<String> refusalOf(Start start) {
+    return backlogLimit.refusalOf(start);
   }
 
   public long paused() {
@@ -374,26 +374,6 @@ public final class HomeLeader implements Home.Listener {
               var workflow =
                   current ? home.workflows.find(started.getStatus().getWorkflow()) : null;
               reply.accept(workflow == null ? started : Home.statusOf(workflow));
-            });
-  }
-
-  /**
-   * The view says so only later than this lane's own requests do, and not without its own group.
-   */
-  private static boolean isAShardMissing(Router router) {
-    var view = router.view();
-    var up =
-        view.getNodesList().stream()
-            .filter(NodeInfo::getUp)
-            .map(NodeInfo::getId)
-            .collect(Collectors.toSet());
-    return IntStream.range(0, Groups.shardCount(view))
-        .map(Groups::ofShard)
-        .anyMatch(
-            group -> {
-              var voters = view.getGroups(group).getWantedList();
-              return router.isLeaderless(group)
-                  || voters.stream().filter(up::contains).count() <= voters.size() / 2;
             });
   }
 

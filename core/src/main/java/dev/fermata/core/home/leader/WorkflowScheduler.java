@@ -230,13 +230,11 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   /**
-   * Whether the backlog is full, and has too many of this start's type. While a shard is missing,
-   * the far larger bound on disk applies: only running a workflow shows whether it needs that
-   * shard.
+   * Whether the backlog is full, and has too many of this type. While a shard is missing, the far
+   * larger bound on disk applies: only running a workflow shows whether it needs that shard.
    */
-  boolean mustRefuse(Start start) {
-    return overflow.isFullOf(start.getType())
-        || (isBacklogged() && !hasReserve(start.getType()) && !isInOutage());
+  boolean isFullOf(String type) {
+    return overflow.isFullOf(type) || (isBacklogged() && !hasReserve(type) && !isInOutage());
   }
 
   private boolean isInOutage() {
@@ -244,9 +242,7 @@ final class WorkflowScheduler implements LeaderTask {
     return inOutage;
   }
 
-  /**
-   * In an outage the oldest assignment is likely to be stuck, so it gives way to a new workflow.
-   */
+  /** In an outage the oldest assignment is likely to be stuck, so it gives way to a new one. */
   private void makeRoomForANewOne() {
     if (!mayAssign(false) && isInOutage()) {
       var oldest = assignments.firstEntry();

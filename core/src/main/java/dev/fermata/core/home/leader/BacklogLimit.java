@@ -1,0 +1,43 @@
+package dev.fermata.core.home.leader;
+
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outages;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.workflow.Program;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Decides which starts a home refuses for its backlog. Only running a workflow shows which shards
+ * it needs, so workflows are refused by type. A transaction names its keys, so during an outage it
+ * is refused only if it would join the backlog.
+ */
+record BacklogLimit(WorkflowScheduler scheduler, Router router) {
+  private static final String FULL =
+      "Too many of the type '%s' wait for their turn. Send the same request again shortly.";
+  private static final String STUCK =
+      "Too many of the type '%s' wait while %s has no majority. Send the same request again later.";
+
+  /** What the client is told, if this start must be refused. */
+  Optional<String> refusalOf(Start start) {
+    var type = start.getType();
+    if (!scheduler.isFullOf(type)) {
+      return Optional.empty();
+    }
+    if (Outages.shardGroups(router).findAny().isEmpty()) {
+      return Optional.of(FULL.formatted(type));
+    }
+    var down =
+        type.equals(Program.TRANSACTION)
+            ? groupsOf(start).filter(group -> Outages.mayBeDown(router, group))
+            : Outages.shardGroups(router);
+    return down.mapToObj(group -> STUCK.formatted(type, Groups.name(group))).findFirst();
+  }
+
+  /** Every commit also needs a position from the control group. */
+  private IntStream groupsOf(Start transaction) {
+    var shards = Program.keysOfTransaction(transaction).mapToInt(router::shardOf).distinct();
+    return IntStream.concat(shards.map(Groups::ofShard), IntStream.of(Groups.CONTROL));
+  }
+}
