@@ -55,6 +55,9 @@ the home parses it, and refuses it only if one of its shards or the control grou
 Reading that path showed a far nearer bound. A transaction kept its bytes at the door until it ended, so 16 MiB of stuck ones shut a lane's door to their home, for starts of every kind.
 It now gives them back once it is durable. The node's budget for open requests still counts them.
 
+The new test then found a third stall: 21 of its 50 bystanders were accepted, and had not committed 5 s later. Each had found its healthy shard's reserve for attempts in use, and no room among the deferred,
+which the dead shard's queue had taken. So it was left to a pass over the whole backlog, which takes ten minutes at full size. The newest of the longest queue now gives way, as at the door.
+
 Refusing at the door every transaction that names a dead shard would be simpler. But the repeat of one that has committed must get its outcome, and a short outage should delay and not refuse.
 
 ## Verdict

@@ -1,6 +1,8 @@
 package dev.fermata.core.home.leader;
 
 import dev.fermata.core.admission.MemoryBudget;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -64,6 +66,18 @@ final class DeferredWorkflows {
       queues.computeIfAbsent(entry.queue, _ -> new LinkedHashSet<>()).add(id);
       memory.add(ENTRY_BYTES);
     }
+  }
+
+  /**
+   * Adds a workflow, and removes the newest of the longest queue, which may be that one. So a dead
+   * shard's queue cannot keep out the commits that wait only a moment for a healthy one.
+   */
+  Entry displace(Entry entry) {
+    add(entry);
+    var longest = Collections.max(queues.values(), Comparator.comparingInt(SequencedSet::size));
+    var loser = Objects.requireNonNull(entries.get(longest.getLast()));
+    remove(loser.workflow);
+    return loser;
   }
 
   /** Removes a workflow if it is here, and returns whether a watch of it had fired. */

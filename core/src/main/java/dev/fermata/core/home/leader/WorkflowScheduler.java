@@ -323,7 +323,8 @@ final class WorkflowScheduler implements LeaderTask {
     if (deferred.isOverdrawn()
         && !deferred.contains(entry.workflow())
         && !hasReserve(entry.type())) {
-      leaveOut(entry.workflow(), entry.readAgain());
+      var loser = deferred.displace(entry);
+      leaveOut(loser.workflow(), loser.readAgain());
     } else {
       deferred.add(entry);
     }
