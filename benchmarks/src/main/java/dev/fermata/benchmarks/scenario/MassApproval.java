@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The end of a quarter: soon after a restart of all nodes, a million parked branches are answered
@@ -149,15 +150,14 @@ final class MassApproval implements Scenario {
             crowd.stream()
                 .flatMap(it -> it.replies().stream())
                 .mapToLong(it -> it.endedAt() - it.sentAt())));
-    var acks =
-        Latency.of(
-            crowd.stream()
-                .mapToLong(
-                    it ->
-                        it.outcome()
-                            .map(ack -> ack.seenAt() - lastAnswerAt(it))
-                            .orElse(Latency.NEVER_MICROS)));
+    var acks = acksOf(crowd.stream());
     card.note("answerToAckMs", acks);
+    card.note(
+        "approvalReceiptMs",
+        Latency.of(
+            crowd.stream().mapToLong(it -> it.replies().getLast().endedAt() - lastAnswerAt(it))));
+    card.note("poorBuyerMs", acksOf(crowd.stream().filter(it -> isOf(it, poorBuyer(name)))));
+    card.note("otherBuyersMs", acksOf(crowd.stream().filter(it -> !isOf(it, poorBuyer(name)))));
     card.atMost("slowestAckMs", acks.max(), ACK_MILLIS);
     long dry = crowd.stream().filter(it -> ranDry(it, poorBuyer(name))).count();
     card.atLeast("ranDry", dry, 1);
@@ -193,7 +193,20 @@ final class MassApproval implements Scenario {
 
   private static boolean ranDry(WorkflowHistory purchase, String buyer) {
     return purchase.outcome().filter(it -> "no-funds".equals(it.reason())).isPresent()
-        && purchase.submission().orElseThrow().input().contains(buyer);
+        && isOf(purchase, buyer);
+  }
+
+  private static boolean isOf(WorkflowHistory purchase, String buyer) {
+    return purchase.submission().orElseThrow().input().contains(buyer);
+  }
+
+  private static Latency acksOf(Stream<WorkflowHistory> purchases) {
+    return Latency.of(
+        purchases.mapToLong(
+            it ->
+                it.outcome()
+                    .map(ack -> ack.seenAt() - lastAnswerAt(it))
+                    .orElse(Latency.NEVER_MICROS)));
   }
 
   private static boolean hasEveryQuote(WorkflowHistory purchase) {
