@@ -775,3 +775,10 @@ so it cannot see two tickets that overlap though the workflow needs both. [Bug 5
 
 **Second reader, by reading:** the test was wrong, since the product reaches `Router.askSpace` only through `Worker.wake` and `Inspector`, which both check for a view, and from shard leaders, whose replicas open only after the router has one.
 The new thief is as strict: no check changed, and a blank node worked out a shard that does not exist, so no theft through it ever arrived.
+
+## Tickets that add up
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `TicketsTest.theTicketsOfOneWorkflowOverlapAsFarAs…` and `aTicketThatReplacesTheFirstOfTwoDoesNotOverlap…` sent a count with each ticket | `…OverlapUntilTheyAreAddedUp` and `…AddsUpWithTheSecond` send the same totals as requests of their own | The field is gone. The verdicts on each total, and the reserved counts, are the same |
+| `SwappedReservationsTest`, a known bug | The same, in the test kit's module, without the mark | No line of it changed |

@@ -7,7 +7,8 @@ A take keeps nothing, so a buyer was told "sold out" after the approval. The onl
 ## The rule
 
 **`reserve` is a take, and then a prepare whose service is the shard.** The shard keeps a ticket on disk, and refuses a hold or a ticket that would leave fewer copies than are reserved.
-The take still has its claim, so a lost ticket can lose a sale and cannot oversell. The call table releases a ticket as it does any participant.
+The take still has its claim, so a lost ticket can lose a sale and cannot oversell. The call table releases a ticket as it does any participant, except after a rewind.
+[Bug 584](bugs/584-swapped-branches-share-a-copy.md) has the rule for several tickets of one workflow.
 
 ## Options
 
@@ -70,7 +71,6 @@ A find that shows reservations is confirmed with a majority, since no claim chec
 ## What is left
 
 - [Releases queue](bugs/583-releases-queue-behind-a-dead-shard.md) behind those for a shard without a majority.
-- [A rewind that swaps two branches](bugs/584-swapped-branches-share-a-copy.md) can leave one of their copies unreserved.
 - Each loser of a crowd reads all the different tuples that are reserved under its key.
 - A ticket whose release was lost at a restore's position lasts until its time is up. No command ends it sooner.
 - After 32 refused tickets a reservation is `CONTESTED`, even if other copies are free.

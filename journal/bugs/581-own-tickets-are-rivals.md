@@ -27,6 +27,6 @@ That depends only on which tickets are live, so requests may come in any order. 
 
 One more small record for each workflow and tuple. It was not timed.
 
-## Left
+## Since
 
-A ticket keeps its total. If a workflow has dropped an earlier reservation of a tuple, and also puts back and reserves again a later one, it needs free copies for that. This is from reading.
+The count in the request caused [bug 584](584-swapped-branches-share-a-copy.md), whose fix has replaced it.

@@ -10,11 +10,8 @@ public final class Prepares {
   private Prepares() {}
 
   public static PrepareFacts factsOf(Intent prepare) {
-    var group =
-        String.join(
-            " ", prepare.getService(), prepare.getOperation(), prepare.getPrepares().getGroup());
     return PrepareFacts.newBuilder()
-        .setGroup(group)
+        .setGroup(prepare.getService() + " " + prepare.getOperation())
         .setAtCommit(prepare.getPrepares().getAtCommit())
         .build();
   }

@@ -19,6 +19,8 @@ public final class TicketCalls {
   /** No program can give a service this name. */
   public static final String SERVICE = "(space)";
 
+  private static final String ADD_UP = "add-up";
+
   private TicketCalls() {}
 
   public static boolean isOne(Intent call) {
@@ -32,60 +34,60 @@ public final class TicketCalls {
    */
   public static Intent.Builder prepare(
       ChannelId channel, List<Row> rows, long millis, long branch) {
-    var tuples = new TreeMap<String, Json>();
-    var besides = new TreeMap<String, Json>();
-    for (var row : rows) {
-      tuples.put(row.getTuple().toStringUtf8(), number(row.getCount()));
-      if (row.getBesides() > 0) {
-        besides.put(row.getTuple().toStringUtf8(), number(row.getBesides()));
-      }
-    }
     var request = new TreeMap<String, Json>();
-    request.put("besides", new Json.Fields(besides));
     // After a rewind an equal request is the same call. Another branch could take it, and drop it.
     request.put("branch", new Json.Text(Long.toHexString(branch)));
+    request.put("millis", number(millis));
+    var terms = Participation.newBuilder().setConfirm("confirm").setRelease("release");
+    return call("reserve", channel, rows, request).setPrepares(terms.setInternal(true));
+  }
+
+  /**
+   * Returns the question whether some tickets can keep so many copies together. A yes holds for as
+   * long as those tickets do, so it needs no release.
+   *
+   * @param tickets a hash of their keys, so that a run with other tickets asks anew
+   */
+  public static Intent.Builder addUp(ChannelId channel, List<Row> totals, long tickets) {
+    var request = new TreeMap<String, Json>();
+    request.put("tickets", new Json.Text(Long.toHexString(tickets)));
+    return call(ADD_UP, channel, totals, request);
+  }
+
+  private static Intent.Builder call(
+      String operation, ChannelId channel, List<Row> rows, TreeMap<String, Json> request) {
+    var tuples = new TreeMap<String, Json>();
+    rows.forEach(row -> tuples.put(row.getTuple().toStringUtf8(), number(row.getCount())));
     request.put("channel", new Json.Text(channel.getName()));
     request.put("key", new Json.Text(channel.getKey()));
-    request.put("millis", number(millis));
     request.put("tuples", new Json.Fields(tuples));
-    var group =
-        branch + " " + channel.getName().length() + " " + channel.getName() + channel.getKey();
     return Intent.newBuilder()
         .setKind(Intent.Kind.KEYED)
         .setQuestion(true)
         .setService(SERVICE)
-        .setOperation("reserve")
-        .setRequest(new Json.Fields(request).canonical())
-        .setPrepares(
-            Participation.newBuilder()
-                .setConfirm("confirm")
-                .setRelease("release")
-                .setGroup(group)
-                .setInternal(true));
+        .setOperation(operation)
+        .setRequest(new Json.Fields(request).canonical());
   }
 
-  /** What a prepare, or its ending, asks of the shard. */
+  /** What one of these calls, or a prepare's ending, asks of the shard. */
   public static TicketRequest requestOf(String workflow, Intent call) {
     if (!(Json.parse(call.getRequest()) instanceof Json.Fields(var fields)
-        && fields.get("besides") instanceof Json.Fields(var besides)
         && fields.get("channel") instanceof Json.Text(var name)
         && fields.get("key") instanceof Json.Text(var key)
-        && fields.get("millis") instanceof Json.Decimal(var millis)
         && fields.get("tuples") instanceof Json.Fields(var tuples))) {
       throw new IllegalStateException(workflow + " has a malformed call for a ticket");
     }
-    var request = TicketRequest.newBuilder();
+    var request = TicketRequest.newBuilder().setAddsUp(call.getOperation().equals(ADD_UP));
     var id = request.getIdBuilder().setWorkflow(workflow).setCall(IdempotencyKeys.subjectOf(call));
     id.getChannelBuilder().setName(name).setKey(key);
     if (call.getEnds() == Intent.Ends.NOTHING) {
-      request.setMillis(millis.longValue());
+      request.setMillis(number(fields.getOrDefault("millis", number(0))));
       tuples.forEach(
           (tuple, count) ->
               request
                   .addRowsBuilder()
                   .setTuple(ByteString.copyFromUtf8(tuple))
-                  .setCount(number(count))
-                  .setBesides(number(besides.getOrDefault(tuple, number(0)))));
+                  .setCount(number(count)));
     }
     return request.build();
   }

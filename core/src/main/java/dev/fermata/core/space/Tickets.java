@@ -37,7 +37,10 @@ public final class Tickets {
     this.holds = holds;
   }
 
-  /** Grants or ends a ticket. A repeat changes nothing, and an ended ticket is never granted. */
+  /**
+   * Grants, adds up or ends tickets. A repeat changes nothing, and an ended ticket is never
+   * granted.
+   */
   Verdict apply(TicketRequest request, long time) {
     var id = request.getId();
     if (request.getRowsCount() == 0) {
@@ -50,10 +53,12 @@ public final class Tickets {
     }
     var verdict = Verdict.GRANTED;
     for (var row : request.getRowsList()) {
-      verdict =
-          Escrow.worse(verdict, roomFor(id.getChannel(), row.getTuple(), table.addedBy(id, row)));
+      long added = table.addedBy(request, row);
+      verdict = Escrow.worse(verdict, roomFor(id.getChannel(), row.getTuple(), added));
     }
-    if (verdict == Verdict.GRANTED) {
+    if (verdict == Verdict.GRANTED && request.getAddsUp()) {
+      table.addUp(request);
+    } else if (verdict == Verdict.GRANTED) {
       var ticket = Ticket.newBuilder().setId(id).addAllRows(request.getRowsList());
       table.add(ticket.setDeadline(time + request.getMillis()).build());
     }

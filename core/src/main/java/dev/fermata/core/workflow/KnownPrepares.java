@@ -91,7 +91,8 @@ final class KnownPrepares {
       if (progress.getIntents(i).hasPrepares()) {
         var facts = Prepares.factsOf(progress.getIntents(i));
         add(progress.getIntents(i).getCall(), facts);
-        if (groups.add(facts.getGroup())) {
+        // A rewind frees no ticket, since the new run may yet come to its reservation.
+        if (!progress.getIntents(i).getPrepares().getInternal() && groups.add(facts.getGroup())) {
           progress.addAllCancels(cutOff(calls, facts.getGroup()));
         }
       }

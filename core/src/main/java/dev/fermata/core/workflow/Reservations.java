@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.service.TicketCalls;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
@@ -22,10 +23,12 @@ import dev.fermata.core.workflow.matching.Want;
 import dev.fermata.core.workflow.matching.Withheld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,28 +36,41 @@ import org.jspecify.annotations.Nullable;
  * The reservations that a workflow's branches are making. Each finds its tuples as a take does, and
  * then asks their shard for a ticket on exactly those. After a refusal it reads again.
  *
+ * <p>A ticket's request says nothing of the workflow's other takes, so a rewound run gets the same
+ * ticket whatever else it does. Tickets overlap at their shard. A run that holds several for one
+ * tuple therefore asks that they add up, before its program hears of the last.
+ *
  * <p>Invariant: a finding stages and claims nothing, and reaches no branch's past, until its ticket
  * is granted. So a refusal leaves nothing that could rewind the workflow.
  */
 final class Reservations {
-  /** A reservation is contested once so many of its tickets have been refused. */
-  private static final int MAX_REFUSALS = 32;
+  /** A reservation is contested once so many of its requests have been in vain. */
+  private static final int MAX_REQUESTS = 32;
 
   /**
    * A branch's reservation.
    *
    * @param wish a hash of its branch, pattern and number of copies
-   * @param read what its ticket is for, if it has asked for one
+   * @param read what it is asking the shard about, if it is
+   * @param ticket the ticket that it has got, and that its branch holds meanwhile
    */
   record Open(
       Branch branch,
       Wait.Matching take,
       long millis,
       ByteString wish,
-      int refusals,
-      @Nullable Read read) {
+      @Nullable Read read,
+      @Nullable ByteString ticket) {
     ChannelId channel() {
       return take.wants().getFirst().channel();
+    }
+
+    Open asking(@Nullable Read about) {
+      return new Open(branch, take, millis, wish, about, ticket);
+    }
+
+    Open holding(@Nullable ByteString granted) {
+      return new Open(branch, take, millis, wish, read, granted);
     }
   }
 
@@ -74,6 +90,12 @@ final class Reservations {
   private final JournalTail journal;
   private final ByteString secret;
   private final Map<Integer, Open> byBranch = new LinkedHashMap<>(0);
+
+  /**
+   * How many requests each branch's reservation has sent. Answers from earlier runs do not count,
+   * or their refusals would last for ever. Only a read acts on this, so it need not be saved.
+   */
+  private final Map<Integer, Integer> requests = new HashMap<>(0);
 
   /** Those that wait for a sibling's ticket. A restored run finds that out again. */
   private final List<Open> waiting = new ArrayList<>(0);
@@ -98,7 +120,9 @@ final class Reservations {
     var wish =
         Keys.derive(
             secret, branch.path, "reserved " + want.copies(), want.pattern().toByteString());
-    byBranch.put(branch.number(), new Open(branch, take, Requests.millis(duration), wish, 0, null));
+    var open = new Open(branch, take, Requests.millis(duration), wish, null, null);
+    requests.keySet().retainAll(byBranch.keySet());
+    byBranch.put(branch.number(), open);
   }
 
   /** Blocks a reservation's read while a sibling asks for tuples that it would find as well. */
@@ -122,9 +146,23 @@ final class Reservations {
     }
   }
 
-  /** Returns the finding with the copies of an earlier run, whose ticket it then keeps. */
-  Finding asBefore(Branch reader, Finding found, Fit fit) throws PageWanted {
+  /** Returns what a reservation's read is journaled as, given what a take would have found. */
+  Finding read(Branch reader, Finding found, Fit fit) throws PageWanted {
     var open = requireNonNull(byBranch.get(reader.number()));
+    if (found.getPicksCount() > 0 && requests.getOrDefault(reader.number(), 0) >= MAX_REQUESTS) {
+      return Finding.newBuilder().setAlternative(1).setReserved(true).build();
+    }
+    var finding = asBefore(open, found, fit).toBuilder();
+    for (var pick : finding.getPicksBuilderList()) {
+      // Copies that others have reserved cannot stand in for what a sibling has put.
+      long free = interpreter.channels().free(open.channel(), pick.getTuple());
+      pick.setSeen(Math.min(pick.getSeen(), free));
+    }
+    return finding.build();
+  }
+
+  /** Returns the finding with the copies of an earlier run, whose ticket it then keeps. */
+  private Finding asBefore(Open open, Finding found, Fit fit) throws PageWanted {
     var memo = calls.answerTo(memoOf(open));
     if (memo == null || found.getPicksCount() == 0) {
       return found;
@@ -143,20 +181,23 @@ final class Reservations {
     return kept.build();
   }
 
-  /** Makes the branch wait for a ticket. Returns false if the finding takes no committed copy. */
+  /** Makes the branch wait for the shard. Returns false if the finding needs nothing of it. */
   boolean asksForTicket(Branch branch, Finding finding, long event) {
     var open = requireNonNull(byBranch.remove(branch.number()));
-    var staged = stagedOf(open, finding);
+    var read = new Read(open.take, finding.toByteString(), event, stagedOf(open, finding));
     var copies = new ArrayList<Row>();
-    for (int i = 0; i < staged.size(); i++) {
-      long committed = finding.getPicks(i).getCopies() - Math.max(0, staged.get(i));
+    for (var pick : finding.getPicksList()) {
+      long committed = pick.getCopies() - Math.max(0, stagedForGood(open, pick));
       if (committed > 0) {
-        var row = Row.newBuilder().setTuple(finding.getPicks(i).getTuple()).setCount(committed);
-        copies.add(row.setBesides(Math.max(0, -staged.get(i))).build());
+        copies.add(Row.newBuilder().setTuple(pick.getTuple()).setCount(committed).build());
       }
     }
     if (copies.isEmpty()) {
+      dropTicket(open);
       return false;
+    }
+    if (open.ticket != null && Set.copyOf(copies).equals(Set.copyOf(rowsOfTicket(open)))) {
+      return asksToAddUp(open.asking(read));
     }
     if (copies.size() > Limits.MAX_RESERVED_TUPLES) {
       throw new IllegalArgumentException(
@@ -164,39 +205,94 @@ final class Reservations {
               .formatted(branch.location(), Limits.MAX_RESERVED_TUPLES));
     }
     if (open.take.wants().getFirst().isSteerable() && journal.expected() == null) {
-      calls.replaceMemo(memoOf(open), finding.toByteString());
+      calls.replaceMemo(memoOf(open), read.bytes);
     }
-    var call = TicketCalls.prepare(open.channel(), copies, open.millis, branch.path);
-    call.setCall(interpreter.nextKey(branch, "reserve", Requests.message(call.getRequest())));
-    var read = new Read(open.take, finding.toByteString(), event, staged);
-    await(
-        new Open(branch, open.take, open.millis, open.wish, open.refusals, read),
-        new Wait.Calling(call.build(), Record.class));
+    dropTicket(open);
+    var prepare = TicketCalls.prepare(open.channel(), copies, open.millis, branch.path);
+    ask(open.holding(null).asking(read), prepare);
     return true;
   }
 
   /**
-   * Returns the read that decides the reservation, or null if the branch reads again. It does so
-   * after a grant too, if a sibling has staged the same tuples meanwhile.
+   * Returns the read that decides the reservation, or null if the branch goes on waiting. It reads
+   * again after a refusal, and if a sibling has staged the same tuples meanwhile.
    */
   @Nullable Read answered(Branch branch, Intent call, Answer answer, long event) {
     var open = requireNonNull(byBranch.remove(branch.number()));
     var read = requireNonNull(open.read);
-    if (answer.getKind() == Answer.Kind.VALUE
-        && stagedOf(open, read.finding()).equals(read.staged)) {
+    boolean isYes = answer.getKind() == Answer.Kind.VALUE;
+    if (isYes && call.hasPrepares()) {
       var confirm = Confirm.newBuilder().setCall(call.getCall()).setEvent(event);
       confirm.setTicket(TicketCalls.requestOf("", call));
       AfterCommitActions.add(branch, CommitActions.newBuilder().addConfirms(confirm).build());
-      var _ = branch.occurrenceOf(Keys.number(open.wish));
-      return read;
+      open = open.holding(call.getCall());
     }
-    if (open.refusals + 1 == MAX_REFUSALS) {
-      var contested = Finding.newBuilder().setAlternative(1).setReserved(true).build();
-      return new Read(open.take, contested.toByteString(), read.event, List.of());
+    if (isYes && stagedOf(open, read.finding()).equals(read.staged)) {
+      if (!call.hasPrepares()) {
+        countGrant(open);
+        return read;
+      }
+      return asksToAddUp(open) ? null : read;
     }
     interpreter.channels().pageCache().forget();
-    await(new Open(branch, open.take, open.millis, open.wish, open.refusals + 1, null), open.take);
+    await(open.asking(null), open.take);
     return null;
+  }
+
+  /** Returns false if the reservation is granted, since its own ticket keeps enough. */
+  private boolean asksToAddUp(Open open) {
+    var sums = new HashMap<ByteString, Long>();
+    long tickets = 0;
+    for (var held : confirms().toList()) {
+      if (held.getTicket().getId().getChannel().equals(open.channel())) {
+        tickets += Keys.number(held.getCall());
+        for (var row : held.getTicket().getRowsList()) {
+          sums.merge(row.getTuple(), row.getCount(), Long::sum);
+        }
+      }
+    }
+    var totals = new ArrayList<Row>(0);
+    for (var pick : requireNonNull(open.read).finding().getPicksList()) {
+      long taken = pick.getCopies() - stagedForGood(open, pick);
+      long total = Math.min(taken, sums.getOrDefault(pick.getTuple(), 0L));
+      if (total > pick.getCopies()) {
+        totals.add(Row.newBuilder().setTuple(pick.getTuple()).setCount(total).build());
+      }
+    }
+    if (totals.isEmpty()) {
+      countGrant(open);
+    } else {
+      ask(open, TicketCalls.addUp(open.channel(), totals, tickets));
+    }
+    return !totals.isEmpty();
+  }
+
+  private void ask(Open open, Intent.Builder call) {
+    call.setCall(interpreter.nextKey(open.branch, "reserve", Requests.message(call.getRequest())));
+    if (!calls.isRecorded(call.getCall())) {
+      requests.merge(open.branch.number(), 1, Integer::sum);
+    }
+    await(open, new Wait.Calling(call.build(), Record.class));
+  }
+
+  private static void countGrant(Open open) {
+    var _ = open.branch.occurrenceOf(Keys.number(open.wish));
+  }
+
+  private static List<Row> rowsOfTicket(Open open) {
+    return open.branch.commitActions.getConfirms(placeOfTicket(open)).getTicket().getRowsList();
+  }
+
+  private static void dropTicket(Open open) {
+    if (open.ticket != null) {
+      var actions = open.branch.commitActions.toBuilder();
+      open.branch.commitActions = actions.removeConfirms(placeOfTicket(open)).build();
+    }
+  }
+
+  private static int placeOfTicket(Open open) {
+    var confirms = open.branch.commitActions.getConfirmsList();
+    return confirms.stream().map(Confirm::getCall).toList().indexOf(open.ticket);
   }
 
   /**
@@ -226,9 +322,12 @@ final class Reservations {
 
   /** Describes the tickets that the workflow's branches were granted. */
   Stream<WorkflowSummary.Reservation> granted() {
+    return confirms().flatMap(WorkflowSummary.Reservation::of);
+  }
+
+  private Stream<Confirm> confirms() {
     return interpreter.tree().branches().stream()
-        .flatMap(branch -> branch.commitActions.getConfirmsList().stream())
-        .flatMap(WorkflowSummary.Reservation::of);
+        .flatMap(branch -> branch.commitActions.getConfirmsList().stream());
   }
 
   Saved save() {
@@ -261,6 +360,10 @@ final class Reservations {
 
   private void forgetCancelled() {
     byBranch.values().removeIf(it -> it.branch.outcome != null);
+  }
+
+  private long stagedForGood(Open open, SeenCopies pick) {
+    return interpreter.channels().stagedForGood(open.branch, open.channel(), pick);
   }
 
   private List<Long> stagedOf(Open open, Finding finding) {

@@ -49,6 +49,13 @@ final class BoxOffice {
   }
 
   @Workflow
+  static void holdAfterATake(Flow flow, Order order) {
+    var _ = flow.take(SEATS, flow.count(PRICES));
+    var _ = hold(flow, order);
+    flow.sleep(Duration.ofDays(1));
+  }
+
+  @Workflow
   static List<Seat> holdInBranches(Flow flow, Order order) {
     var each = Collections.nCopies(order.seats(), 1);
     return flow.forkEach(each, (branch, n) -> branch.reserve(SEATS, n, Duration.ofDays(1)).tuple())

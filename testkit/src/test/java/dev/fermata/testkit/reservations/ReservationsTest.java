@@ -163,6 +163,21 @@ class ReservationsTest {
   }
 
   @Test
+  void aRewoundRunThatFirstTakesMoreKeepsItsCopyUntilTheSameTime() {
+    cluster.put(SEATS, ONE, 2);
+    var holder = start("holdAfterATake", 1, 60);
+    cluster.skip(Duration.ofMinutes(30));
+    cluster.put(PRICES, new Price(1));
+    bank.next().answer(new Ok());
+    cluster.skip(Duration.ofMinutes(29));
+
+    assertThat(holder.status().getRewinds()).isOne();
+    assertThat(start("grab", 2, 0).abortReason()).isEqualTo("reserved");
+    cluster.skip(Duration.ofMinutes(2));
+    start("grab", 2, 0).committed();
+  }
+
+  @Test
   void aRewindKeepsASeatThatWasGrantedOnlyAtALaterTry() {
     cluster.put(SEATS, ONE);
     cluster.put(SEATS, TWO);

@@ -12,19 +12,21 @@ import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Ticket;
 import dev.fermata.core.schema.TicketId;
 import dev.fermata.core.schema.TicketPage;
+import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.schema.TicketShare;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's tickets as they are stored. None is kept in memory.
  *
- * <p>A workflow's tickets overlap if it reserves copies again that it has put back, or that it had
- * in a dropped branch or an earlier run. So its <em>share</em> of a tuple is their sum, but no more
- * than it had taken in all at the grant of one of them.
+ * <p>A workflow may reserve copies again that it has put back, or had in an earlier run. So its
+ * tickets overlap, until it asks that they add up. Its <em>share</em> of a tuple is the most that
+ * it has asked for, and falls only as far as the sum of its live tickets does.
  *
  * <p>Invariant: each ticket has one entry among the deadlines. A tuple's sum is that of its shares,
  * and each channel and the shard count their live tickets.
@@ -66,15 +68,21 @@ public final class TicketTable {
   }
 
   public long reservedBy(String workflow, ChannelId channel, ByteString tuple) {
-    return copies(share(channel, workflow, tuple));
+    return share(channel, workflow, tuple).getCopies();
   }
 
-  /** Returns how many more copies a new ticket with this row would reserve. */
-  public long addedBy(TicketId id, Row row) {
-    var share = share(id.getChannel(), id.getWorkflow(), row.getTuple());
-    var after = changed(share, row, 1);
+  /** Returns how many more copies are reserved once this row of the request is granted. */
+  public long addedBy(TicketRequest request, Row row) {
+    var share = share(request.getId(), row);
+    var after = request.getAddsUp() ? addedUp(share, row) : changed(share, row, 1);
     boolean overflows = after.getSum() < 0;
-    return overflows ? Long.MAX_VALUE : copies(after) - copies(share);
+    return overflows ? Long.MAX_VALUE : after.getCopies() - share.getCopies();
+  }
+
+  public void addUp(TicketRequest request) {
+    for (var row : request.getRowsList()) {
+      updateShare(request.getId(), row, share -> addedUp(share, row));
+    }
   }
 
   public List<Ticket> liveOf(ChannelId channel, String workflow) {
@@ -170,22 +178,30 @@ public final class TicketTable {
     if (ticket.getRowsCount() == 0) {
       return;
     }
-    var channel = ticket.getId().getChannel();
-    var workflow = ticket.getId().getWorkflow();
     for (var row : ticket.getRowsList()) {
-      var before = share(channel, workflow, row.getTuple());
-      var after = changed(before, row, sign);
-      if (after.getSum() == 0) {
-        store.delete(sumKey(channel, workflow, row.getTuple()));
-      } else {
-        store.put(sumKey(channel, workflow, row.getTuple()), after.toByteArray());
-      }
-      var key = sumKey(channel, EVERYBODY, row.getTuple());
-      write(key, (channels.hasTickets(channel) ? number(key) : 0) + copies(after) - copies(before));
+      updateShare(ticket.getId(), row, share -> changed(share, row, sign));
     }
-    channels.countTickets(channel, sign);
+    channels.countTickets(ticket.getId().getChannel(), sign);
     live += sign;
     write(Tables.LIVE_TICKETS.bytes(), live);
+  }
+
+  private void updateShare(TicketId id, Row row, UnaryOperator<TicketShare> change) {
+    var channel = id.getChannel();
+    var before = share(id, row);
+    var after = change.apply(before);
+    if (after.getSum() == 0) {
+      store.delete(sumKey(channel, id.getWorkflow(), row.getTuple()));
+    } else {
+      store.put(sumKey(channel, id.getWorkflow(), row.getTuple()), after.toByteArray());
+    }
+    var key = sumKey(channel, EVERYBODY, row.getTuple());
+    long added = after.getCopies() - before.getCopies();
+    write(key, (channels.hasTickets(channel) ? number(key) : 0) + added);
+  }
+
+  private TicketShare share(TicketId id, Row row) {
+    return share(id.getChannel(), id.getWorkflow(), row.getTuple());
   }
 
   private TicketShare share(ChannelId channel, String workflow, ByteString tuple) {
@@ -196,15 +212,14 @@ public final class TicketTable {
   }
 
   private static TicketShare changed(TicketShare share, Row row, int sign) {
-    var totals = new ArrayList<>(share.getTotalsList());
-    Long total = row.getBesides() + row.getCount();
-    var _ = sign > 0 ? totals.add(total) : totals.remove(total);
     long sum = share.getSum() + sign * row.getCount();
-    return TicketShare.newBuilder().setSum(sum).addAllTotals(totals).build();
+    long copies = Math.min(sum, Math.max(share.getCopies(), sign * row.getCount()));
+    return TicketShare.newBuilder().setSum(sum).setCopies(copies).build();
   }
 
-  private static long copies(TicketShare share) {
-    return Math.min(share.getSum(), share.getTotalsList().stream().reduce(0L, Math::max));
+  private static TicketShare addedUp(TicketShare share, Row row) {
+    long copies = Math.clamp(row.getCount(), share.getCopies(), share.getSum());
+    return share.toBuilder().setCopies(copies).build();
   }
 
   private long number(byte[] key) {

@@ -49,7 +49,7 @@ final class TicketOffice {
             snapshotReader.afterHolds(channel, () -> reply.accept(response));
             return;
           }
-          if (request.getRowsCount() > 0) {
+          if (request.getRowsCount() > 0 && !request.getAddsUp()) {
             monitor.ticketJudged(verdict == Verdict.GRANTED);
           }
           reply.accept(response);

@@ -93,6 +93,17 @@ public final class OwnChannels {
     return staging.net.of(channel, tuple);
   }
 
+  /** The staged change, less the puts of other branches that this pick's claim must do without. */
+  public long stagedForGood(Observer observer, ChannelId channel, SeenCopies pick) {
+    long puts = staging.droppablePuts(observer::isWithin, channel, pick.getTuple());
+    return staged(channel, pick.getTuple()) - Math.min(puts, pick.getSeen() - pick.getCopies());
+  }
+
+  /** The most copies of a tuple that the reservations of others leave to a further take. */
+  public long free(ChannelId channel, ByteString tuple) {
+    return pageCache.free(Patterns.exactly(channel, tuple));
+  }
+
   /** How many committed copies of this tuple the workflow needs for its takes. */
   public long taken(ChannelId channel, ByteString tuple) {
     return Math.max(-expiredWaits.taken.net.of(channel, tuple), -staged(channel, tuple));

@@ -68,6 +68,17 @@ final class Staging {
     return margin;
   }
 
+  /** Returns how many copies were put by branches that can be dropped without the observer. */
+  long droppablePuts(IntPredicate inseparable, ChannelId channel, ByteString tuple) {
+    long puts = 0;
+    for (var share : shares.entrySet()) {
+      if (!inseparable.test(share.getKey())) {
+        puts += Math.max(0, share.getValue().of(channel, tuple));
+      }
+    }
+    return puts;
+  }
+
   /** Stages this channel's takes of committed copies there too, each for the branch that has it. */
   void copyTakesTo(Staging other, ChannelId channel) {
     shares.forEach((branch, share) -> copyTakes(share, branch, other, channel));

@@ -133,28 +133,47 @@ class TicketsTest {
   }
 
   @Test
-  void theTicketsOfOneWorkflowOverlapAsFarAsItHasGivenTheirCopiesUp() {
+  void theTicketsOfOneWorkflowOverlapUntilTheyAreAddedUp() {
     assertThat(reserve("ann", 4)).isEqualTo(GRANTED);
-    assertThat(reserveAgain("more", 5, 0)).isEqualTo(GRANTED);
+    assertThat(reserveAgain("more", 5)).isEqualTo(GRANTED);
     assertThat(reserved()).isEqualTo(5);
-    assertThat(reserveAgain("more", 0, 0)).isEqualTo(SETTLED);
+    assertThat(reserveAgain("more", 0)).isEqualTo(SETTLED);
     assertThat(reserved()).isEqualTo(4);
     assertThat(reserve("bob", 1)).isEqualTo(GRANTED);
 
-    assertThat(reserveAgain("too many", 2, 3)).isEqualTo(RESERVED);
-    assertThat(reserveAgain("put back", 2, 2)).isEqualTo(GRANTED);
+    assertThat(reserveAgain("second", 2)).isEqualTo(GRANTED);
+    assertThat(addUp(5)).isEqualTo(RESERVED);
+    assertThat(addUp(4)).isEqualTo(GRANTED);
     assertThat(reserve("ann", 0)).isEqualTo(SETTLED);
     assertThat(reserved()).isEqualTo(3);
   }
 
   @Test
-  void aTicketThatReplacesTheFirstOfTwoDoesNotOverlapTheSecond() {
+  void aTicketThatReplacesTheFirstOfTwoAddsUpWithTheSecond() {
     assertThat(reserve("ann", 1)).isEqualTo(GRANTED);
-    assertThat(reserveAgain("second", 1, 1)).isEqualTo(GRANTED);
+    assertThat(reserveAgain("second", 1)).isEqualTo(GRANTED);
+    assertThat(addUp(2)).isEqualTo(GRANTED);
     assertThat(reserve("ann", 0)).isEqualTo(SETTLED);
 
-    assertThat(reserveAgain("first anew", 1, 0)).isEqualTo(GRANTED);
+    assertThat(reserveAgain("first anew", 1)).isEqualTo(GRANTED);
+    assertThat(addUp(2)).isEqualTo(GRANTED);
     assertThat(reserved()).isEqualTo(2);
+  }
+
+  @Test
+  void aLateRequestToAddUpFreesNothingAndKeepsNoMoreThanTheTicketsHave() {
+    assertThat(reserve("ann", 2)).isEqualTo(GRANTED);
+    assertThat(reserveAgain("second", 2)).isEqualTo(GRANTED);
+    assertThat(addUp(4)).isEqualTo(GRANTED);
+    assertThat(addUp(3)).isEqualTo(GRANTED);
+    assertThat(reserved()).isEqualTo(4);
+
+    assertThat(reserve("ann", 0)).isEqualTo(SETTLED);
+    assertThat(addUp(4)).isEqualTo(GRANTED);
+    assertThat(reserved()).isEqualTo(2);
+    expireAfter(MILLIS);
+    assertThat(addUp(4)).isEqualTo(GRANTED);
+    assertThat(reserved()).isZero();
   }
 
   @Test
@@ -202,10 +221,15 @@ class TicketsTest {
     return apply(SpaceCommand.newBuilder().setTicket(request(workflow, copies)));
   }
 
-  private Verdict reserveAgain(String call, long copies, long besides) {
+  private Verdict reserveAgain(String call, long copies) {
     var request = request("ann", copies);
     request.getIdBuilder().setCall(ByteString.copyFromUtf8(call));
-    request.getRowsBuilderList().forEach(row -> row.setBesides(besides));
+    return apply(SpaceCommand.newBuilder().setTicket(request));
+  }
+
+  private Verdict addUp(long copies) {
+    var request = request("ann", copies).setAddsUp(true);
+    request.getIdBuilder().setCall(ByteString.copyFromUtf8("add up"));
     return apply(SpaceCommand.newBuilder().setTicket(request));
   }
 

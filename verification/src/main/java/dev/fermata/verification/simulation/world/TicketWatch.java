@@ -77,7 +77,7 @@ public final class TicketWatch {
     var id = request.getId();
     if (request.getRowsCount() == 0) {
       tickets.remove(id);
-    } else if (isGranted && !tickets.containsKey(id)) {
+    } else if (isGranted && !request.getAddsUp() && !tickets.containsKey(id)) {
       tickets.put(id, new Granted(request, time + request.getMillis()));
       request.getRowsList().forEach(it -> check(new Tuple(id.getChannel(), it.getTuple()), time));
       listener.accept(request);
@@ -114,8 +114,7 @@ public final class TicketWatch {
 
   /** The tickets of one workflow may be for the same copies. */
   private static long promised(List<Row> rows) {
-    long most = rows.stream().mapToLong(it -> it.getBesides() + it.getCount()).max().orElse(0);
-    return Math.min(most, rows.stream().mapToLong(Row::getCount).sum());
+    return rows.stream().mapToLong(Row::getCount).max().orElse(0);
   }
 
   private void check(Tuple tuple, long time) {

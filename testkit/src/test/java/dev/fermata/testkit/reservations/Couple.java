@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.reservations;
 
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;

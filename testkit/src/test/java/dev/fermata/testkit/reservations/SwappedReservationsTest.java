@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.reservations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +16,6 @@ class SwappedReservationsTest {
   }
 
   @Test
-  @KnownBug(number = 584, failsWith = "the rival has got a seat")
   void alsoIfTheBranchesThenReserveInTheOtherOrder() {
     rewindWithDelay(60);
   }
