@@ -8,6 +8,7 @@ import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.home.state.CallRetries;
 import dev.fermata.core.home.state.MessageLog;
 import dev.fermata.core.home.state.Retention;
+import dev.fermata.core.home.state.UndeliveredCalls;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Store;
@@ -391,7 +392,7 @@ public final class Home {
   }
 
   private HomeResponse resolve(WorkflowState workflow, ResolveCalls resolve) {
-    return workflow.calls().resolve(resolve, time)
+    return UndeliveredCalls.resolve(workflow.calls(), resolve, time)
         ? statusOf(workflow)
         : refusal(Refusal.NO_UNDELIVERED_CALL);
   }

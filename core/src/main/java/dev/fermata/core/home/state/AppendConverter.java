@@ -49,7 +49,7 @@ final class AppendConverter {
   private @Nullable Delivery undoCancellation(CallEntry entry, Intent intent) {
     if (!intent.getReopen() && entry.kind != Intent.Kind.TIMER) {
       return null;
-    } else if (table.isWithdrawn(entry)) {
+    } else if (new Reopening(table).isWithdrawn(entry)) {
       table.answers.put(entry, Answers.withdrawn(entry.answer()));
       return null;
     } else if (intent.getReopen()) {
@@ -69,7 +69,7 @@ final class AppendConverter {
       return null;
     }
     boolean keyed = entry.kind == Intent.Kind.KEYED && intent.getKind() == Intent.Kind.KEYED;
-    if (table.isWithdrawn(entry) || !(keyed || timeout.getAccepted())) {
+    if (new Reopening(table).isWithdrawn(entry) || !(keyed || timeout.getAccepted())) {
       table.answers.put(entry, Answers.of(entry.call, Answer.Kind.LOST));
       return null;
     }
@@ -84,7 +84,7 @@ final class AppendConverter {
   private @Nullable Delivery openAgain(CallEntry entry, Intent intent) {
     entry.kind = intent.getKind();
     entry.notBefore = 0; // It was sent at once, whatever its Retry-After had said.
-    return table.openAgain(entry, intent);
+    return new Reopening(table).openAgain(entry, intent);
   }
 
   private static long startOf(CallEntry entry, long timeoutMillis) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Status;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,6 +45,23 @@ public final class CallReports {
                     .setWallMillis(entry.deadline + wallOffset)
                     .build())
         .toList();
+  }
+
+  static CallReport.Kind kindOf(Intent intent, boolean detached) {
+    if (intent.getEnds() != Intent.Ends.NOTHING) {
+      return intent.getEnds() == Intent.Ends.CONFIRM
+          ? CallReport.Kind.CONFIRM
+          : CallReport.Kind.RELEASE;
+    } else if (intent.getTellsEnd()) {
+      return CallReport.Kind.ON_END;
+    } else if (intent.hasPrepares()) {
+      return CallReport.Kind.PREPARE;
+    } else if (detached) {
+      return intent.getCancelledCall().isEmpty()
+          ? CallReport.Kind.AFTER_COMMIT
+          : CallReport.Kind.CANCELLATION;
+    }
+    return intent.getKind() == Intent.Kind.ONCE ? CallReport.Kind.ONCE : CallReport.Kind.KEYED;
   }
 
   static @Nullable CallReport about(CallTable table, ByteString call) {

@@ -13,11 +13,9 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Receipt;
-import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.service.Retries;
-import dev.fermata.core.workflow.Timeouts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,9 +41,6 @@ public final class CallTable {
   private static final int BYTES_OF_A_CALL = 32;
   private static final int BYTES_OF_AN_ENTRY = 512;
 
-  /** How far apart the generations of a reopened call's deliveries begin. */
-  private static final int GENERATIONS_APART = 1 << 12;
-
   /** Those that a branch may be waiting for, by number. */
   final List<CallEntry> open = new ArrayList<>();
 
@@ -60,7 +55,7 @@ public final class CallTable {
 
   private final CallPages pages;
   private final CallQueue queue;
-  private final String workflow;
+  final String workflow;
   private final Map<ByteString, CallEntry> entries = HashMap.newHashMap(CallPages.PAGE_CALLS);
 
   CallTable(CallPages pages, CallQueue queue, WorkflowRecord record) {
@@ -299,7 +294,7 @@ public final class CallTable {
   @Nullable Delivery enter(Intent intent, long time) {
     var entry = find(intent.getCall());
     if (entry != null) {
-      return intent.getReopen() ? enterAgain(entry, intent, time) : null;
+      return intent.getReopen() ? new Reopening(this).enterAgain(entry, intent, time) : null;
     }
     entry = add(intent, time);
     if (entry.kind == Intent.Kind.REPLY) {
@@ -316,7 +311,7 @@ public final class CallTable {
       return null;
     }
     if (entry.kind != Intent.Kind.TIMER) {
-      entry.delivery = new Delivery(queue, workflow, intent);
+      entry.delivery = newDelivery(intent);
       if (keyAges != null && entry.isDeed() && !intent.getDetached()) {
         entry.delivery.followEarlierRun(keyAges);
       }
@@ -347,55 +342,11 @@ public final class CallTable {
     list.add(at, entry);
   }
 
-  /**
-   * Gives a later run what it asks of an entry that exists. Returns the call's delivery if it must
-   * be sent again.
-   */
-  private @Nullable Delivery enterAgain(CallEntry entry, Intent intent, long time) {
-    if (entry.kind == Intent.Kind.MEMO) {
-      answers.put(entry, entry.memo(intent));
-    } else if (entry.answer != null && Timeouts.isGivenUp(entry.answer, intent)) {
-      return intent.getKind() == Intent.Kind.ONCE ? null : reopen(entry, intent, time);
-    } else if (entry.isOpen() && entry.delivery != null) {
-      entry.deadline = CallEntry.deadline(intent, time);
-      entry.delivery.setTimeout(intent.getTimeoutMillis());
-      changed(entry);
-    }
-    return null;
+  Delivery newDelivery(Intent intent) {
+    return new Delivery(queue, workflow, intent);
   }
 
-  /**
-   * Starts a timer or a keyed call afresh that was given up. If the service knows that, or the call
-   * was first sent as a once call, its key cannot be sent again. It is then answered as withdrawn.
-   */
-  private @Nullable Delivery reopen(CallEntry entry, Intent intent, long time) {
-    if (entry.kind == Intent.Kind.ONCE || isWithdrawn(entry)) {
-      answers.put(entry, Answers.withdrawn(entry.answer()));
-      return null;
-    }
-    entry.deadline = CallEntry.deadline(intent, time);
-    return openAgain(entry, intent);
-  }
-
-  /** Takes back an answer that only says that the call was given up, and returns its delivery. */
-  @Nullable Delivery openAgain(CallEntry entry, Intent intent) {
-    invariant(!Answers.isFromService(entry.answer()), "%s: a response is taken back", workflow);
-    answers.remove(entry);
-    addInOrder(open, entry);
-    if (entry.kind != Intent.Kind.TIMER) {
-      var earlier = entry.delivery;
-      entry.delivery = new Delivery(queue, workflow, intent.toBuilder().clearReopen().build());
-      entry.delivery.follow(earlier, entry.answeredAs * GENERATIONS_APART);
-    }
-    return entry.delivery;
-  }
-
-  /** Whether the service knows that nobody waits for this call, which has its answer. */
-  boolean isWithdrawn(CallEntry entry) {
-    return entry.answer().getWithdrawn() || hasNotice(entry.call);
-  }
-
-  private boolean hasNotice(ByteString call) {
+  boolean hasNotice(ByteString call) {
     return has(Notices.keyFor(call));
   }
 
@@ -521,28 +472,6 @@ public final class CallTable {
         changed(entry);
       }
     }
-  }
-
-  /**
-   * Resends or discards one or all undelivered calls, and returns whether there were any. A resend
-   * ignores a pending call, so that a repeated request cannot cut a {@code Retry-After} short.
-   */
-  public boolean resolve(ResolveCalls resolve, long time) {
-    boolean found = false;
-    for (var entry : detached) {
-      var delivery = entry.delivery();
-      var key = resolve.getIdempotencyKey();
-      if (delivery.isUndelivered() && (key.isEmpty() || key.equals(delivery.idempotencyKey()))) {
-        found = true;
-        changed(entry);
-        if (resolve.getDiscard()) {
-          delivery.discard();
-        } else if (delivery.stage() == Stage.FAILED) {
-          delivery.resend(time);
-        }
-      }
-    }
-    return found;
   }
 
   /** Why the workflow must pause, if one of its deeds waits for an operator. */

@@ -16,7 +16,6 @@ import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.workflow.MigrationCheck;
-import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * report of that very attempt. A once call goes back only if the report says that nothing was sent.
  */
 final class Delivery {
-  private static final String KEY_EXPIRED = "key-expired";
-
   private final CallQueue queue;
   private final String workflow;
   private final ByteString call;
@@ -252,7 +249,7 @@ final class Delivery {
 
   /** Assigns the call to a sender, unless it is a deed that must wait for an operator. */
   void send(Grant grant) {
-    if (mustWithhold(grant)) {
+    if (withholding().isNeededFor(grant)) {
       withhold(grant.time());
       return;
     }
@@ -272,45 +269,20 @@ final class Delivery {
     }
   }
 
-  /** Whether this send could make a deed for the second time. A notice is harmless to repeat. */
-  private boolean mustWithhold(Grant grant) {
-    if (intent.getQuestion() || !intent.getCancelledCall().isEmpty()) {
-      return false;
-    }
-    return past.reliesOnKey(intent)
-        ? past.hasKeyExpired(intent, grant.wallMillis())
-        : grant.restored().test(intent.getService()) && !detached;
-  }
-
   private void withhold(long time) {
     leaveQueue();
-    var why =
-        past.reliesOnKey(intent)
-            ? "it may have arrived at %s, and its service may have forgotten its key since"
-                .formatted(Instant.ofEpochMilli(past.firstWallMillis()))
-            : "the cluster that was backed up may have sent it";
-    past = past.withError(why);
+    past = past.withError(withholding().cause());
     enter(Stage.FAILED, time);
     queue.listener.withheld(report());
   }
 
   /** Why its workflow must pause, or null. */
   @Nullable Paused pause() {
-    if (stage != Stage.FAILED || detached) {
-      return null;
-    } else if (!past.reliesOnKey(intent)) {
-      return Restores.pauseBefore(intent);
-    }
-    var detail =
-        ("The deed %s/%s, with the key %s, is not sent again: %s. If the service has acted, answer"
-                + " the call by hand. Then resume the workflow, which sends the call if it is still"
-                + " open.")
-            .formatted(
-                intent.getService(),
-                intent.getOperation(),
-                idempotencyKey(),
-                past.state().getLastError());
-    return Paused.newBuilder().setReason(KEY_EXPIRED).setDetail(detail).build();
+    return stage != Stage.FAILED || detached ? null : withholding().pause();
+  }
+
+  private Withholding withholding() {
+    return new Withholding(intent, past);
   }
 
   /** An operator wants this FAILED call sent. Its key's lifetime begins anew. */
@@ -419,7 +391,7 @@ final class Delivery {
       return Answers.of(call, Answer.Kind.LOST);
     }
     past = past.withUnknownOutcome();
-    if (mustWithhold(grant)) {
+    if (withholding().isNeededFor(grant)) {
       withhold(grant.time());
     } else {
       assign(grant);
@@ -536,20 +508,7 @@ final class Delivery {
   }
 
   CallReport.Kind kind() {
-    if (intent.getEnds() != Intent.Ends.NOTHING) {
-      return intent.getEnds() == Intent.Ends.CONFIRM
-          ? CallReport.Kind.CONFIRM
-          : CallReport.Kind.RELEASE;
-    } else if (intent.getTellsEnd()) {
-      return CallReport.Kind.ON_END;
-    } else if (isPrepare()) {
-      return CallReport.Kind.PREPARE;
-    } else if (detached) {
-      return intent.getCancelledCall().isEmpty()
-          ? CallReport.Kind.AFTER_COMMIT
-          : CallReport.Kind.CANCELLATION;
-    }
-    return intent.getKind() == Intent.Kind.ONCE ? CallReport.Kind.ONCE : CallReport.Kind.KEYED;
+    return CallReports.kindOf(intent, detached);
   }
 
   /**

@@ -2,14 +2,16 @@ package dev.fermata.core.home.state;
 
 import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListedCalls;
+import dev.fermata.core.schema.ResolveCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 
-/** One page of a home's detached calls that are not delivered: failed ones first, then pending. */
+/** A home's detached calls that are not delivered, as operators list and resolve them. */
 public final class UndeliveredCalls {
   public static final int MAX_ROWS = 250;
 
@@ -22,6 +24,7 @@ public final class UndeliveredCalls {
 
   private UndeliveredCalls() {}
 
+  /** Failed calls come first, and then pending ones. */
   public static ListedCalls page(
       WorkflowTable workflows, ListCalls asked, UnaryOperator<CallReport> explain) {
     int limit = Math.clamp(asked.getLimit(), 1, MAX_ROWS);
@@ -45,5 +48,27 @@ public final class UndeliveredCalls {
       page.addRowsBuilder().setKey(item.key()).setCall(explain.apply(report));
     }
     return page.build();
+  }
+
+  /**
+   * Resends or discards one or all undelivered calls, and returns whether there were any. A resend
+   * ignores a pending call, so that a repeated request cannot cut a {@code Retry-After} short.
+   */
+  public static boolean resolve(CallTable table, ResolveCalls resolve, long time) {
+    boolean found = false;
+    for (var entry : table.detached) {
+      var delivery = entry.delivery();
+      var key = resolve.getIdempotencyKey();
+      if (delivery.isUndelivered() && (key.isEmpty() || key.equals(delivery.idempotencyKey()))) {
+        found = true;
+        table.changed(entry);
+        if (resolve.getDiscard()) {
+          delivery.discard();
+        } else if (delivery.stage() == Stage.FAILED) {
+          delivery.resend(time);
+        }
+      }
+    }
+    return found;
   }
 }
