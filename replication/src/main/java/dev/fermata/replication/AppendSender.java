@@ -47,11 +47,20 @@ final class AppendSender {
     follower.flow = flow;
     if (!request.getLogEntries().isEmpty()) {
       int count = request.getLogEntries().size();
-      sendAbove(follower, request.getPreviousLogIndex(), count, flow);
+      sendAbove(follower, resumeAfter(follower, request.getPreviousLogIndex()), count, flow);
     } else if (flow != 0
         || host.now() - follower.appendSentAt >= host.timings.raft().emptyAppendGapMillis) {
       send(follower, after(request.getPreviousLogIndex(), request.getPreviousLogTerm(), flow));
     }
+  }
+
+  /**
+   * MicroRaft is not told of an unproven follower's uncommitted entries, and would send the first
+   * batch of them for ever. But the follower is admitted only once it has them all. The last is
+   * sent again, since each step of an admission follows an acknowledgement.
+   */
+  private long resumeAfter(FollowerProgress follower, long index) {
+    return follower.proven ? index : Math.max(index, Math.min(follower.heldIndex, log.last() - 1));
   }
 
   /**

@@ -72,6 +72,44 @@ class RebootTest {
     assertThat(s.runUntil(s.d::isProven, 10_000)).isTrue();
   }
 
+  /** The unanimous vote keeps A in the lead, so no new term ends the wait. */
+  @Test
+  void twoAreAdmittedThoughMoreThanOneAppendIsUncommitted() {
+    s.links =
+        (from, _, sent) ->
+            !(from == s.c && sent.hasAccepted()) && !(from != s.a && sent.hasPreVoteRequest());
+    List.of(s.a, s.b, s.c).forEach(server -> server.restart(MemoryDisk::cutPower));
+    assertThat(s.runUntil(() -> s.a.leads() && s.b.isProven(), 10_000)).isTrue();
+
+    s.b.stop(MemoryDisk::cutPower);
+    fillThePipeline();
+    s.b.start(false);
+    s.connectAll();
+
+    assertThat(s.writeOn("ABC")).isTrue();
+    s.expectWhole("ABC");
+  }
+
+  /** Here it is B's proxy that keeps A in the lead. */
+  @Test
+  void soIsOneBesideAStoppedVoter() {
+    s.c.stop(MemoryDisk::cutPower);
+    s.runFor(3000);
+    s.stopCleanly(s.b);
+    fillThePipeline();
+
+    s.c.start(false);
+
+    assertThat(s.writeOn("AC")).isTrue();
+  }
+
+  private void fillThePipeline() {
+    for (int key = 0; key < 10; key++) {
+      s.a.hashMachine.write(key, Settings.TINY.batchBytes());
+      s.runFor(5);
+    }
+  }
+
   @Test
   void aStopWithAllUpKeepsTheMark() {
     s.stopCleanly(s.b);
