@@ -11,7 +11,7 @@ A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found
 | [T1](T01-older-groups.md) | Lost disks are counted by older groups too | No fix is possible. Known issue 77. |
 | [T2](T02-restored-memory.md) | A machine that is restored with its memory votes with its old disk | No fix is possible. Known issue 78. |
 | [T3](T03-power-cut-of-a-whole-group.md) | After a power cut, or with a lost disk, a group waits for every replica | No fix is possible. Known issue 82. |
-| [T4](T04-reboot-after-a-death.md) | A death and a reboot within 30 s stop a group | Fixed for five replicas. No fix is possible for three. Known issue 83. |
+| [T4](T04-reboot-after-a-death.md) | A death and a reboot within 30 s stop a group | Fixed for five replicas. No fix is possible for three, or [if three of five lose power](T04-three-of-five.md). Known issue 83. |
 | [T5](T05-dropped-voter.md) | A dropped voter cannot stand in | Fixed if it returns on a proven disk before the second loss. No fix is possible otherwise. Known issue 61. |
 | [T6](T06-one-voter-short.md) | A shard is one voter short while it replaces a node | Fixed for five replicas. For three, what is left is T5. |
 | [T7](T07-late-keyed-call.md) | A keyed call can arrive after its answer was recorded | Narrowed, and no fix is possible for the rest. Known issue 79. |

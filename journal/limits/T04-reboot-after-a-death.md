@@ -14,7 +14,7 @@ They can go on only if B has promised A, before its power cut, that it commits n
 A shorter wait before the drop would narrow the gap, but never close it, and would make [T5](T05-dropped-voter.md) more frequent.
 A group that always made that promise would stop whenever A is down.
 
-The same two histories stop a group of five in which only two voters are proven and up, and one of the others is silent. Those three may have committed without the two.
+The same two histories stop a group of five in which only two voters are proven and up, and one of the others is silent. Those three may have committed without the two ([the proof](T04-three-of-five.md)).
 
 **The cure** is that of [T3](T03-power-cut-of-a-whole-group.md): bring C back, or start a blank node under its id. `MinoritiesTest` shows that all data is then readable.
 

@@ -67,6 +67,11 @@ async function underLoad(stage, play) {
 
 const withLoad = (shape, play) => (stage) => stage.up(...shape).then(() => underLoad(stage, play));
 
+const withTokenStore = (count, play, ...shards) => (stage) => {
+  fs.mkdirSync(`${stage.cluster.dir}-tokens`);
+  return withLoad([count, count, [`--token-store=file:${stage.cluster.dir}-tokens`], ...shards], play)(stage);
+};
+
 async function waitsOf(stage) {
   const layout = await stage.cluster.layout(stage.present()[0]);
   const groups = layout ? [{ id: 'control', ...layout.sequencer }, ...layout.shards] : [];
@@ -247,6 +252,15 @@ const losing = (count, moment, blow = 'powerOff') => async (stage, nodes) => {
   stage.expect(await within(30, backup), 'N9, O3: no backup can be taken after the resharding');
 };
 
+/** A node loses its power and its disk, and those that were dead return. Returns that node. */
+async function loseAThird(stage) {
+  const [absent, [third]] = [[...stage.dead], stage.present()];
+  await stage.powerOff(third);
+  await stage.spoilDisk(third, 'empty');
+  stage.revive(...absent);
+  return third;
+}
+
 export const LASTING_LOSSES = {
   'U1, N9: one of three nodes dies for good during a resharding': withLoad([3, 3, [], 2], losing(1, 3)),
   'U1, N9: one of five nodes, with five replicas, dies for good during a resharding': withLoad([5, 5, [], 2], losing(1, 3)),
@@ -273,20 +287,25 @@ export const LASTING_LOSSES = {
     stage.revive(frail, ...absent);
     await sleep(25_000);
   }),
-  'B1, N15: afterwards a third is lost for good, and the two that missed the splits return': withLoad([5, 5, [], 2], async (stage, nodes) => {
+  'B1, N15, U2: afterwards a third is lost for good, the two that missed the splits return, and the four wait for a blank third': withLoad([5, 5, [], 2], async (stage, nodes) => {
     await losing(2, 4)(stage, nodes);
-    const [absent, [third]] = [[...stage.dead], stage.present()];
-    await stage.powerOff(third);
-    await stage.spoilDisk(third, 'empty');
-    stage.revive(...absent);
-    await expectService(stage, 'after the two had returned');
+    const third = await loseAThird(stage);
+    // The four cannot tell that the third has committed nothing with the two, whose disks may be old copies.
+    stage.expect(!(await stage.serves(SERVICE_SECONDS)), 'U2: two proven replicas and two that had lost power have served');
+    const isTold = async () => (await waitsOf(stage)).includes(`from ${third.id}. Bring each back, or start a blank node`);
+    stage.expect(await within(10, isTold), `the status does not say what to do about ${third.id}: ${await waitsOf(stage)}`);
+    stage.revive(third);
+    await expectService(stage, `after a blank node had taken the id ${third.id}`);
   }),
-  'B1, N15: the same, where the two were killed and their machines stayed up': withLoad([5, 5, [], 2], async (stage, nodes) => {
+  'B1, N15: the same with a token store, where the four need nobody': withTokenStore(5, async (stage, nodes) => {
+    await losing(2, 4)(stage, nodes);
+    await sleep(30_000);
+    await loseAThird(stage);
+    await expectService(stage, 'after the two had returned');
+  }, 2),
+  'B1, N15: the same with no store, where the two were killed and their machines stayed up': withLoad([5, 5, [], 2], async (stage, nodes) => {
     await losing(2, 4, 'kill')(stage, nodes);
-    const [absent, [third]] = [[...stage.dead], stage.present()];
-    await stage.powerOff(third);
-    await stage.spoilDisk(third, 'empty');
-    stage.revive(...absent);
+    await loseAThird(stage);
     await expectService(stage, 'after the two had returned');
   }),
 };
@@ -455,11 +474,6 @@ async function doChores(stage, nodes) {
 export const CHORES = {
   'R6, N1, N9: faults among reshardings and backups, on three nodes': withLoad([3, 3, [], 2], doChores),
   'R6, N1, N8, N9: faults among reshardings, drains and backups, on five nodes': withLoad([5, 3, [], 2], doChores),
-};
-
-const withTokenStore = (count, play) => (stage) => {
-  fs.mkdirSync(`${stage.cluster.dir}-tokens`);
-  return withLoad([count, count, [`--token-store=file:${stage.cluster.dir}-tokens`]], play)(stage);
 };
 
 async function evict(stage, ...nodes) {

@@ -45,6 +45,10 @@ final class ElectionGuard {
   private final Map<String, Envelope> granted = new LinkedHashMap<>();
   private final Set<String> unanswered = new LinkedHashSet<>();
   private final Set<String> grantingNonVoters = new LinkedHashSet<>();
+
+  /** The peers whose last answer to a campaign was not given as a proven replica. */
+  private final Set<String> inDoubt = new LinkedHashSet<>();
+
   private @Nullable RaftMessage campaign;
   private long askedAt;
 
@@ -257,6 +261,11 @@ final class ElectionGuard {
     if (vote.getAnswersRound() > campaignRound) {
       unanswered.remove(voter);
     }
+    if (vote.getStanding() == Standing.PROVEN) {
+      inDoubt.remove(voter);
+    } else {
+      inDoubt.add(voter);
+    }
     if (vote.getVote().getGranted() || vote.getPreVote().getGranted()) {
       onGranted(voter, vote);
     } else if (vote.hasVote()) {
@@ -377,9 +386,24 @@ final class ElectionGuard {
    * Trusting a sound disk does not help then. Only a unanimous vote does.
    */
   List<String> indispensableVoters() {
-    var silent = engine.voters().stream().filter(unanswered::contains).toList();
+    var silent = silentVoters();
     long sound = engine.voters().size() - silent.size() - count(Standing.LOST);
     return sound < engine.majority() ? silent : List.of();
+  }
+
+  /** The silent voters, if a majority answers, but too few of those are proven. */
+  List<String> votersAwaitedForProof() {
+    var heard = engine.voters().stream().filter(voter -> !unanswered.contains(voter)).toList();
+    long proven =
+        heard.stream()
+            .filter(voter -> voter.equals(host.self) ? log.isProven() : !inDoubt.contains(voter))
+            .count();
+    boolean lacksOnlyProof = heard.size() >= engine.majority() && proven < engine.majority();
+    return lacksOnlyProof ? silentVoters() : List.of();
+  }
+
+  private List<String> silentVoters() {
+    return engine.voters().stream().filter(unanswered::contains).toList();
   }
 
   /** The votes of the election just won, if every voter gave one; otherwise none. */

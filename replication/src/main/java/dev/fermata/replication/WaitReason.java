@@ -93,6 +93,11 @@ final class WaitReason {
       return "the group was replacing a voter, and half of its four are down or have lost data. It needs %s. If one is gone for good, start a blank node under its id"
           .formatted(String.join(" and ", needed));
     }
+    List<String> awaited = guard.elections.votersAwaitedForProof();
+    if (!awaited.isEmpty()) {
+      return "a majority is up, but too few can prove that their disks are current; no vote yet from %s. Bring each back, or start a blank node under the id of one that is gone for good"
+          .formatted(String.join(", ", awaited));
+    }
     List<String> missing = guard.elections.missingVoters();
     return "waiting for a leader, which takes a majority of proven replicas or all of them"
         + (missing.isEmpty() ? "" : "; no vote yet from " + String.join(", ", missing));
