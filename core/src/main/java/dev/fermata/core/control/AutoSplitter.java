@@ -131,9 +131,9 @@ public final class AutoSplitter {
                         && sizesOf(view, group).count() >= view.getReplicasPerShard());
   }
 
-  /** Any node may get the copy, and must then compact it. Each takes the size and a quarter. */
+  /** Any node may get the copy. */
   private boolean hasRoomToSplit(View view, int shard) {
-    long needed = sizeOf(view, shard) * 5 / 2;
+    long needed = ShardMap.roomToSplit(sizeOf(view, shard));
     var full =
         stores(view).stream()
             .map(NodeInfo::getId)

@@ -45,4 +45,12 @@ public record ShardMap(int initial, int count) {
   private int modulusBelow(int limit) {
     return initial * Integer.highestOneBit(limit / initial);
   }
+
+  /**
+   * The spare disk that each replica of a new shard needs. It gets a copy of the whole parent, and
+   * compacts that beside itself. Each takes the parent's size, and a quarter for the log and slack.
+   */
+  public static long roomToSplit(long parentBytes) {
+    return parentBytes * 5 / 2;
+  }
 }

@@ -5,6 +5,7 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.archive.SplitImageUpload;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
+import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.CopiedEntries;
 import dev.fermata.core.schema.CopiedEntry;
@@ -104,9 +105,8 @@ final class CopySource {
     if (upload != null) {
       upload.add(List.of(ownershipOfChild)); // The image is of the shard once it is activated.
     }
-    // A quarter more, since the copy passes through a log, and is not compacted yet.
-    long size = shard.log.stateBytes();
-    send(CopyStep.newBuilder().setClear(true).setBytes(size + size / 4));
+    long room = ShardMap.roomToSplit(shard.log.stateBytes());
+    send(CopyStep.newBuilder().setClear(true).setBytes(room));
   }
 
   /**

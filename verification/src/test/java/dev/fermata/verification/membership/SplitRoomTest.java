@@ -73,6 +73,24 @@ class SplitRoomTest {
     fleet.awaitRest();
   }
 
+  /** The copy would fit, but not the compaction that a real disk makes of it meanwhile. */
+  @Test
+  void aSplitCopiesNothingUntilThereIsRoomToCompactTheCopy() {
+    putBlobs();
+    var disk = fleet.machines.get("n2").disk;
+    long size = stateBytes();
+    disk.setCapacityBytes(disk.usedBytes() + size * 23 / 10);
+
+    reshard(2);
+    fleet.scheduler.runFor(10_000);
+
+    assertThat(Groups.shardCount(fleet.view())).isOne();
+    assertThat(disk.mount(fleet.scheduler.newLoop()).stateBytes(Groups.ofShard(1)))
+        .isLessThan(size / 100);
+    disk.setCapacityBytes(disk.usedBytes() + size * 26 / 10);
+    awaitShards(2);
+  }
+
   /** Changes are recent for 45 s, and archived afterwards. */
   @ParameterizedTest
   @ValueSource(longs = {0, 60_000})
