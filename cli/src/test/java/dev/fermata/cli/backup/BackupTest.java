@@ -1,5 +1,6 @@
 package dev.fermata.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -13,13 +14,23 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
-/** The command's side of a backup. The test plays a cluster of one shard. */
+/** The command's side of a backup. The test plays the cluster. */
 class BackupTest {
   private final CompletableFuture<Long> keptAlive = new CompletableFuture<>();
+  private final AtomicInteger shards = new AtomicInteger(1);
+  private final AtomicInteger tries = new AtomicInteger();
+  private final Queue<Integer> openImages = new ConcurrentLinkedQueue<>();
+  private volatile IntPredicate refusesTry = _ -> false;
+  private volatile IntPredicate splitsAtTry = _ -> false;
   private volatile int format = 5;
 
   /** A shard's log is part of the backup up to the seal, so it may have the new commands. */
@@ -54,21 +65,73 @@ class BackupTest {
     }
   }
 
+  /**
+   * As in a resharding, each split spoils two tries: its shard refuses, and then the view grows.
+   */
+  @Test
+  void itStartsAgainAfterEachSplitAndHasEveryShard(@TempDir Path dir) throws IOException {
+    var file = dir.resolve("monday.backup");
+    refusesTry = number -> number < 8 && number % 2 == 1;
+    splitsAtTry = number -> number <= 8 && number % 2 == 0;
+
+    assertThat(backUp(file)).isZero();
+
+    assertThat(BackupFile.verify(file).getShards()).isEqualTo(5);
+    assertThat(openImages).isEmpty();
+  }
+
+  @Test
+  void itGivesUpOnAShardThatKeepsRefusingAndLeavesNoFile(@TempDir Path dir) throws IOException {
+    refusesTry = _ -> true;
+
+    assertThat(backUp(dir.resolve("monday.backup"))).isOne();
+
+    assertThat(tries).hasValue(3);
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  private int backUp(Path file) throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/v1/admin/backups", this::serve);
+    node.start();
+    try {
+      var url = "http://localhost:" + node.getAddress().getPort();
+      return new CommandLine(new BackupCommand()).execute(file.toString(), "--cluster", url);
+    } finally {
+      node.stop(0);
+    }
+  }
+
   private void serve(HttpExchange exchange) throws IOException {
     var step = BackupRequest.parseFrom(exchange.getRequestBody());
+    if (step.hasOpen() && step.getShard() == 0) {
+      if (refusesTry.test(tries.incrementAndGet())) {
+        respond(exchange, 409, "{\"error\": \"conflict\", \"detail\": \"Split.\"}".getBytes(UTF_8));
+        return;
+      }
+      shards.addAndGet(splitsAtTry.test(tries.get()) ? 1 : 0);
+    }
     var response = BackupResponse.newBuilder().setImage(1);
     if (step.hasDescribe()) {
-      response.getManifestBuilder().setShards(1).setFormat(format);
+      response.getManifestBuilder().setShards(shards.get()).setFormat(format);
+    } else if (step.hasOpen()) {
+      openImages.add(step.getShard());
+    } else if (step.hasClose()) {
+      openImages.remove(step.getShard());
     } else if (step.hasSeal()) {
       format = 6;
     } else if (step.getFetch().getNumber() < 0) {
       keptAlive.complete(step.getFetch().getImage());
     } else if (step.hasFetch()) {
-      response.getPieceBuilder().setLast(true);
+      response.getPieceBuilder().setShard(step.getShard()).setLast(true);
     }
+    respond(exchange, 200, response.build().toByteArray());
+  }
+
+  private static void respond(HttpExchange exchange, int status, byte[] body) throws IOException {
     try (exchange) {
-      exchange.sendResponseHeaders(200, 0);
-      response.build().writeTo(exchange.getResponseBody());
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body);
     }
   }
 }

@@ -1,8 +1,8 @@
 package dev.fermata.node.storage;
 
-import java.io.File;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.rocksdb.Env;
 import org.rocksdb.Priority;
@@ -14,14 +14,14 @@ final class BackgroundPace {
 
   private final Supplier<List<Database>> databases;
   private final Tuning tuning;
-  private final File disk;
+  private final LongSupplier freeBytes;
   private long nextLookNanos = System.nanoTime();
   private int threads = 1;
 
-  BackgroundPace(Supplier<List<Database>> databases, Tuning tuning, File disk) {
+  BackgroundPace(Supplier<List<Database>> databases, Tuning tuning, LongSupplier freeBytes) {
     this.databases = databases;
     this.tuning = tuning;
-    this.disk = disk;
+    this.freeBytes = freeBytes;
   }
 
   /** Call it with each write, from one thread. */
@@ -29,7 +29,7 @@ final class BackgroundPace {
     if (System.nanoTime() - nextLookNanos >= 0) {
       nextLookNanos = System.nanoTime() + BETWEEN_LOOKS.toNanos();
       sizeThePool();
-      tuning.limitObsoleteFiles(disk.getUsableSpace() / 4);
+      tuning.limitObsoleteFiles(freeBytes.getAsLong() / 4);
     }
   }
 

@@ -73,7 +73,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
     logSyncs =
         new DiskThread<>(
             "log-sync", folder, SchedulerHint::raiseForThisThread, log::write, afterSync);
-    var pace = new BackgroundPace(state::all, tuning, folder.toFile());
+    var pace = new BackgroundPace(state::all, tuning, folder.toFile()::getUsableSpace);
     stateWrites = new DiskThread<>("state-write", folder, state::write, _ -> pace.adjust());
     stateFlushes = new DiskThread<>("state-flush", folder, this::flush, _ -> {});
   }

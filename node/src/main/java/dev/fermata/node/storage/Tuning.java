@@ -46,11 +46,11 @@ final class Tuning implements AutoCloseable {
   /** Most reads are of absent keys, so blocks of data cannot drive this share of filters out. */
   private static final double FILTERS_SHARE = 0.8;
 
-  private final SstFileManager files = rateLimitedDeletions();
   private final LRUCache cache;
   private final WriteBufferManager memtables;
   private final BloomFilter filter = new BloomFilter(10);
 
+  final SstFileManager files = rateLimitedDeletions();
   final Options state;
 
   Tuning() {

@@ -3,6 +3,7 @@ package dev.fermata.node.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.replication.disk.Change;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,7 +32,7 @@ class BackgroundPaceTest {
         var small =
             new Database(
                 Files.createDirectory(dir.resolve("small")), tuning.state, new DamageReports())) {
-      var pace = new BackgroundPace(() -> List.of(large, small), tuning, dir.toFile());
+      var pace = new BackgroundPace(() -> List.of(large, small), tuning, () -> Long.MAX_VALUE);
       pace.adjust();
       addFile(large, 5_000);
       addFile(large, 5_000);
@@ -55,6 +56,32 @@ class BackgroundPaceTest {
         limiter.setBytesPerSecond(1L << 30);
       }
       assertThat(merge.join()).isTrue();
+    }
+  }
+
+  @Test
+  void obsoleteFilesTakeAQuarterOfTheFreeRoomAtMost(@TempDir Path dir) throws Exception {
+    assertThat(obsoleteMegabytes(dir, 20)).isBetween(3L, 5L + 2);
+  }
+
+  @Test
+  void onARoomyDiskTheyWaitForTheirTurn(@TempDir Path dir) throws Exception {
+    assertThat(obsoleteMegabytes(dir, 1_000)).isGreaterThan(15);
+  }
+
+  /** Rewrites a state of 1 MB twenty times, while next to nothing is deleted in its turn. */
+  private long obsoleteMegabytes(Path dir, long freeMegabytes) throws Exception {
+    NativeLibrary.load();
+    try (var tuning = new Tuning();
+        var database = new Database(dir, tuning.state, new DamageReports())) {
+      tuning.files.setDeleteRateBytesPerSecond(1_000);
+      for (int i = 0; i < 20; i++) {
+        addFile(database, i == 0 ? 1_000 : 1);
+        new BackgroundPace(() -> List.of(database), tuning, () -> freeMegabytes << 20).adjust();
+        assertThat(database.compact()).isTrue();
+      }
+      var trash = dir.toFile().listFiles((_, name) -> name.endsWith(".trash"));
+      return Stream.of(trash).mapToLong(File::length).sum() >> 20;
     }
   }
 
