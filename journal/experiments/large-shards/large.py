@@ -67,6 +67,12 @@ for step in steps:
     elif step.startswith('split'):
         say(cli('reshard', '--auto', '--shard-size', '1M', '--after', '1s', '--max-shards', step[5:])); load(600, lambda: len(shards()) == int(step[5:]))
     elif step.startswith('reshard'): say(cli('reshard', '--shards', step[7:])); until(lambda: sum(s['running'] for s in shards()) <= count)
+    elif step == 'promote':
+        os.mkdir(run + '/archive'); atexit.register(shutil.rmtree, run + '/archive'); url = f'file:{run}/archive'; say(cli('archive', url)); old = at; start(4, 4); time.sleep(5); t = time.time()
+        follower = nodes['follower'] = subprocess.Popen([*BASIC, '-Xmx1g', *CP, 'dev.fermata.cli.Fermata', 'restore', url, '--follow', '--cluster', f'http://127.0.0.1:{port(4)}', '--peers', peer(4)], stderr=subprocess.PIPE, text=True)
+        next(line for line in follower.stderr if 'The standby is at' in line); say(f'the standby has its image after {time.time() - t:.0f} s'); load(10); nodes[old].kill(); at = 4; t = time.time()
+        say(cli('promote', url)); until(lambda: put('x')); first = time.time() - t; [wake(next(n for n in range(count - 10 + kind, 0, -10) if n not in woken)) for kind in (1, 0)]
+        say(f'{size():.1f} GB: promote to commit {first:.1f} s, and to the commits of two old workflows {time.time() - t:.1f} s; {sum(s["running"] for s in shards())} parked'); load(10)
     elif step == 'restore':
         say(cli('backup', run + '/all.backup'), sum(s['running'] for s in shards()), 'parked'); nodes[at].kill(); nodes[at].wait(); shutil.rmtree(f'{run}/n{at}')
         say(cli('backup', '--verify', run + '/all.backup')); at = 3; start(3, 3); until(lambda: ask('GET', '/health/live')[0] == 200)

@@ -130,7 +130,7 @@ public record Archive(ObjectStore store) {
   }
 
   /** Returns false if its number is taken. */
-  boolean append(ArchiveCut cut) {
+  public boolean append(ArchiveCut cut) {
     return write(nameOfCut(cut.getNumber()), cut);
   }
 
