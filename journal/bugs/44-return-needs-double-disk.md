@@ -1,5 +1,7 @@
 # 44. A node whose disk was 70% full could not return after a long absence
 
+**Fixed.** `RoomTest` passes, and so does the reviewer's script on real nodes: four copies, and no exit. Where a copy cannot fit and the old state may not go, the status says that the disk has no room.
+
 ## How it showed
 
 The outside review found it.

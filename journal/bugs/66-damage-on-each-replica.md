@@ -1,5 +1,8 @@
 # 66. Damage on each of three replicas stopped a shard for good
 
+**Fixed while the replicas are in step. The rest is [a stated limit with a clear refusal](#closed-as-a-limit):** a read of the damaged part gets no answer, and the status says to restore a backup.
+It takes damage on every replica, where the promises assume a minority.
+
 ## How it showed
 
 The outside review found it.
@@ -54,3 +57,4 @@ Nor is it a clear refusal. The status names all three replicas as damaged, which
 
 It is not fixed. Damage on every replica is more than the minority of bad disks that the promises assume, and some such histories have no right repair. So it is now a stated assumption, and a replica that has tried
 all its sources in vain says so in the status, with what to do (`ShardStallsTest.replicasThatCannotRepairEachOtherSayToRestoreABackup`). It still keeps trying, since a source may only be down.
+`meanwhileTheyGiveNoWrongAnswer` reads the damaged part through every node. No read is answered, and the advice stays in the status afterwards.

@@ -1,5 +1,7 @@
 # 71. A node that was never admitted was stranded
 
+**Fixed for a node that is reached within ten minutes. The rest is [a stated limit with a clear message](#the-rest-is-a-limit-with-a-clear-message).** Such a node holds no data.
+
 ## How it showed
 
 The simulation found it.

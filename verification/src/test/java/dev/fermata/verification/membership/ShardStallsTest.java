@@ -12,6 +12,7 @@ import dev.fermata.core.port.timing.RpcTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AwaitChange;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
@@ -79,6 +80,24 @@ class ShardStallsTest {
   void replicasThatCannotRepairEachOtherSayToRestoreABackup() {
     var fleet = damagedAndOutOfStep();
     fleet.scheduler.runFor(120_000);
+
+    assertThat(fleet.overview().shards().getFirst().damage().values())
+        .hasSize(3)
+        .allMatch(it -> it.contains("restore a backup"));
+  }
+
+  @Test
+  void meanwhileTheyGiveNoWrongAnswer() {
+    var fleet = damagedAndOutOfStep();
+    var notes = Patterns.any(ChannelId.newBuilder().setName("notes").build());
+    var all = List.of(Query.newBuilder().setPattern(notes).setEveryKey(true).build());
+
+    for (var node : List.of("n1", "n2", "n3", "n1", "n2", "n3")) {
+      var client = fleet.node(node).lane(1).clientService();
+      Outcome<Snapshots.Reading> read = fleet.await(then -> client.read(all, 10, null, then));
+      assertThat(read).isInstanceOf(Outcome.Unknown.class);
+      fleet.scheduler.runFor(20_000);
+    }
 
     assertThat(fleet.overview().shards().getFirst().damage().values())
         .hasSize(3)
