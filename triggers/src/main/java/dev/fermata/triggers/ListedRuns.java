@@ -4,6 +4,7 @@ import dev.fermata.core.home.leader.TriggerRuns;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class ListedRuns implements TriggerRuns {
       return;
     }
     snapshots.read(
+        Namespace.DEFAULT,
         List.of(query),
         1,
         null,

@@ -18,6 +18,9 @@ final class ConcurrencyLimit {
   /** The fraction of the distance to the resting limit that one idle step covers. */
   private static final double RELAXATION = 0.02;
 
+  /** A shared lane gives up large batches of writes for short turns, so its floor is lower. */
+  private static final int SHARED_FLOORS_IN_A_FLOOR = 8;
+
   private final Budgets budgets;
   private final AdmissionTimings timings;
   private double limit;
@@ -35,27 +38,36 @@ final class ConcurrencyLimit {
     return limit;
   }
 
+  /** What the flows' shares are parts of. A hot channel needs its batches on a shared lane too. */
+  double forFlows() {
+    return Math.max(limit, budgets.minLimit());
+  }
+
   void heldWorkBack() {
     heldWorkBack = true;
   }
 
-  /** Adjusts the limit if a step is due, and returns whether one was. */
-  boolean step(long now, long lagMillis) {
+  /**
+   * Adjusts the limit if a step is due, and returns whether one was.
+   *
+   * @param shared whether several namespaces use the lane
+   */
+  boolean step(long now, long lagMillis, boolean shared) {
     long steps = (now - steppedAt) / timings.limitStepMillis;
     if (steps == 0) {
       return false;
     }
-    if (lagMillis > timings.targetLagMillis) {
-      limit = Math.max(limit / CHANGE, budgets.minLimit());
+    long target = shared ? Math.ceilDiv(timings.sharedLagMicros, 1_000) : timings.targetLagMillis;
+    int floor = Math.ceilDiv(budgets.minLimit(), shared ? SHARED_FLOORS_IN_A_FLOOR : 1);
+    if (lagMillis > target) {
+      limit /= CHANGE;
     } else if (heldWorkBack) {
-      limit =
-          lagMillis < timings.targetLagMillis / 2
-              ? Math.min(limit * CHANGE, budgets.maxLimit())
-              : limit;
+      limit = lagMillis < Math.max(1, target / 2) ? limit * CHANGE : limit;
     } else {
       double kept = StrictMath.pow(1 - RELAXATION, (double) steps);
       limit = budgets.idleLimit() + (limit - budgets.idleLimit()) * kept;
     }
+    limit = Math.clamp(limit, floor, budgets.maxLimit());
     steppedAt = now;
     heldWorkBack = false;
     return true;

@@ -2,23 +2,26 @@ package dev.fermata.core.admission;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.AdmissionTimings;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Where clients' starts wait, on the lane that received them, until their home has room. They are
  * not parsed yet, so neither waiting nor a refusal costs more than the HTTP exchange.
  *
- * <p>The door measures nothing. It keeps a window of starts in flight to each home, as in
- * credit-based flow control, and the home's answers make that wider or narrower. A start waits for
- * {@link AdmissionTimings#doorWaitMillis}, in order of arrival, which outlasts a burst, an election
- * or cold code. Once one has been refused, or its queue has helped to fill half of the room for
- * waiting, the home is <i>flooded</i>: the newest goes first, and the others are refused soon, as
- * in Maurer's "Fail at Scale".
+ * <p>The door measures nothing. It keeps a window of starts in flight for each namespace and home,
+ * as in credit-based flow control, and the home's answers make that wider or narrower. A start
+ * waits for {@link AdmissionTimings#doorWaitMillis}, in order of arrival, which outlasts a burst,
+ * an election or cold code. Once one has been refused, or its queue has helped to fill half of the
+ * room for waiting, the home is <i>flooded</i>: the newest goes first, and the others are refused
+ * soon, as in Maurer's "Fail at Scale".
  *
  * <p>Invariant: each start is let in or refused, exactly once. See journal/admission.md.
  */
@@ -47,7 +50,7 @@ public final class Door {
 
   private record Waiting(Visitor visitor, int bytes, long sinceMillis) {}
 
-  /** The way to one home. */
+  /** One namespace's way to one home. */
   public final class Window {
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private int width = firstWidth;
@@ -173,8 +176,10 @@ public final class Door {
   private final MemoryBudget.Account memory;
   private final int firstWidth;
 
-  /** By the number of the shard. */
   private final List<Window> windows = new ArrayList<>();
+
+  /** The same, by namespace and the number of the shard. */
+  private final Map<Namespace, List<Window>> ways = new HashMap<>();
 
   private boolean timerIsSet;
 
@@ -191,11 +196,13 @@ public final class Door {
     return REQUEST_BYTES + bodyBytes;
   }
 
-  public Window to(int home) {
-    while (windows.size() <= home) {
-      windows.add(new Window());
+  public Window to(Namespace namespace, int home) {
+    var own = ways.computeIfAbsent(namespace, _ -> new ArrayList<>());
+    while (own.size() <= home) {
+      own.add(new Window());
+      windows.add(own.getLast());
     }
-    return windows.get(home);
+    return own.get(home);
   }
 
   /** The last third is left to polls, replies and operators, which need the same connections. */

@@ -5,8 +5,12 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.timing.AdmissionTimings;
 import dev.fermata.core.schema.Party;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A flow's share is measured in cost. Large requests are one flow, in which each counts as many
  * tasks by its size, and for longer by the {@link LargePermit time that it takes}.
  *
+ * <p>Each namespace has tenants of its own. While several use the lane, each is kept to its {@link
+ * Share} of the time, and the limit aims at shorter turns. See journal/fair-share.md.
+ *
  * <p>Invariant: each task is either started or refused, exactly once. See journal/admission.md.
  */
 public final class LaneScheduler {
@@ -36,9 +43,13 @@ public final class LaneScheduler {
 
   private static final int CLASSES = Priority.values().length;
 
+  private static final Comparator<Tenant> LEAST_USED =
+      Comparator.comparing(Tenant::share, Share.LEAST_USED);
+
   /**
-   * One party's queues. Each tenant with waiting work may have an equal part of the limit, whatever
-   * the others have in progress, and its backlog holds back only its own new work.
+   * One party's queues in one namespace. Each tenant with waiting work may have an equal part of
+   * the limit, whatever the others have in progress, and its backlog holds back only its own new
+   * work.
    */
   public final class Tenant {
     private final List<FairQueue> queues =
@@ -47,7 +58,24 @@ public final class LaneScheduler {
     private int waitingTasks;
     private int tasksInProgress;
 
-    private Tenant() {}
+    private boolean awaitsRest;
+
+    /** After a rest it gets one task, even if its namespace's runs have used the time again. */
+    private boolean hasTurn;
+
+    private final Share share;
+
+    /** Null if it belongs to no namespace. */
+    private final @Nullable Team team;
+
+    private Tenant(Share share, @Nullable Team team) {
+      this.share = share;
+      this.team = team;
+    }
+
+    public Share share() {
+      return share;
+    }
 
     /** Queues work that is never refused. Whoever submits it must bound how much there is. */
     public void submit(Priority priority, int flow, int bytes, Consumer<Permit> work) {
@@ -124,6 +152,23 @@ public final class LaneScheduler {
       return tasksInProgress < room / parties || inProgress.size < room;
     }
 
+    /** If so, it is served again after its rest. */
+    private boolean isResting() {
+      if (team == null || hasTurn || !share.isResting()) {
+        return false;
+      }
+      if (!awaitsRest) {
+        awaitsRest = true;
+        share.afterRest(
+            () -> {
+              awaitsRest = false;
+              hasTurn = true;
+              serveSoon();
+            });
+      }
+      return true;
+    }
+
     /** Whether more resumes wait than may be in progress. */
     private boolean resumesPileUp() {
       return queue(Priority.RESUME).size() > Priority.RESUME.laneShare * limit.value();
@@ -140,15 +185,30 @@ public final class LaneScheduler {
     }
   }
 
+  /** The tenants of one namespace. */
+  private final class Team {
+    final Share share = new Share(shares, loop);
+    final Tenant clients = new Tenant(share, this);
+    final Tenant children = new Tenant(share, this);
+    final Tenant triggers = new Tenant(share, this);
+  }
+
   private final Loop loop;
   private final AdmissionTimings timings;
   private final Budgets budgets;
   private final MemoryBudget memory;
   private final ConcurrencyLimit limit;
   private final Refusals refusals;
-  private final Tenant clients = new Tenant();
-  private final Tenant children = new Tenant();
-  private final Tenant triggers = new Tenant();
+  private final Shares shares;
+  private final Map<Namespace, Team> teams = new HashMap<>();
+
+  /** The one that has used the lane last. */
+  private Team latest;
+
+  /** These two belong to no namespace, and never rest. */
+  private final Tenant common;
+
+  private final Tenant controller;
 
   /** The tenants with waiting tasks, in the order of their turns. */
   private final List<Tenant> tenants = new ArrayList<>();
@@ -172,6 +232,10 @@ public final class LaneScheduler {
     this.limit = new ConcurrencyLimit(budgets, timings, loop.millis());
     this.lastLapseAt = loop.millis() - timings.permitMillis;
     this.refusals = new Refusals(lane, loop, monitor);
+    this.shares = new Shares(loop);
+    this.common = new Tenant(new Share(shares, loop), null);
+    this.controller = new Tenant(common.share, null);
+    this.latest = team(Namespace.DEFAULT);
   }
 
   public Budgets budgets() {
@@ -182,27 +246,55 @@ public final class LaneScheduler {
     return memory;
   }
 
-  /** The tenant of what clients have asked for, and of all work that names none. */
-  public Tenant clients() {
-    return clients;
+  /**
+   * The tenant of work that names no namespace, such as a prepare. While only one uses the lane, it
+   * counts as that one's, and so holds back its starts.
+   */
+  public Tenant common() {
+    return shares.areSeveralInUse() ? common : latest.clients;
   }
 
-  public Tenant tenant(Party party) {
+  /** Finds the tenant for a task, and notes that its namespace uses the lane. */
+  public Tenant tenant(Namespace namespace, Party party) {
+    var team = team(namespace);
+    latest = team;
+    shares.noteUse(team.share);
     return switch (party) {
-      case CLIENTS, UNRECOGNIZED -> clients;
-      case CHILDREN -> children;
-      case TRIGGERS -> triggers;
+      case CLIENTS, UNRECOGNIZED -> team.clients;
+      case CHILDREN -> team.children;
+      case TRIGGERS -> team.triggers;
     };
+  }
+
+  /**
+   * The tenant of a read or a transaction. Those of the triggers' controller never cease, so they
+   * count for no namespace.
+   */
+  public Tenant tenantOfRequest(Namespace namespace, Party party) {
+    return party == Party.TRIGGERS ? controller : tenant(namespace, party);
+  }
+
+  public Share share(Namespace namespace) {
+    return team(namespace).share;
+  }
+
+  private Team team(Namespace namespace) {
+    var team = teams.get(namespace);
+    if (team == null) {
+      team = new Team();
+      teams.put(namespace, team);
+    }
+    return team;
   }
 
   /** Queues work that is never refused. Whoever submits it must bound how much there is. */
   public void submit(Priority priority, int flow, Consumer<Permit> work) {
-    clients.submit(priority, flow, 0, work);
+    common().submit(priority, flow, 0, work);
   }
 
   /** The same, for a request of so many bytes. */
   public void submit(Priority priority, int flow, int bytes, Consumer<Permit> work) {
-    clients.submit(priority, flow, bytes, work);
+    common().submit(priority, flow, bytes, work);
   }
 
   /** Queues work that may be refused, as {@link Tenant} describes. */
@@ -213,7 +305,7 @@ public final class LaneScheduler {
       int bytes,
       Consumer<Permit> work,
       Consumer<Cause> refused) {
-    clients.submit(priority, flow, timeoutMillis, bytes, work, refused);
+    common().submit(priority, flow, timeoutMillis, bytes, work, refused);
   }
 
   /**
@@ -221,7 +313,13 @@ public final class LaneScheduler {
    * starts. So children start no faster than the lane gets through what they cause.
    */
   public void submitCausedBy(
-      int flowOfStarts, Priority priority, int flow, int bytes, Consumer<Permit> work) {
+      Namespace namespace,
+      int flowOfStarts,
+      Priority priority,
+      int flow,
+      int bytes,
+      Consumer<Permit> work) {
+    var children = team(namespace).children;
     var siblings = children.queue(Priority.START).flow(flowOfStarts);
     siblings.occupy();
     children.submit(
@@ -265,8 +363,12 @@ public final class LaneScheduler {
 
   /** For how long the oldest answer has been waiting, or 0. */
   public long answerDelayMillis() {
-    var oldest = clients.queue(Priority.ANSWER).oldest();
-    return oldest == null ? 0 : loop.millis() - oldest.sinceMillis;
+    long delay = 0;
+    for (int i = 0; i < tenants.size(); i++) {
+      var oldest = tenants.get(i).queue(Priority.ANSWER).oldest();
+      delay = oldest == null ? delay : Math.max(delay, loop.millis() - oldest.sinceMillis);
+    }
+    return delay;
   }
 
   /** Whether answers come faster than this lane records them. */
@@ -347,7 +449,9 @@ public final class LaneScheduler {
   }
 
   private void followLimit(long now) {
-    if (limit.step(now, loop.lagMillis())) {
+    if (limit.step(now, loop.lagMillis(), shares.areSeveralInUse())) {
+      shares.noteBusy(
+          (int) tenants.stream().map(it -> it.team).filter(Objects::nonNull).distinct().count());
       tenants.forEach(tenant -> tenant.queues.forEach(FairQueue::reconsider));
     }
     while (inProgress.first != null && inProgress.first.sinceMillis + timings.permitMillis <= now) {
@@ -358,6 +462,9 @@ public final class LaneScheduler {
 
   /** Starts or refuses one task. Returns false if none can be. */
   private boolean serveOne(long now, boolean extended) {
+    if (shares.areSeveralInUse()) {
+      tenants.sort(LEAST_USED);
+    }
     for (int priority = 0; priority < CLASSES; priority++) {
       for (int turn = 0; turn < tenants.size(); turn++) {
         var queue = tenants.get(turn).queues.get(priority);
@@ -374,6 +481,9 @@ public final class LaneScheduler {
     if (queue.priority.isNewWork() && (extended || tenant.isBacklogged(now))) {
       return false;
     }
+    if (queue.priority.mayRest() && tenant.isResting()) {
+      return false;
+    }
     var task = tenant.hasRoomFor(queue.priority) ? next(queue, now) : null;
     if (task == null) {
       if (mayRaiseLimit(queue, now)) {
@@ -382,8 +492,12 @@ public final class LaneScheduler {
       return false;
     }
     tenant.served();
+    if (tenant.team != null && (queue.priority.isNewWork() || queue.priority == Priority.RESUME)) {
+      shares.noteUse(tenant.share); // A backlog uses the lane long after it has arrived.
+    }
+    tenant.hasTurn &= !queue.priority.mayRest();
     try {
-      task.run(task.cost > 1 ? largePermit(task) : permit(task, now));
+      tenant.share.charge(() -> task.run(task.cost > 1 ? largePermit(task) : permit(task, now)));
     } catch (DamagedStoreException damage) {
       // Only the shard whose state is damaged stops. The permit lapses.
       damage.stopMachine();
@@ -405,7 +519,7 @@ public final class LaneScheduler {
   }
 
   private @Nullable Task next(FairQueue queue, long now) {
-    double share = queue.priority.flowShare * limit.value();
+    double share = queue.priority.flowShare * limit.forFlows();
     var overdue =
         queue.priority == Priority.RESUME
             ? queue.startOverdue(now - timings.overdueMillis, share)
@@ -424,6 +538,7 @@ public final class LaneScheduler {
   private Permit largePermit(Task task) {
     return new LargePermit(
         loop,
+        task.flow.queue.tenant.share,
         () -> {
           task.flow.finished(task.cost);
           serveSoon();

@@ -66,6 +66,11 @@ public enum Priority {
     return maxWaitMillis == 0;
   }
 
+  /** Whether it waits while its namespace rests. An answer that waited would hold up all timers. */
+  boolean mayRest() {
+    return this != COMMIT && this != ANSWER;
+  }
+
   /** Whether a task of this class brings the cluster more work. */
   boolean isNewWork() {
     return this == START || this == READ;

@@ -8,7 +8,9 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.AppliedCommit;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.tuple.Namespace;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -24,9 +26,15 @@ public final class ChangeFeed {
    * @param limit the page ends with the commit that brings it to this many changes
    * @param waitMillis how long to wait while there is no change
    */
-  public record Request(String channel, Position after, int limit, long waitMillis) {
+  public record Request(
+      Namespace reader, String channel, Position after, int limit, long waitMillis) {
+    /** A read by the channel's owner. */
+    public Request(String channel, Position after, int limit, long waitMillis) {
+      this(Namespace.of(channel), channel, after, limit, waitMillis);
+    }
+
     Request continuedAfter(Position position) {
-      return new Request(channel, position, limit, waitMillis);
+      return new Request(reader, channel, position, limit, waitMillis);
     }
   }
 
@@ -96,21 +104,23 @@ public final class ChangeFeed {
       return;
     }
     long deadline = loop.millis() + loop.timings().request().timeoutMillis;
-    scheduler.submit(
-        Priority.READ,
-        request.channel.hashCode(),
-        loop.timings().request().timeoutMillis,
-        request.channel.length(),
-        permit -> {
-          var merge = new ChangeMerge(this, request, deadline, permit.releasing(then));
-          awaitingPositions++;
-          sequencer.next(
-              position -> {
-                awaitingPositions--;
-                merge.start(position);
-              });
-        },
-        _ -> then.accept(overloaded()));
+    scheduler
+        .tenant(request.reader, Party.CLIENTS)
+        .submit(
+            Priority.READ,
+            request.channel.hashCode(),
+            loop.timings().request().timeoutMillis,
+            request.channel.length(),
+            permit -> {
+              var merge = new ChangeMerge(this, request, deadline, permit.releasing(then));
+              awaitingPositions++;
+              sequencer.next(
+                  position -> {
+                    awaitingPositions--;
+                    merge.start(position);
+                  });
+            },
+            _ -> then.accept(overloaded()));
   }
 
   static Outcome<Page> gone(String why) {

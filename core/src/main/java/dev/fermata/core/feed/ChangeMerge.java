@@ -121,6 +121,7 @@ final class ChangeMerge {
     var read =
         ReadChanges.newBuilder()
             .setChannel(request.channel())
+            .setReader(request.reader().stored(""))
             .setAfter(covered)
             .setPosition(position)
             .setLimit(Math.ceilDiv(2 * request.limit(), shards))

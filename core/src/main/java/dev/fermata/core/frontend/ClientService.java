@@ -32,6 +32,7 @@ import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
 import java.util.List;
@@ -61,7 +62,7 @@ public final class ClientService {
 
     private Admitted(String id, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
       this.id = id;
-      this.window = door.to(router.shardOf(id));
+      this.window = door.to(Namespace.of(id), router.shardOf(id));
       this.then = then;
       this.next = next;
     }
@@ -179,18 +180,21 @@ public final class ClientService {
    *
    * @param request must release its permit when it is answered
    */
-  public void admitLarge(int bytes, Consumer<Permit> request, Consumer<Outcome<Void>> refused) {
-    scheduler.submit(
-        Priority.READ,
-        Flows.LARGE,
-        timings.timeoutMillis,
-        bytes,
-        request,
-        _ ->
-            refused.accept(
-                new Outcome.Refused<>(
-                    Why.OVERLOADED,
-                    "This node has no room for so large a request. Send it again shortly.")));
+  public void admitLarge(
+      Namespace namespace, int bytes, Consumer<Permit> request, Consumer<Outcome<Void>> refused) {
+    scheduler
+        .tenant(namespace, party)
+        .submit(
+            Priority.READ,
+            Flows.LARGE,
+            timings.timeoutMillis,
+            bytes,
+            request,
+            _ ->
+                refused.accept(
+                    new Outcome.Refused<>(
+                        Why.OVERLOADED,
+                        "This node has no room for so large a request. Send it again shortly.")));
   }
 
   /**
@@ -361,7 +365,7 @@ public final class ClientService {
 
   /** Counts a body against its home's bound. If there is no room, this refuses the request. */
   boolean holdAsAnswer(ClientRequest<?> request, String id, int bytes) {
-    var window = door.to(router.shardOf(id));
+    var window = door.to(Namespace.of(id), router.shardOf(id));
     if (window.hasBytesFor(Priority.ANSWER)) {
       request.hold(window, Priority.ANSWER, bytes);
       return true;
@@ -380,8 +384,18 @@ public final class ClientService {
       int limit,
       @Nullable String after,
       Consumer<Outcome<Snapshots.Reading>> then) {
+    read(Namespace.DEFAULT, queries, limit, after, then);
+  }
+
+  /** A read uses its reader's share of the lanes, whoever owns the channels. */
+  public void read(
+      Namespace reader,
+      List<Query> queries,
+      int limit,
+      @Nullable String after,
+      Consumer<Outcome<Snapshots.Reading>> then) {
     if (isOpen()) {
-      snapshots.read(queries, limit, after, then);
+      snapshots.read(reader, queries, limit, after, then);
     } else {
       then.accept(closed());
     }

@@ -15,6 +15,7 @@ import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.tuple.ChannelHashes;
+import dev.fermata.core.tuple.Namespace;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -75,19 +76,23 @@ final class ShardAdmission implements Server {
     switch (home.getKindCase()) {
       case INPUT, SEND -> {
         int flow = flowOfAnswers.applyAsInt(home);
-        queueRefusable(Priority.ANSWER, flow, request, reply);
+        var id = home.hasSend() ? home.getSend().getWorkflow() : home.getInput().getWorkflow();
+        var tenant = scheduler.tenant(Namespace.of(id), Party.CLIENTS);
+        queueRefusable(tenant, Priority.ANSWER, flow, request, reply);
       }
       case START -> {
         int flow = Flows.isLarge(home.getStart().getInput().size()) ? Flows.LARGE : Flows.CLIENTS;
+        var tenant = tenantOf(home.getStart());
         queueRefusable(
+            tenant,
             Priority.START,
             flow,
             request,
-            answer -> reply.accept(advising(home.getStart(), answer)));
+            answer -> reply.accept(advising(tenant, answer)));
       }
       case CHILD ->
           queue(
-              scheduler.tenant(Party.CHILDREN),
+              scheduler.tenant(Namespace.of(home.getChild().getWorkflow()), Party.CHILDREN),
               Priority.START,
               Flows.ofChildren(home.getChild().getType()),
               request,
@@ -121,15 +126,22 @@ final class ShardAdmission implements Server {
     }
   }
 
+  private LaneScheduler.Tenant tenantOf(Start start) {
+    var namespace = Namespace.of(start.getWorkflow());
+    return start.getProgram().isEmpty()
+        ? scheduler.tenantOfRequest(namespace, start.getParty())
+        : scheduler.tenant(namespace, start.getParty());
+  }
+
   /** Tells a start's {@link Door} if it should send fewer. */
-  private Response advising(Start start, Response answer) {
-    return scheduler.tenant(start.getParty()).hasEnoughStarts()
+  private static Response advising(LaneScheduler.Tenant tenant, Response answer) {
+    return tenant.hasEnoughStarts()
         ? answer.toBuilder().setHome(answer.getHome().toBuilder().setHasEnoughStarts(true)).build()
         : answer;
   }
 
   private void queue(Priority priority, int flow, Request request, Consumer<Response> reply) {
-    queue(scheduler.clients(), priority, flow, request, reply);
+    queue(scheduler.common(), priority, flow, request, reply);
   }
 
   private void queue(
@@ -152,31 +164,32 @@ final class ShardAdmission implements Server {
   }
 
   private void queueRefusable(
-      Priority priority, int flow, Request request, Consumer<Response> reply) {
+      LaneScheduler.Tenant tenant,
+      Priority priority,
+      int flow,
+      Request request,
+      Consumer<Response> reply) {
     long timeoutMillis = request.getTimeoutMillis();
-    scheduler
-        .tenant(request.getHome().getStart().getParty())
-        .submit(
-            priority,
-            flow,
-            timeoutMillis,
-            request.getSerializedSize(),
-            permit -> {
-              // Answers may fill the log further than starts, so they are the last to be refused.
-              long maxBytes =
-                  priority == Priority.START ? MAX_BACKLOG_BYTES : 8 * MAX_BACKLOG_BYTES;
-              if (closed) {
-                permit.release();
-              } else if (timeoutMillis > 0 && log.backlogBytes() > maxBytes) {
-                scheduler.countRefusal(priority, Cause.LOG_FULL);
-                permit.releasing(reply).accept(OVERLOADED);
-              } else if (timeoutMillis > 0 && priority == Priority.START) {
-                startIfThereIsRoom(request, permit.releasing(reply));
-              } else {
-                leader.serve(request, permit.releasing(reply));
-              }
-            },
-            _ -> reply.accept(OVERLOADED));
+    tenant.submit(
+        priority,
+        flow,
+        timeoutMillis,
+        request.getSerializedSize(),
+        permit -> {
+          // Answers may fill the log further than starts, so they are the last to be refused.
+          long maxBytes = priority == Priority.START ? MAX_BACKLOG_BYTES : 8 * MAX_BACKLOG_BYTES;
+          if (closed) {
+            permit.release();
+          } else if (timeoutMillis > 0 && log.backlogBytes() > maxBytes) {
+            scheduler.countRefusal(priority, Cause.LOG_FULL);
+            permit.releasing(reply).accept(OVERLOADED);
+          } else if (timeoutMillis > 0 && priority == Priority.START) {
+            startIfThereIsRoom(request, permit.releasing(reply));
+          } else {
+            leader.serve(request, permit.releasing(reply));
+          }
+        },
+        _ -> reply.accept(OVERLOADED));
   }
 
   private void startIfThereIsRoom(Request request, Consumer<Response> reply) {

@@ -14,6 +14,7 @@ import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.ReadCursor;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ final class PageRead {
   private final Sequencer sequencer;
   private final ReadMemory memory;
   private final Party party;
+  private final Namespace reader;
   private final List<Query> queries;
   private final int limit;
   private final Consumer<Outcome<Snapshots.Reading>> then;
@@ -89,15 +91,15 @@ final class PageRead {
       Sequencer sequencer,
       ReadMemory memory,
       Party party,
-      List<Query> queries,
-      int limit,
+      ReadQueue.Request request,
       long deadlineMillis,
       Consumer<Outcome<Snapshots.Reading>> then) {
     this.shards = shards;
     this.loop = loop;
     this.sequencer = sequencer;
-    this.queries = queries;
-    this.limit = limit;
+    this.reader = request.reader();
+    this.queries = request.queries();
+    this.limit = request.limit();
     this.then = then;
     this.memory = memory;
     this.party = party;
@@ -223,6 +225,7 @@ final class PageRead {
             .setQuery(queries.get(shardQuery.query))
             .setLimit(Math.max(rows, 1))
             .setParty(party)
+            .setReader(reader.stored(""))
             .setAfter(shardQuery.range.getAfter());
     var request = SpaceRequest.newBuilder().setRead(read);
     shards.ask(

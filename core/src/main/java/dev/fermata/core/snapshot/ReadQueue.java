@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.ReadCursor;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.ChannelHashes;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadQueue {
   /** What a client asks for. */
-  record Request(List<Query> queries, int limit, @Nullable ReadCursor cursor) {}
+  record Request(Namespace reader, List<Query> queries, int limit, @Nullable ReadCursor cursor) {}
 
   /** Reads one page from the shards. */
   interface Reader {
@@ -42,7 +43,8 @@ final class ReadQueue {
   private record Client(long deadlineMillis, Consumer<Outcome<Snapshots.Reading>> then) {}
 
   private final Loop loop;
-  private final LaneScheduler.Tenant tenant;
+  private final LaneScheduler scheduler;
+  private final Party party;
   private final Priority priority;
   private final Reader reader;
 
@@ -51,7 +53,8 @@ final class ReadQueue {
 
   ReadQueue(Loop loop, LaneScheduler scheduler, Party party, Reader reader) {
     this.loop = loop;
-    this.tenant = scheduler.tenant(party);
+    this.scheduler = scheduler;
+    this.party = party;
     this.priority = Priority.READ.readBy(party);
     this.reader = reader;
   }
@@ -69,6 +72,7 @@ final class ReadQueue {
   private void submit(Request request, List<Client> group) {
     var queries = request.queries();
     long deadline = group.getFirst().deadlineMillis();
+    var tenant = scheduler.tenantOfRequest(request.reader(), party);
     tenant.submit(
         priority,
         queries.isEmpty() ? Flows.NONE : ChannelHashes.of(queries.getFirst()),
@@ -76,7 +80,10 @@ final class ReadQueue {
         queries.stream().mapToInt(Query::getSerializedSize).sum(),
         permit -> {
           close(request, group);
-          reader.read(request, deadline, permit.releasing(it -> answer(request, group, it)));
+          reader.read(
+              request,
+              deadline,
+              permit.releasing(it -> tenant.share().charge(() -> answer(request, group, it))));
         },
         _ -> {
           close(request, group);

@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.Namespace;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -170,7 +171,11 @@ public final class Snapshots {
 
   /** Reads at most {@code limit} rows: of a new snapshot, or of the one that gave {@code after}. */
   public void read(
-      List<Query> queries, int limit, @Nullable String after, Consumer<Outcome<Reading>> then) {
+      Namespace reader,
+      List<Query> queries,
+      int limit,
+      @Nullable String after,
+      Consumer<Outcome<Reading>> then) {
     var cursor = after == null ? null : Cursors.parse(after, queries);
     if (limit < 1 || limit > MAX_ROWS) {
       refuse("The limit must be from 1 to " + MAX_ROWS + ", but is " + limit + ".", then);
@@ -180,7 +185,7 @@ public final class Snapshots {
       scheduler.countRefusal(Priority.READ, Cause.NO_POSITION);
       loop.soon(() -> then.accept(overloaded()));
     } else {
-      reads.add(new ReadQueue.Request(queries, limit, cursor), then);
+      reads.add(new ReadQueue.Request(reader, queries, limit, cursor), then);
     }
   }
 
@@ -202,8 +207,7 @@ public final class Snapshots {
             this::nextForRead,
             memory,
             party,
-            request.queries(),
-            request.limit(),
+            request,
             deadline,
             then)
         .start(request.cursor());

@@ -3,6 +3,7 @@ package dev.fermata.core.worker;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.Share;
 import dev.fermata.core.home.state.Phase;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
@@ -15,6 +16,7 @@ import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.worker.ClaimChecker.Purpose;
 import dev.fermata.core.workflow.Pause;
 import java.util.List;
@@ -65,6 +67,7 @@ final class Run {
   final String id;
   final Inbox inbox = new Inbox();
   final RunPermit permit = new RunPermit();
+  final Share share;
   final Supervision supervision;
   final RunMemory memory;
   final ClaimChecker checker;
@@ -108,6 +111,7 @@ final class Run {
   Run(String id, Worker worker) {
     this.id = id;
     this.worker = worker;
+    share = worker.scheduler.share(Namespace.of(id));
     supervision = worker.supervisor.supervise(id);
     memory = new RunMemory(supervision);
     home = new HomeLink(id, worker);
@@ -487,7 +491,7 @@ final class Run {
    */
   private void guarded(Runnable step) {
     try {
-      step.run();
+      share.charge(step);
     } catch (ExecutionHandle.Lost _) {
       drop();
       worker.schedule(this);

@@ -8,6 +8,7 @@ import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.tuple.Namespace;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ final class RunPermit {
   private boolean queuedAsLarge;
   private boolean countsAsLarge;
   private boolean closed;
+  private boolean isTransaction;
+  private Namespace namespace = Namespace.DEFAULT;
   private Party party = Party.CLIENTS;
 
   /** If a commit has started the workflow, the flow in which its siblings wait to be started. */
@@ -40,6 +43,7 @@ final class RunPermit {
       flowOfSiblings = Flows.ofChildren(start.getType());
     } else if (start.getParty() != Party.CLIENTS) {
       party = start.getParty();
+      isTransaction = start.getProgram().isEmpty();
     }
   }
 
@@ -58,13 +62,16 @@ final class RunPermit {
             held = permit;
             then.run();
           };
+      namespace = Namespace.of(wake.getWorkflow());
       startedBy(wake.getStart());
       int inputBytes = wake.getStart().getInput().size();
       if (Flows.isLarge(inputBytes)) {
         countsAsLarge = true;
         submit(scheduler, Priority.START, Flows.LARGE, inputBytes, granted);
       } else if (WorkflowState.revisionCount(wake.getRevision()) > MAX_PREFERRED_REVISIONS) {
-        scheduler.submit(Priority.START, Flows.LONG_RUNNING, granted);
+        scheduler
+            .tenant(namespace, Party.CLIENTS)
+            .submit(Priority.START, Flows.LONG_RUNNING, 0, granted);
       } else {
         submit(
             scheduler, Priority.RESUME, Flows.of(wake.getWorkflow(), wake.getFlow()), 0, granted);
@@ -105,9 +112,13 @@ final class RunPermit {
   private void submit(
       LaneScheduler scheduler, Priority priority, int flow, int bytes, Consumer<Permit> granted) {
     if (flowOfSiblings == null) {
-      scheduler.tenant(party).submit(priority, flow, bytes, granted);
+      var tenant =
+          isTransaction
+              ? scheduler.tenantOfRequest(namespace, party)
+              : scheduler.tenant(namespace, party);
+      tenant.submit(priority, flow, bytes, granted);
     } else {
-      scheduler.submitCausedBy(flowOfSiblings, priority, flow, bytes, granted);
+      scheduler.submitCausedBy(namespace, flowOfSiblings, priority, flow, bytes, granted);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.fermata.core.worker;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.admission.Share;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
@@ -12,10 +13,8 @@ import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.workflow.Program;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -48,11 +47,7 @@ public final class Worker {
 
   private final Map<String, Run> runs = new HashMap<>();
 
-  /**
-   * The runs that have used up a time slice. They continue one at a time, between the lane's other
-   * work.
-   */
-  private final Queue<Run> yieldedRuns = new ArrayDeque<>();
+  private final Map<Share, Steps> steps = new HashMap<>();
 
   /**
    * The waiting runs that have progress to append, each with the time at which it began to wait.
@@ -67,7 +62,6 @@ public final class Worker {
 
   private final ActiveRuns active;
   private boolean admissionIsDue;
-  private boolean yieldedRunIsDue;
   private boolean leaving;
 
   public Worker(
@@ -243,11 +237,11 @@ public final class Worker {
       return;
     }
     run.scheduling = Run.Scheduling.QUEUED;
+    var own = steps.computeIfAbsent(run.share, share -> new Steps(loop, share));
     if (before == Run.Scheduling.UNQUEUED) {
-      loop.soon(() -> run.advance(false));
-    } else if (yieldedRuns.add(run) && !yieldedRunIsDue) {
-      yieldedRunIsDue = true;
-      loop.after(0, this::advanceYieldedRun);
+      own.add(run);
+    } else {
+      own.addYielded(run);
     }
   }
 
@@ -309,18 +303,6 @@ public final class Worker {
     leaveIdle(run);
     leaveActive(run);
     run.stop();
-  }
-
-  private void advanceYieldedRun() {
-    var run = yieldedRuns.remove();
-    long began = loop.millis();
-    boolean risky = run.supervision.isLikelyToOverrun();
-    run.advance(true);
-    yieldedRunIsDue = !yieldedRuns.isEmpty();
-    if (yieldedRunIsDue) {
-      // Runs that are likely to exceed their CPU limit get at most half of the lane's time.
-      loop.after(risky ? loop.millis() - began : 0, this::advanceYieldedRun);
-    }
   }
 
   private void tick() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.space.leader.VirtualLoop;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -90,12 +91,12 @@ class DoorTest {
   /** Shard 0 takes 100 ms for a start, and no other ever answers. */
   private void start(int shard) {
     long since = loop.millis();
-    var window = door.to(shard);
+    var window = door.to(Namespace.DEFAULT, shard);
     Consumer<Permit> answer =
         permit -> {
           permit.release();
           acceptedAfter.add(loop.millis() - since);
-          window.answered(home.clients().hasEnoughStarts());
+          window.answered(home.common().hasEnoughStarts());
         };
     window.enter(
         Door.bytesOf(100),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.space.leader.VirtualLoop;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,11 +79,13 @@ class LaneSchedulerTest {
     loop.setLagMillis(30);
     for (int i = 0; i < 20_000; i++) {
       scheduler
-          .tenant(Party.CHILDREN)
+          .tenant(Namespace.DEFAULT, Party.CHILDREN)
           .submit(Priority.RESUME, ++flows, 0, permit -> loop.after(20, permit::release));
     }
     loop.runFor(1_100);
-    scheduler.tenant(Party.CHILDREN).submit(Priority.START, 1, 0, _ -> started.add("child"));
+    scheduler
+        .tenant(Namespace.DEFAULT, Party.CHILDREN)
+        .submit(Priority.START, 1, 0, _ -> started.add("child"));
     offer(Priority.START, Flows.CLIENTS, "put", 5);
     loop.runFor(0);
     assertThat(started).containsExactly("put");
@@ -93,7 +96,7 @@ class LaneSchedulerTest {
     loop.setLagMillis(30);
     for (int i = 0; i < 20_000; i++) {
       scheduler
-          .tenant(Party.CHILDREN)
+          .tenant(Namespace.DEFAULT, Party.CHILDREN)
           .submit(
               Priority.START,
               ++flows,
@@ -129,7 +132,7 @@ class LaneSchedulerTest {
         1,
         () -> {
           waiting[0]++;
-          scheduler.tenant(Party.CHILDREN).submit(Priority.START, 0, 0, child);
+          scheduler.tenant(Namespace.DEFAULT, Party.CHILDREN).submit(Priority.START, 0, 0, child);
         });
     trade(6_000, 20, 0);
     assertThat(waiting[0]).as("a tenth of a second's").isLessThan(100);

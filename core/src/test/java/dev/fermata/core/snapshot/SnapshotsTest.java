@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.space.leader.Messages;
 import dev.fermata.core.space.leader.SpaceHarness;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -288,7 +289,7 @@ class SnapshotsTest {
     var outcomes = new ArrayList<Outcome<Snapshots.Reading>>();
 
     for (var channel : List.of("money", "nothing", "else")) {
-      small.snapshots.read(List.of(everyKey(channel)), 100, null, outcomes::add);
+      small.snapshots.read(Namespace.DEFAULT, List.of(everyKey(channel)), 100, null, outcomes::add);
       small.loop.runFor(0);
     }
     small.loop.runFor(5_000);
@@ -322,6 +323,7 @@ class SnapshotsTest {
     var positions = new ArrayList<Position>();
     for (int i = 0; i < times; i++) {
       rig.snapshots.read(
+          Namespace.DEFAULT,
           queries,
           100,
           null,
@@ -374,7 +376,7 @@ class SnapshotsTest {
 
   private static Outcome<Snapshots.Reading> read(
       SpaceHarness rig, List<Query> queries, int limit, @Nullable String after) {
-    return rig.await(then -> rig.snapshots.read(queries, limit, after, then));
+    return rig.await(then -> rig.snapshots.read(Namespace.DEFAULT, queries, limit, after, then));
   }
 
   private static void assertRefused(Outcome<?> outcome, Outcome.Why why) {

@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.space.leader.CountingStore;
 import dev.fermata.core.space.leader.VirtualLoop;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -87,7 +88,7 @@ class RunPermitTest {
             run.close();
           };
       scheduler
-          .tenant(Party.CHILDREN)
+          .tenant(Namespace.DEFAULT, Party.CHILDREN)
           .submit(
               Priority.START,
               child.getType().hashCode(),

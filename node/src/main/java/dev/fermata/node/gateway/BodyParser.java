@@ -8,6 +8,7 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.Namespace;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -60,6 +61,7 @@ final class BodyParser {
       return;
     }
     clientService.admitLarge(
+        Namespace.DEFAULT,
         body.size(),
         permit -> {
           exchange.onResponse(_ -> permit.release());

@@ -17,6 +17,9 @@ public final class AdmissionTimings extends TimingGroup {
    */
   public final long targetLagMillis = vary(8);
 
+  /** The same while several namespaces use the lane. Each waits for the others' turns too. */
+  public final long sharedLagMicros = timeSliceMicros;
+
   /**
    * How long a permit lasts. Work that takes longer is waiting for something outside this lane,
    * such as a shard without a leader, and must not keep other work out.
@@ -51,6 +54,15 @@ public final class AdmissionTimings extends TimingGroup {
    * While answers wait for longer than this, a workflow that expects more is not woken for each.
    */
   public final long answerQueueMillis = startQueueMillis;
+
+  /** For how long after its last task a namespace counts as using a lane. */
+  public final long inUseMillis = doorWaitMillis;
+
+  /** For how long an idle namespace saves up its share, so that a few steps need no rest. */
+  public final long shareCreditMicros = limitStepMillis * 1_000;
+
+  /** The longest rest. A step that seems to deserve more was probably frozen with its process. */
+  public final long maxRestMicros = permitMillis * 1_000;
 
   public AdmissionTimings(Variation variation) {
     super(variation);

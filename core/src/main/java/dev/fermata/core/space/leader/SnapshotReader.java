@@ -24,6 +24,7 @@ import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.MultisetHash;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -62,6 +63,7 @@ final class SnapshotReader {
    */
   private record Scan<P>(
       LongUnaryOperator awaitedUpTo,
+      Namespace reader,
       Party party,
       Query query,
       long deadline,
@@ -143,6 +145,7 @@ final class SnapshotReader {
     scan(
         new Scan<>(
             mark -> space.holds.youngestOverlapping(read.getQuery(), mark, known),
+            Namespace.of(read.getReader()),
             read.getParty(),
             read.getQuery(),
             deadline(timeoutMillis),
@@ -170,6 +173,7 @@ final class SnapshotReader {
     scan(
         new Scan<>(
             mark -> space.holds.youngestOverlapping(query, mark),
+            Namespace.of(read.getReader()),
             Party.CLIENTS,
             query,
             deadline(timeoutMillis),
@@ -284,7 +288,7 @@ final class SnapshotReader {
    */
   private <P> void sliceSoon(Scan<P> scan) {
     scheduler
-        .tenant(scan.party)
+        .tenantOfRequest(scan.reader, scan.party)
         .submit(
             Priority.SCAN.readBy(scan.party),
             ChannelHashes.of(scan.query),
