@@ -4,7 +4,7 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
-import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.Revisions;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
@@ -68,7 +68,7 @@ final class RunPermit {
       if (Flows.isLarge(inputBytes)) {
         countsAsLarge = true;
         submit(scheduler, Priority.START, Flows.LARGE, inputBytes, granted);
-      } else if (WorkflowState.revisionCount(wake.getRevision()) > MAX_PREFERRED_REVISIONS) {
+      } else if (Revisions.count(wake.getRevision()) > MAX_PREFERRED_REVISIONS) {
         scheduler
             .tenant(namespace, Party.CLIENTS)
             .submit(Priority.START, Flows.LONG_RUNNING, 0, granted);

@@ -6,6 +6,7 @@ import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.home.state.CallReports;
 import dev.fermata.core.home.state.HistoryPages;
 import dev.fermata.core.home.state.MessageLog;
+import dev.fermata.core.home.state.Revisions;
 import dev.fermata.core.home.state.UndeliveredCalls;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.port.Loop;
@@ -356,7 +357,7 @@ public final class HomeLeader implements Home.Listener {
       long nonce = loop.random().nextLong() | 1;
       var then = start.getProgram().isEmpty() ? withLatestStatus(reply) : reply;
       long time = homeLog.proposeBatched(command.setStartNonce(nonce).build(), then);
-      scheduler.startEarly(start, nonce, WorkflowState.firstRevision(time));
+      scheduler.startEarly(start, nonce, Revisions.first(time));
     } else {
       homeLog.propose(command.build(), reply);
     }

@@ -67,18 +67,18 @@ public final class Restores {
   public boolean stops(WorkflowState workflow, String service) {
     return marks(workflow)
         && (promotions == null
-            || workflow.knownRestore() < promotions.getLastRestore()
+            || workflow.filing.knownRestore < promotions.getLastRestore()
             || promotions.getWaivedList().contains(service));
   }
 
   public boolean marks(WorkflowState workflow) {
-    return workflow.knownRestore() < latest;
+    return workflow.filing.knownRestore < latest;
   }
 
   /** Takes the mark from a workflow that is being resumed, if it is paused because of it. */
   public void clear(WorkflowState workflow) {
     if (workflow.status().getPaused().getReason().equals(REASON)) {
-      workflow.knowRestore(latest);
+      workflow.filing.knownRestore = latest;
     }
   }
 

@@ -65,7 +65,7 @@ public final class Retention {
   private void list(WorkflowState workflow, long journalBytes, long time) {
     makeRoom(time / 1000);
     long outcomeBytes = workflow.outcomeBytes();
-    if (workflow.isArchived()) {
+    if (workflow.filing.archived) {
       open.addArchived(workflow.id()).addLocators(StartIndex.locatorOf(workflow.status()));
     } else {
       open.addWorkflows(workflow.id());
@@ -235,8 +235,8 @@ public final class Retention {
       var workflow = workflows.find(id);
       if (workflow != null
           && workflow.isFinished()
-          && !workflow.isArchived()
-          && workflow.deliveredAt() / 1000 <= batch.getSecond()) {
+          && !workflow.filing.archived
+          && workflow.filing.deliveredAt / 1000 <= batch.getSecond()) {
         action.accept(workflow);
       }
     }

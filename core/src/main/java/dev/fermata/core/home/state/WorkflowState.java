@@ -24,8 +24,6 @@ import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
-import dev.fermata.core.tuple.Digests;
-import dev.fermata.core.tuple.Json;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,10 +42,6 @@ import org.jspecify.annotations.Nullable;
  * workflow was last written or loaded.
  */
 public final class WorkflowState {
-  private static final int REVISION_COUNT_BITS = 16;
-
-  /** Half a SHA-256 is enough to tell inputs apart. Older records have the whole digest. */
-  private static final int DIGEST_BYTES = 16;
 
   /**
    * The approximate bytes of an outcome's key, digest and entry in a batch of finished workflows.
@@ -70,12 +64,10 @@ public final class WorkflowState {
   private int handovers;
   private long journalBytes;
   private long answeredWallMillis;
-  private long deliveredAt;
-  private long knownRestore;
-  private boolean unindexed;
   private Contender contender;
   private List<Start> children;
   final Receipts receipts;
+  final Filing filing;
 
   private Phase phase;
   private OperatorFence operatorFence;
@@ -83,24 +75,6 @@ public final class WorkflowState {
 
   /** Its status, once that can no longer change. */
   private @Nullable Status finalStatus;
-
-  /** What the store holds as its agenda. */
-  @Nullable Agenda storedAgenda;
-
-  /**
-   * Whether the history has been moved to {@link HistorySegments}. An archived workflow never
-   * changes again.
-   */
-  boolean archived;
-
-  /** What the store holds as its entry in the {@link StartIndex}. */
-  StartIndex.@Nullable Entry storedIndexEntry;
-
-  /** The number of the save after which it was last used. */
-  long usedAt;
-
-  /** The number of the save after which it was last written. */
-  long writtenAt = -1;
 
   WorkflowState(Store store, CallQueue queue, WorkflowRecord head) {
     id = head.getStatus().getWorkflow();
@@ -120,13 +94,10 @@ public final class WorkflowState {
     handovers = record.getHandovers();
     journalBytes = record.getJournalBytes();
     answeredWallMillis = record.getAnsweredWallMillis();
-    deliveredAt = record.getDeliveredAt();
-    knownRestore = record.getKnownRestore();
-    unindexed = record.getUnindexed();
+    filing = new Filing(record);
     contender = record.getContender();
     children = record.getChildrenList();
     receipts = new Receipts(record);
-    storedAgenda = record.hasAgenda() ? record.getAgenda() : null;
   }
 
   static WorkflowState started(Store store, CallQueue queue, Start start, long time) {
@@ -139,20 +110,7 @@ public final class WorkflowState {
       status.setSentKeys(start.getRun().getSentKeys());
     }
     var record = WorkflowRecord.newBuilder().setStart(start).setStatus(status);
-    return new WorkflowState(store, queue, record.setRevision(firstRevision(time)).build());
-  }
-
-  /**
-   * The revision of a workflow that starts at this shard time. A late append for a purged workflow
-   * with the same id matches none from then on.
-   */
-  public static long firstRevision(long time) {
-    return (time << REVISION_COUNT_BITS) + 1;
-  }
-
-  /** How many revisions a workflow has had up to this one. The count wraps at 65,536. */
-  public static long revisionCount(long revision) {
-    return revision & ((1 << REVISION_COUNT_BITS) - 1);
+    return new WorkflowState(store, queue, record.setRevision(Revisions.first(time)).build());
   }
 
   public String id() {
@@ -309,9 +267,7 @@ public final class WorkflowState {
   /** Whether a start with this workflow's id asks for the same thing. */
   public boolean isSameAs(Start other) {
     return other.getType().equals(chronicle.type())
-        && (isPurged()
-            ? Digests.sha256(Json.withoutScale(other.getInput())).startsWith(digest)
-            : Json.withoutScale(other.getInput()).equals(Json.withoutScale(start.getInput())));
+        && (isPurged() ? Inputs.hasDigest(other, digest) : Inputs.areEqual(other, start));
   }
 
   /** Notes which proposal started the workflow, for a worker that got it ahead of the log. */
@@ -553,26 +509,10 @@ public final class WorkflowState {
     return true;
   }
 
-  /**
-   * The shard time at which the workflow last became finished. It is set only if there are detached
-   * calls, which can make that happen more than once.
-   */
-  long deliveredAt() {
-    return deliveredAt;
-  }
-
   void noteFinished(long time) {
     if (calls.hasDetached()) {
-      deliveredAt = time;
+      filing.deliveredAt = time;
     }
-  }
-
-  long knownRestore() {
-    return knownRestore;
-  }
-
-  void knowRestore(long restore) {
-    knownRestore = restore;
   }
 
   public Receipt receiptAfterPurge(Answer answer) {
@@ -587,25 +527,8 @@ public final class WorkflowState {
     return chronicle;
   }
 
-  /** Whether it is one of the {@link UnindexedWorkflows}. */
-  boolean isUnindexed() {
-    return unindexed;
-  }
-
-  void setUnindexed(boolean unindexed) {
-    this.unindexed = unindexed;
-  }
-
   StartIndex.Entry indexEntry() {
     return StartIndex.Entry.of(status(), start.getProgram());
-  }
-
-  boolean isArchived() {
-    return archived;
-  }
-
-  ByteString inputDigest() {
-    return Digests.sha256(Json.withoutScale(start.getInput())).substring(0, DIGEST_BYTES);
   }
 
   /** The approximate bytes that remain once the journal is purged. */
@@ -643,7 +566,7 @@ public final class WorkflowState {
     journal.purge();
     calls.purge();
     chronicle.purge();
-    digest = inputDigest();
+    digest = Inputs.digest(start);
     start = Start.getDefaultInstance();
   }
 
@@ -659,19 +582,14 @@ public final class WorkflowState {
             .setFlow(flow)
             .setHandovers(handovers)
             .setJournalBytes(journalBytes)
-            .setAnsweredWallMillis(answeredWallMillis)
-            .setDeliveredAt(deliveredAt)
-            .setKnownRestore(knownRestore)
-            .setUnindexed(unindexed);
+            .setAnsweredWallMillis(answeredWallMillis);
     if (!isPurged()) {
       record.setStart(start);
     }
     if (!contender.getWorkflow().isEmpty()) {
       record.setContender(contender);
     }
-    if (storedAgenda != null) {
-      record.setAgenda(storedAgenda);
-    }
+    filing.writeTo(record);
     children.forEach(record::addChildren);
     receipts.writeTo(record);
     phase.writeTo(record);

@@ -168,7 +168,7 @@ public final class WorkflowTable {
     if (workflow == null) {
       return;
     }
-    if (workflow.isArchived()) {
+    if (workflow.filing.archived) {
       deleteArchived(id, StartIndex.locatorOf(workflow.status()));
       return;
     }
@@ -179,7 +179,7 @@ public final class WorkflowTable {
       suspendedIndex.setWait(id, 0, workflow.blocked(), null);
     }
     unindexed.remove(id);
-    suspendedIndex.moveDue(id, workflow.storedAgenda, null);
+    suspendedIndex.moveDue(id, workflow.filing.storedAgenda, null);
     store.delete(Table.AGENDAS.key(id));
     workflow.calls().leaveQueue();
     workflow.purge();
@@ -194,7 +194,7 @@ public final class WorkflowTable {
         return null;
       }
       workflow = load(Stored.parse(WorkflowRecord.parser(), stored));
-      workflow.storedIndexEntry = workflow.isUnindexed() ? null : workflow.indexEntry();
+      workflow.filing.storedIndexEntry = workflow.filing.unindexed ? null : workflow.indexEntry();
       evictOneIfFull();
       inMemory.put(id, workflow);
       weigh(workflow, stored.length);
@@ -202,7 +202,7 @@ public final class WorkflowTable {
     } else if (!large.isEmpty()) {
       var _ = large.get(id); // Marks it as used.
     }
-    workflow.usedAt = saves;
+    workflow.filing.usedAt = saves;
     return workflow;
   }
 
@@ -215,14 +215,14 @@ public final class WorkflowTable {
                 .setStatus(record.getStatus())
                 .build();
     var workflow = new WorkflowState(store, callQueue, whole);
-    workflow.archived = record.hasHistory();
+    workflow.filing.archived = record.hasHistory();
     return workflow;
   }
 
   public WorkflowState create(Start start, long time) {
     var workflow = WorkflowState.started(store, callQueue, start, time);
-    workflow.knowRestore(restores.knownTo(start));
-    workflow.usedAt = saves;
+    workflow.filing.knownRestore = restores.knownTo(start);
+    workflow.filing.usedAt = saves;
     expected.remove(workflow.id());
     inMemory.put(workflow.id(), workflow);
     weigh(workflow, 0);
@@ -232,7 +232,7 @@ public final class WorkflowTable {
 
   /** Makes a workflow that was just created one of the {@link UnindexedWorkflows}. */
   public void deferIndexing(WorkflowState workflow, long time) {
-    workflow.setUnindexed(true);
+    workflow.filing.unindexed = true;
     unindexed.add(workflow.id(), time);
   }
 
@@ -255,7 +255,7 @@ public final class WorkflowTable {
   }
 
   private void indexAtNextWrite(WorkflowState workflow) {
-    workflow.setUnindexed(false);
+    workflow.filing.unindexed = false;
     unindexed.remove(workflow.id());
   }
 
@@ -274,14 +274,14 @@ public final class WorkflowTable {
   }
 
   public void changed(WorkflowState workflow, long time) {
-    if (workflow.archived) {
+    if (workflow.filing.archived) {
       return;
     }
-    if (workflow.isUnindexed() && !workflow.isUnderWay()) {
+    if (workflow.filing.unindexed && !workflow.isUnderWay()) {
       indexAtNextWrite(workflow);
     }
     changed.add(workflow);
-    if (workflow.writtenAt != saves) {
+    if (workflow.filing.writtenAt != saves) {
       recentlyChanged.putLast(workflow, time);
     }
   }
@@ -308,10 +308,10 @@ public final class WorkflowTable {
     var status = record.getStatus();
     var history = record.clearStatus().build();
     if (separateBytes == 0 && record.getCallsList().stream().allMatch(CallPages::isClosed)) {
-      workflow.archived = true;
+      workflow.filing.archived = true;
       record =
           WorkflowRecord.newBuilder()
-              .setDigest(workflow.inputDigest())
+              .setDigest(Inputs.digest(workflow.start()))
               .addAllReceipts(record.getReceiptsList())
               .setHistory(histories.append(segment, history));
     }
@@ -325,7 +325,7 @@ public final class WorkflowTable {
     if (missing.isEmpty()) {
       return;
     }
-    if (!workflow.archived) {
+    if (!workflow.filing.archived) {
       workflow.receipts.keep(missing.getAsLong());
       return;
     }
@@ -411,7 +411,7 @@ public final class WorkflowTable {
     var oldestFirst = inMemory.values().iterator();
     while (oldestFirst.hasNext()) {
       var workflow = oldestFirst.next();
-      if (saves - workflow.usedAt <= SAVES_IN_MEMORY) {
+      if (saves - workflow.filing.usedAt <= SAVES_IN_MEMORY) {
         return;
       }
       oldestFirst.remove();
@@ -462,7 +462,7 @@ public final class WorkflowTable {
   void delete(WorkflowState workflow) {
     forget(workflow);
     workflow.delete();
-    startIndex.update(workflow.storedIndexEntry, null);
+    startIndex.update(workflow.filing.storedIndexEntry, null);
     store.delete(Table.RECORDS.key(workflow.id()));
   }
 
@@ -550,24 +550,24 @@ public final class WorkflowTable {
 
   /** Writes everything of a workflow except its record, and returns the record. */
   private WorkflowRecord.Builder prepare(WorkflowState workflow) {
-    if (!workflow.isUnindexed()) {
+    if (!workflow.filing.unindexed) {
       index(workflow);
     }
-    workflow.writtenAt = saves;
+    workflow.filing.writtenAt = saves;
     return workflow.write();
   }
 
   private void index(WorkflowState workflow) {
     var agenda = workflow.agenda();
-    if (agenda == null && workflow.storedAgenda != null) {
+    if (agenda == null && workflow.filing.storedAgenda != null) {
       store.delete(Table.AGENDAS.key(workflow.id()));
-    } else if (agenda != null && !agenda.equals(workflow.storedAgenda)) {
+    } else if (agenda != null && !agenda.equals(workflow.filing.storedAgenda)) {
       store.put(Table.AGENDAS.key(workflow.id()), agenda.toByteArray());
     }
-    suspendedIndex.moveDue(workflow.id(), workflow.storedAgenda, agenda);
-    workflow.storedAgenda = agenda;
+    suspendedIndex.moveDue(workflow.id(), workflow.filing.storedAgenda, agenda);
+    workflow.filing.storedAgenda = agenda;
     var entry = workflow.indexEntry();
-    startIndex.update(workflow.storedIndexEntry, entry);
-    workflow.storedIndexEntry = entry;
+    startIndex.update(workflow.filing.storedIndexEntry, entry);
+    workflow.filing.storedIndexEntry = entry;
   }
 }

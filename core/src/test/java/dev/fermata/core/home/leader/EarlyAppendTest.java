@@ -2,7 +2,7 @@ package dev.fermata.core.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.Revisions;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Start;
@@ -44,7 +44,7 @@ class EarlyAppendTest {
         Append.newBuilder()
             .setWorkflow("w")
             .setNonce(9)
-            .setRevision(WorkflowState.firstRevision(TIME))
+            .setRevision(Revisions.first(TIME))
             .setStartNonce(FIRST_PROPOSAL);
     var command = HomeCommand.newBuilder().setAppend(append).build();
     return replica.home.apply(command, TIME).getAppended().getAccepted();

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.home.state.ImageConverter;
-import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.Revisions;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Finished;
 import dev.fermata.core.schema.HomeCommand;
@@ -90,7 +90,7 @@ class RetentionTest {
     for (int bytes : new int[] {10, 5_000}) {
       start("w" + bytes, bytes, 0);
       var append = Append.newBuilder().setWorkflow("w" + bytes).setNonce(1);
-      append.setRevision(WorkflowState.firstRevision(0)).getEndingBuilder().setCommitted(true);
+      append.setRevision(Revisions.first(0)).getEndingBuilder().setCommitted(true);
       append
           .getProgressBuilder()
           .getReportBuilder()
