@@ -14,6 +14,7 @@ that was busy with other work; the pages say which.
 | [Rewinds](rewinds.md) | One rule in place of 4,000 lines of guesses: deeds, questions, pasts and conflicts |
 | [Timed-out waits](timed-out-waits.md) | What they claim, and why a late reply stays with the later wait |
 | [Messages](messages.md) | Why a message is an answer and a reply a call, and what rewinds and migrations do to both |
+| [Messages and restarted timers](late-messages.md) | How a message keeps its place behind the timeouts that a rewind has undone |
 | [Starving waits](starving-waits.md) | What a sleep costs that starts again, and how a workflow says so |
 | [Simulating rewinds](simulating-rewinds.md) | Judging deeds and timers by what services saw |
 | [Retries](retries.md) | One key for all attempts, a retry budget that stopped a working service, odd responses, and two attempts at the p99 with unfriendly suppliers |

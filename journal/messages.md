@@ -33,7 +33,7 @@ so it and its reply share one write. Later ones are not, since their numbers dep
 ## What went wrong
 
 - **A rewind gave the reply to a second question to the first wait**, as [with tuples](bugs/422-reply-to-a-question-during-a-rewind.md). The design had said that order after a rewind comes free, but a restarted timer has no place among the old answers.
-  `LateMessages` applies the same follow-ups, by holding back the delivery.
+  The same follow-ups were applied at first, by holding back the delivery. [Another rule](late-messages.md) has replaced them.
 - **Places cannot say which came first.** That rule first compared the message's place with the memo's. A memo moves whenever it is rewritten, and one seed of several hundred committed a wrong answer. A follow-up now counts the messages that its run had been given.
 - **A timer could overtake a message**, if the wake with the message was lost. The home now refuses such an append. Found by reading.
 - **Each message voids a migration's check**, so a stream of them could do that for ever. A workflow that is paused as `migrating` takes none.

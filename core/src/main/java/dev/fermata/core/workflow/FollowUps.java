@@ -2,11 +2,9 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Stored;
-import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.FollowUp;
 import dev.fermata.core.schema.journal.Lateness;
-import dev.fermata.core.schema.journal.PinnedFollowUps;
 import dev.fermata.core.workflow.TimeoutLog.Timeout;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -58,7 +56,7 @@ final class FollowUps {
   }
 
   /** Notes the calls that the drain which is under way will send. */
-  void draining(Tree tree, Ledger ledger, Mailroom mail) {
+  void draining(Tree tree, Ledger ledger) {
     var leaving = unfollowed.isEmpty() ? List.<ByteString>of() : calls.newCalls(ledger);
     if (leaving.isEmpty()) {
       return;
@@ -67,7 +65,7 @@ final class FollowUps {
       var next = each.next();
       var branch = tree.find(next.getValue());
       var own = leaving.stream().filter(it -> branch != null && makes(branch, it)).findFirst();
-      note(next.getKey(), own.orElse(ByteString.EMPTY), mail.deliveredTo(next.getKey()));
+      note(next.getKey(), own.orElse(ByteString.EMPTY));
       if (branch == null || own.isPresent()) {
         each.remove();
       }
@@ -101,48 +99,15 @@ final class FollowUps {
         .toList();
   }
 
-  /** Those that a message came after, and that are open. */
-  List<Open> openFor(Pattern pattern, Answer message) {
-    var key = keyOfPins(message.getCall());
-    var pinned = calls.answerTo(key);
-    if (pinned == null) {
-      return open(pattern).stream().filter(it -> precedes(it.followUp(), message)).toList();
-    }
-    var before = Stored.parse(PinnedFollowUps.parser(), pinned.getBody().toByteArray());
-    return before.getFollowUpsList().stream()
-        .filter(it -> isOpen(pattern, it))
-        .map(it -> new Open(it, calls.placeOf(key)))
-        .toList();
-  }
-
-  /** Keeps those that a message came after, since later ones will replace them. */
-  void pin(Pattern pattern, Answer message) {
-    var key = keyOfPins(message.getCall());
-    var before =
-        load(pattern).stream().map(Memo::followUp).filter(it -> precedes(it, message)).toList();
-    if (!before.isEmpty() && calls.answerTo(key) == null) {
-      calls.replaceMemo(
-          key, PinnedFollowUps.newBuilder().addAllFollowUps(before).build().toByteString());
-    }
-  }
-
-  private static boolean precedes(FollowUp followUp, Answer message) {
-    return followUp.hasLateness() && followUp.getMessages() <= message.getEnvelope().getNumber();
-  }
-
-  private ByteString keyOfPins(ByteString message) {
-    return Keys.lasting(Keys.derive(secret, 0, "follow-ups", message));
-  }
-
   private static boolean makes(Branch branch, ByteString call) {
     return branch.lastCall == Keys.number(call)
         || (branch.waitingFor instanceof Wait.Calling it && it.intent().getCall().equals(call));
   }
 
   /** Replaces a follow-up that this run has got past. One that is open stays beside the new. */
-  private void note(Pattern pattern, ByteString call, int messages) {
+  private void note(Pattern pattern, ByteString call) {
     var lateness = timeouts.of(pattern).named().setWaivers(lateMemos.waivers());
-    var fresh = FollowUp.newBuilder().setLateness(lateness).setCall(call).setMessages(messages);
+    var fresh = FollowUp.newBuilder().setLateness(lateness).setCall(call);
     var memos = load(pattern);
     for (var memo : memos) {
       var old = memo.followUp();

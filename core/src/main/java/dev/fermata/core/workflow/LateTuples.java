@@ -97,10 +97,6 @@ final class LateTuples {
     return inDoubt;
   }
 
-  LateMessages messages() {
-    return new LateMessages(calls, timeouts, followUps, memos);
-  }
-
   ByteString askForWaiver() {
     return memos.askForWaiver();
   }
@@ -131,11 +127,6 @@ final class LateTuples {
       }
     }
     undrained.addAll(patterns);
-    for (var want : matching.wants()) {
-      if (Mailroom.isMailbox(want)) {
-        patterns.add(Patterns.any(want.channel()));
-      }
-    }
     for (var pattern : patterns) {
       add(new Timeout(pattern, timer, branch.past.latestDeed(), branch.lastCall, branch.number()));
     }
@@ -178,13 +169,13 @@ final class LateTuples {
   }
 
   /** The workflow goes on past its timeouts, which a check has confirmed. */
-  void drained(Tree tree, Mailroom mail) {
+  void drained(Tree tree) {
     mustDrain = mustAppend = false;
     if (!undrained.isEmpty() && journal.expected() == null) {
       undrained.forEach(this::noteSilence);
       undrained.clear();
     }
-    followUps.draining(tree, ledger, mail);
+    followUps.draining(tree, ledger);
   }
 
   void returned() {

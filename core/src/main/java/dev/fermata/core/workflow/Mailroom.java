@@ -12,6 +12,7 @@ import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.matching.Want;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,18 +36,30 @@ final class Mailroom {
    * @param answered the {@link Keys#number} of each message that the run has answered
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
-  record Saved(Map<String, Integer> delivered, long[] answered) {
-    static final Saved NOTHING = new Saved(Map.of(), new long[0]);
+  record Saved(Map<String, Integer> delivered, long[] answered, Misses.Saved misses) {
+    static final Saved NOTHING = new Saved(Map.of(), new long[0], Misses.Saved.NOTHING);
   }
 
   private final Interpreter interpreter;
   private final KnownCalls calls;
   private final Map<String, Integer> delivered = new LinkedHashMap<>(0);
+  private final Misses misses;
+  private final LateMessages late;
   private Set<Long> answered = Set.of();
 
   Mailroom(Interpreter interpreter, KnownCalls calls) {
     this.interpreter = interpreter;
     this.calls = calls;
+    misses = new Misses(interpreter, calls);
+    late = new LateMessages(interpreter, calls, misses);
+  }
+
+  Misses misses() {
+    return misses;
+  }
+
+  LateMessages late() {
+    return late;
   }
 
   static boolean isMailbox(Want want) {
@@ -58,26 +71,24 @@ final class Mailroom {
     return Patterns.any(ChannelId.newBuilder().setName(Mailbox.CHANNEL).setKey(mailbox).build());
   }
 
-  /** The first message of each mailbox that this run has not been given. */
+  /** The first message of each mailbox that this run has not been given, earliest first. */
   List<Answer> undelivered() {
     return calls.mailboxes().isEmpty()
         ? List.of()
-        : calls.mailboxes().stream().map(this::nextOf).filter(Objects::nonNull).toList();
+        : calls.mailboxes().stream()
+            .map(this::nextOf)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingInt(it -> calls.placeOf(it.getCall())))
+            .toList();
   }
 
-  /**
-   * How many messages this run has been given on the pattern's channel. 0 if that is no mailbox.
-   */
-  int deliveredTo(Pattern pattern) {
-    var channel = pattern.getChannel();
-    return channel.getName().equals(Mailbox.CHANNEL)
-        ? delivered.getOrDefault(channel.getKey(), 0)
-        : 0;
+  int deliveredTo(String mailbox) {
+    return delivered.getOrDefault(mailbox, 0);
   }
 
   /** Null also if a later one has overtaken it on the way to this worker. */
   @Nullable Answer nextOf(String mailbox) {
-    return calls.message(mailbox, delivered.getOrDefault(mailbox, 0));
+    return calls.message(mailbox, deliveredTo(mailbox));
   }
 
   /**
@@ -88,32 +99,21 @@ final class Mailroom {
     if (calls.mailboxes().isEmpty()) {
       return null;
     }
-    Answer first = null;
-    int place = Integer.MAX_VALUE;
-    for (var message : undelivered()) {
-      if (calls.placeOf(message.getCall()) < place && !lateMessages().holdsBack(message)) {
-        first = message;
-        place = calls.placeOf(message.getCall());
-      }
-    }
-    calls.nextMessageIsAt(place);
-    return calls.nextAnswer() == place ? first : null;
+    var first = late.firstFree(undelivered());
+    int place = first == null ? Integer.MAX_VALUE : calls.placeOf(first.getCall());
+    calls.deliverable().nextMessageIsAt(place);
+    return calls.deliverable().nextPlace() == place ? first : null;
   }
 
   /** Follows the event that records this. */
   void deliver(Answer message) {
     var envelope = message.getEnvelope();
+    misses.delivering(envelope.getMailbox());
     delivered.put(envelope.getMailbox(), envelope.getNumber() + 1);
     var channel = patternOf(envelope.getMailbox()).getChannel();
     var number = ByteString.copyFromUtf8(Integer.toString(envelope.getNumber()));
     interpreter.channels().put(0, channel, false, number, 1);
     interpreter.queues().signalPrivatePut(channel);
-  }
-
-  /** The program is about to look at this mailbox. */
-  void listening(String mailbox) {
-    var _ = interpreter.program().mailboxes().bodyOf(mailbox);
-    lateMessages().listening(mailbox);
   }
 
   /** Returns the message that a tuple of the mailbox's channel stands for. */
@@ -129,8 +129,7 @@ final class Mailroom {
   Intent.Builder reply(Message<?, ?> message, ByteString json, boolean refuses) {
     var key = Mail.keyOf(interpreter.start().getSecret(), message.mailbox(), message.id());
     var known = calls.answerTo(key);
-    if (known == null
-        || known.getEnvelope().getNumber() >= delivered.getOrDefault(message.mailbox(), 0)) {
+    if (known == null || known.getEnvelope().getNumber() >= deliveredTo(message.mailbox())) {
       throw new IllegalArgumentException("No message '" + message.id() + "' has been received.");
     }
     answered = answered.isEmpty() ? new LinkedHashSet<>() : answered;
@@ -159,23 +158,21 @@ final class Mailroom {
   void drainInto(Progress.Builder progress) {
     for (var mailbox : calls.mailboxes()) {
       long waiting = interpreter.channels().privateCopies(patternOf(mailbox));
-      int taken = (int) (delivered.getOrDefault(mailbox, 0) - waiting);
+      int taken = (int) (deliveredTo(mailbox) - waiting);
       progress.addTakenBuilder().setMailbox(mailbox).setMessages(taken);
     }
   }
 
   Saved save() {
-    return delivered.isEmpty()
+    var missed = misses.save();
+    return delivered.isEmpty() && missed.equals(Misses.Saved.NOTHING)
         ? Saved.NOTHING
-        : new Saved(delivered, answered.stream().mapToLong(Long::longValue).toArray());
+        : new Saved(delivered, answered.stream().mapToLong(Long::longValue).toArray(), missed);
   }
 
   void restore(Saved saved) {
+    misses.restore(saved.misses());
     delivered.putAll(saved.delivered());
     answered = new LinkedHashSet<>(Arrays.stream(saved.answered()).boxed().toList());
-  }
-
-  private LateMessages lateMessages() {
-    return interpreter.lateTuples().messages();
   }
 }

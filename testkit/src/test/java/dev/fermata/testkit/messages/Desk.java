@@ -163,6 +163,19 @@ final class Desk {
     return first + " " + second;
   }
 
+  /** Asks by its labels alone. */
+  @Workflow
+  static String escalates(Flow flow, Text unused) {
+    flow.read(PRICES);
+    var verdicts = new ArrayList<String>();
+    for (var approver : List.of("dana", "eve", "fay")) {
+      flow.label("approver", approver);
+      verdicts.add(listen(flow));
+    }
+    flow.receive(BELL);
+    return String.join(" ", verdicts);
+  }
+
   private static String listen(Flow flow) {
     return flow.receive(NOTES, PATIENCE).map(it -> it.body().text()).orElse("none");
   }

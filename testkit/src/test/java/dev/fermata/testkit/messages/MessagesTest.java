@@ -192,6 +192,30 @@ class MessagesTest {
   }
 
   @Test
+  void theSecondApproversYesDoesNotBecomeTheFirstOnes() {
+    var run = start("escalates");
+    cluster.skip(ofMinutes(11));
+    note(run, "1", "yes");
+    changeThePrice();
+
+    assertThat(ring(run)).isEqualTo("none yes none");
+  }
+
+  @Test
+  void aYesThatComesWhileARewindShowsAnEarlierLabelMayBeEitherApprovers() {
+    var run = start("escalates");
+    cluster.skip(ofMinutes(11));
+    changeThePrice();
+    cluster.skip(ofMinutes(11));
+    assertThat(run.labels().get("approver")).containsExactly("dana");
+    note(run, "1", "yes");
+
+    assertThat(run.paused().getDetail()).contains("notes/1 came after a wait had timed out");
+    run.waive();
+    assertThat(ring(run)).isEqualTo("yes none none");
+  }
+
+  @Test
   void aMigrationKeepsMessagesAndReplies() {
     var run = start("collects");
     var further = start("collects");

@@ -184,6 +184,7 @@ final class CallEntry {
     entry.label = label;
     var facts = CallFacts.newBuilder().setIdentity(call.getIdentity());
     facts.setPreceding(call.getPreceding()).setCutOff(call.getCutOff());
+    call.getInvitesList().forEach(facts::addInvites);
     entry.facts = (call.hasAfter() ? facts.setAfter(call.getAfter()) : facts).build();
     entry.question = call.getQuestion();
     entry.prepare = call.hasPrepare() ? call.getPrepare() : null;
@@ -213,6 +214,9 @@ final class CallEntry {
     }
     if (kind == Intent.Kind.MESSAGE) {
       stored.setRead(read).setReply(reply);
+    }
+    if (facts.getInvitesCount() > 0) {
+      stored.addAllInvites(facts.getInvitesList());
     }
     if (facts.hasAfter()) {
       stored.setAfter(facts.getAfter());

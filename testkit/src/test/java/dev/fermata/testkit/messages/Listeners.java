@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.messages;
 
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;

@@ -1,10 +1,10 @@
-package dev.fermata.verification.known;
+package dev.fermata.testkit.messages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.TestCluster;
-import dev.fermata.verification.known.Listeners.Habit;
-import dev.fermata.verification.known.Listeners.Text;
+import dev.fermata.testkit.messages.Listeners.Habit;
+import dev.fermata.testkit.messages.Listeners.Text;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +21,6 @@ class PollingListenerTest {
   }
 
   @Test
-  @KnownBug(number = 573, failsWith = "came after a wait had timed out")
   void oneThatDoesBothGoesOn() {
     assertItGoesOn(new Habit(true, true));
   }

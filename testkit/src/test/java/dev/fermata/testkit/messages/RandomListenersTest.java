@@ -1,0 +1,173 @@
+package dev.fermata.testkit.messages;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Sent;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.messages.Switchboard.Line;
+import dev.fermata.testkit.messages.Switchboard.Script;
+import dev.fermata.testkit.messages.Switchboard.Step;
+import dev.fermata.testkit.messages.Switchboard.Taking;
+import dev.fermata.testkit.messages.Switchboard.Takings;
+import dev.fermata.testkit.messages.Switchboard.Text;
+import dev.fermata.testkit.messages.Switchboard.Verb;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Small random programs that listen in every way, and are rewound to their start. */
+class RandomListenersTest {
+  private static final int TICKS = 12;
+  private static final Duration TICK = Duration.ofMinutes(5);
+  private static final int NEVER = -1;
+
+  /** In seed 48 one branch comes to a new deed while another has yet to make its old ones. */
+  static IntStream seeds() {
+    return IntStream.concat(
+            IntStream.of(48), IntStream.range(0, Integer.getInteger("listeners.seeds", 12)))
+        .distinct();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRewindAtTheEndGivesEachMessageToTheSameWait(int seed) {
+    var script = script(seed, false);
+
+    assertThat(new Trial(seed, script, TICKS).takings())
+        .as("%s", script)
+        .isEqualTo(new Trial(seed, script, NEVER).takings());
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRewindThatChangesNothingPausesNothing(int seed) {
+    var script = script(seed, false);
+    var trial = new Trial(seed, script, seed % TICKS);
+
+    assertThat(trial.takings())
+        .as("%s", script)
+        .noneMatch(it -> anyFollows(trial.callsBefore.get(it.message()), it.step()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void withOtherWaitsAReplyStillGoesToNoneThatHadTimedOut(int seed) {
+    var script = script(seed, true);
+    var served = new Trial(seed, script, NEVER).takings().stream().map(Taking::step).toList();
+    var trial = new Trial(seed, script, TICKS);
+
+    if (trial.run.status().hasPaused()) {
+      assertThat(trial.run.paused().getReason()).isEqualTo("conflict");
+    } else {
+      assertThat(trial.takings())
+          .as("%s", script)
+          .filteredOn(it -> !served.contains(it.step()) && !it.step().endsWith("old"))
+          .noneMatch(it -> anyFollows(trial.callsBefore.get(it.message()), it.step()));
+    }
+  }
+
+  /** Whether one of these calls is a later step of the same line. */
+  private static boolean anyFollows(List<Text> calls, String step) {
+    return calls.stream()
+        .anyMatch(it -> it.text().charAt(0) == step.charAt(0) && it.text().compareTo(step) > 0);
+  }
+
+  /** Two lines listen, each to a mailbox of its own, and the third only sleeps and calls. */
+  private static Script script(int seed, boolean varies) {
+    var random = new SplittableRandom(seed);
+    var lines = new ArrayList<Line>();
+    for (int line = 0; line < 3; line++) {
+      var verbs = List.of(Verb.values());
+      int choices = line < 2 ? verbs.size() : verbs.indexOf(Verb.RECEIVE);
+      var steps = new ArrayList<Step>();
+      int varied = varies ? random.nextInt(3) : NEVER;
+      for (int i = 0, length = random.nextInt(2, 8); i < length; i++) {
+        var verb = verbs.get(random.nextInt(choices));
+        boolean listens = verb.compareTo(Verb.RECEIVE) >= 0;
+        var unless = i == varied && listens ? (random.nextBoolean() ? "old" : "new") : "";
+        steps.add(new Step(line + "." + i + unless, verb, random.nextInt(100, 900), unless));
+      }
+      lines.add(new Line(line, steps));
+    }
+    return new Script(lines, random.nextBoolean());
+  }
+
+  /** One workflow, with the messages and answers that the seed decides. */
+  private static final class Trial {
+    final Run run;
+    final Map<String, List<Text>> callsBefore = new HashMap<>();
+
+    private final Script script;
+    private final Stub<Text, Text> bank;
+    private final Map<String, Sent<Text>> sent = new HashMap<>();
+    private final Map<String, String> replies = new HashMap<>();
+
+    Trial(int seed, Script script, int newPriceAt) {
+      this.script = script;
+      var cluster =
+          seed % 2 == 0
+              ? TestCluster.of(Switchboard.class)
+              : TestCluster.resumingAtEveryWait(Switchboard.class);
+      var mail = cluster.stub(Switchboard.MAIL, Text.class).answer(it -> it);
+      var gate = cluster.stub(Switchboard.GATE, Text.class);
+      bank = cluster.stub(Switchboard.HOLD, Text.class).answer(it -> it);
+      cluster.put(Switchboard.PRICES, new Text("old"));
+      run = cluster.start("follow", script);
+      var random = new SplittableRandom(~seed);
+      int passed = 0;
+      for (int tick = 0; tick <= TICKS; tick++) {
+        cluster.skip(TICK);
+        int event = random.nextInt(6);
+        if (tick == TICKS) {
+          gate.answer(it -> it);
+          for (int held = gate.requests().size(); passed < held; passed++) {
+            gate.next().answer(new Text(""));
+          }
+          cluster.skip(Duration.ofDays(1));
+        } else if (event < 2) {
+          var id = "m" + tick;
+          callsBefore.put(id, mail.requests());
+          sent.put(
+              id, run.send(event == 0 ? Switchboard.LEFT : Switchboard.RIGHT, id, new Text("")));
+        } else if (event == 2 && passed < gate.requests().size()) {
+          passed++;
+          gate.next().answer(new Text(""));
+        } else if (event == 3) {
+          cluster.failOver();
+        }
+        if (tick == newPriceAt) {
+          cluster.put(Switchboard.PRICES, new Text("new"));
+          cluster.take(Switchboard.PRICES, new Text("old"), 1);
+        }
+      }
+      sent.values().removeIf(it -> !it.isAnswered());
+      sent.forEach((id, message) -> replies.put(id, message.reply().text()));
+      run.send(Switchboard.BELL, "ring", new Text(""));
+      for (int hours = 0; hours < 24 && run.isRunning() && !run.status().hasPaused(); hours++) {
+        cluster.skip(Duration.ofHours(1));
+      }
+      assertThat(mail.requests()).doesNotHaveDuplicates();
+      assertThat(gate.requests()).doesNotHaveDuplicates();
+    }
+
+    /** Fails unless the workflow commits as its replies and prepares have promised. */
+    List<Taking> takings() {
+      assertThat(run.status().getPaused().getDetail()).as("%s", script).isEmpty();
+      var takings = run.delivered().result(Takings.class).all();
+      assertThat(bank.confirmed()).doesNotHaveDuplicates().containsAll(bank.requests());
+      assertThat(bank.prepared()).isEmpty();
+      assertThat(takings).extracting(Taking::message).containsAll(replies.keySet());
+      assertThat(takings)
+          .allMatch(it -> replies.getOrDefault(it.message(), it.step()).equals(it.step()));
+      return takings;
+    }
+  }
+}
