@@ -6,6 +6,7 @@ import static dev.fermata.core.home.leader.DeferredWorkflows.TO_RUN;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.home.leader.Assignments.Assignment;
 import dev.fermata.core.home.state.Answers;
 import dev.fermata.core.home.state.HistoryPages;
 import dev.fermata.core.home.state.WorkflowState;
@@ -18,13 +19,10 @@ import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -40,47 +38,15 @@ import org.jspecify.annotations.Nullable;
  * no room even for its entry, a workflow is left to the {@link Overflow}.
  */
 final class WorkflowScheduler implements LeaderTask {
-  /** About what an assignment costs here, and at a worker that has no room to run it. */
-  private static final int ASSIGNMENT_BYTES = 1 << 10;
 
   /** One tick reads workflows from the store until they make this much. */
   private static final int MAX_READ_BYTES = 8 << 20;
-
-  private static final class Assignment {
-    final String worker;
-    final String type;
-
-    /** The calls whose answers the worker has been sent. */
-    final Set<ByteString> sentAnswers = new HashSet<>();
-
-    /** Answers that were sent ahead of the log, and that it has not applied yet. */
-    final List<List<Answer>> earlyAnswers = new ArrayList<>(0);
-
-    /** What it is charged, from its wake until its first append. */
-    long bytes;
-
-    boolean woken;
-    boolean readAgain;
-
-    /** Whether its worker is suspected, or may have missed a wake. */
-    boolean lost;
-
-    long revision;
-    long activeAt;
-    long timeoutMillis;
-
-    Assignment(String worker, String type, long timeoutMillis) {
-      this.type = type;
-      this.worker = worker;
-      this.timeoutMillis = timeoutMillis;
-    }
-  }
 
   private final WorkflowTable workflows;
   private final WorkerPool workerPool;
   private final Pinger pinger;
   private final Loop loop;
-  private final SequencedMap<String, Assignment> assignments = new LinkedHashMap<>();
+  private final Assignments assignments;
 
   /**
    * For each worker in use, its count of lost connections when it was first assigned work. A higher
@@ -88,21 +54,13 @@ final class WorkflowScheduler implements LeaderTask {
    */
   private final Map<String, Integer> workers = new LinkedHashMap<>();
 
-  /** How many workflows of each type are assigned or deferred. */
-  private final Map<String, Integer> types = new HashMap<>();
-
   private final BooleanSupplier isAShardMissing;
   private final Gathering gathering;
   private final DeferredWorkflows deferred;
-  private final MemoryBudget.Account memory;
   private final IntPredicate hasRoomToCommit;
 
-  private final MemoryBudget.Account entryMemory;
   private final Overflow overflow;
   private final Consumer<String> watchAgain;
-
-  /** How many of the assignments are for a watch that has fired. */
-  private int readingAgain;
 
   private long readBytes;
 
@@ -126,9 +84,8 @@ final class WorkflowScheduler implements LeaderTask {
     this.watchAgain = watchAgain;
     this.isAShardMissing = isAShardMissing;
     this.gathering = new Gathering(isBehindOnAnswers);
-    this.deferred = new DeferredWorkflows(budget, this::count);
-    this.memory = budget.open(MemoryBudget.Use.WOKEN_WORKFLOWS);
-    this.entryMemory = budget.open(MemoryBudget.Use.ASSIGNED_WORKFLOWS);
+    this.assignments = new Assignments(budget);
+    this.deferred = new DeferredWorkflows(budget, assignments::count);
     this.overflow = new Overflow(workflows, budget.backlogOnDisk());
     this.hasRoomToCommit = hasRoomToCommit;
     this.workflows = workflows;
@@ -142,10 +99,10 @@ final class WorkflowScheduler implements LeaderTask {
     var assignment = assignments.get(workflow.id());
     if (assignment != null && assignment.revision != workflow.revision()) {
       assignment.revision = workflow.revision();
-      charge(assignment, 0);
+      assignments.charge(assignment, 0);
       assignment.activeAt = loop.millis();
       assignment.timeoutMillis = loop.timings().workflow().remindAfterMillis;
-      setReadAgain(assignment, false);
+      assignments.setReadAgain(assignment, false);
       assignment.woken &= workflow.conflict() == null;
       // A call or a timer can be answered again after it was cancelled.
       assignment.sentAnswers.retainAll(callsOf(workflow.calls().unseen()));
@@ -155,7 +112,7 @@ final class WorkflowScheduler implements LeaderTask {
     } else if (workflow.isRunnable()) {
       wakeOrDefer(workflow, false);
     } else if (assignment != null && assignment.earlyAnswers.isEmpty() && !assignment.readAgain) {
-      remove(workflow.id());
+      assignments.remove(workflow.id());
     }
   }
 
@@ -195,11 +152,11 @@ final class WorkflowScheduler implements LeaderTask {
     var assignment = assignments.get(id);
     if (assignment != null && assignment.readAgain && deferred.isOverdrawn()) {
       // If it were left out, its watch would fire again at once. So it waits for its reminder.
-      charge(assignment, 0);
+      assignments.charge(assignment, 0);
       tellToDrop(append.getWorker().getNode(), id);
       return;
     }
-    var old = remove(id);
+    var old = assignments.remove(id);
     if (old != null) {
       defer(
           new DeferredWorkflows.Entry(
@@ -212,7 +169,7 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   boolean isAssigned(String id) {
-    return assignments.containsKey(id);
+    return assignments.has(id);
   }
 
   /** Whether the workflow is better left asleep, even with so many more answers. */
@@ -225,7 +182,7 @@ final class WorkflowScheduler implements LeaderTask {
   /** Whether waking the workflow needs memory that it cannot have yet. */
   boolean mustWait(WorkflowState workflow) {
     return (!hasRoom(TO_RUN) || deferred.hasWaiting(TO_RUN))
-        && !assignments.containsKey(workflow.id())
+        && !assignments.has(workflow.id())
         && largeBytes(workflow) > 0;
   }
 
@@ -244,9 +201,9 @@ final class WorkflowScheduler implements LeaderTask {
 
   /** In an outage the oldest assignment is likely to be stuck, so it gives way to a new one. */
   private void makeRoomForANewOne() {
-    if (!mayAssign(false) && isInOutage()) {
-      var oldest = assignments.firstEntry();
-      remove(oldest.getKey());
+    if (!assignments.hasRoom(false) && isInOutage()) {
+      var oldest = assignments.all().firstEntry();
+      assignments.remove(oldest.getKey());
       leaveOut(oldest.getKey(), oldest.getValue().readAgain);
       tellToDrop(oldest.getValue().worker, oldest.getKey());
     }
@@ -256,50 +213,27 @@ final class WorkflowScheduler implements LeaderTask {
    * Each type may have a few entries in a full backlog, so that one which is stuck stops no other.
    */
   private boolean hasReserve(String type) {
-    return (long) types.getOrDefault(type, 0) * ASSIGNMENT_BYTES < entryMemory.reserve()
-        && !entryMemory.isExhausted()
-        && !deferred.isExhausted();
-  }
-
-  private void count(String type, int change) {
-    types.merge(type, change, (a, b) -> a + b == 0 ? null : a + b);
+    return assignments.hasReserve(type) && !deferred.isExhausted();
   }
 
   private boolean isBacklogged() {
-    return deferred.isFull() || (!entryMemory.isEmpty() && entryMemory.isSpent());
+    return deferred.isFull() || assignments.isFull();
   }
 
   /** Whether there is no room to assign one more workflow. If so, stuck ones soon give way. */
   boolean mustWatchesWait() {
-    watchesWait = !mayAssign(true);
+    watchesWait = !assignments.hasRoom(true);
     return watchesWait;
-  }
-
-  /**
-   * Whether there is room for one more assignment. Workflows that watches wake and all others
-   * compete for it, so each kind may have a quarter as many as the other even when there is none.
-   */
-  private boolean mayAssign(boolean readAgain) {
-    int own = readAgain ? readingAgain : assignments.size() - readingAgain;
-    return entryMemory.isEmpty()
-        || !entryMemory.isOverdrawn()
-        || 4 * own < assignments.size() - own;
-  }
-
-  private void setReadAgain(Assignment assignment, boolean readAgain) {
-    readingAgain += Boolean.compare(readAgain, assignment.readAgain);
-    assignment.readAgain = readAgain;
   }
 
   @Override
   public void close() {
     deferred.close();
-    memory.close();
-    entryMemory.close();
+    assignments.close();
   }
 
   private void wakeOrDefer(WorkflowState workflow, boolean readAgain) {
-    if (!mayAssign(readAgain) && !hasEntry(workflow.id())) {
+    if (!assignments.hasRoom(readAgain) && !hasEntry(workflow.id())) {
       leaveOut(workflow.id(), readAgain);
     } else if (mustWait(workflow)) {
       deferRun(workflow, readAgain);
@@ -358,7 +292,7 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private boolean hasEntry(String id) {
-    return assignments.containsKey(id) || deferred.contains(id);
+    return assignments.has(id) || deferred.contains(id);
   }
 
   /** Takes in a workflow that may have been left out, and returns whether more may follow now. */
@@ -368,19 +302,19 @@ final class WorkflowScheduler implements LeaderTask {
       overflow.visited(workflow);
       wakeOrDefer(workflow, false);
     }
-    return mayAssign(false) && readBytes < MAX_READ_BYTES;
+    return assignments.hasRoom(false) && readBytes < MAX_READ_BYTES;
   }
 
   private @Nullable WorkflowState read(String id) {
     var workflow = workflows.find(id);
-    readBytes += ASSIGNMENT_BYTES + (workflow == null ? 0 : workflow.historyBytes());
+    readBytes += Assignments.ENTRY_BYTES + (workflow == null ? 0 : workflow.historyBytes());
     return workflow;
   }
 
   private void wake(WorkflowState workflow, boolean readAgain) {
     var assignment = assign(workflow);
     if (readAgain) {
-      setReadAgain(assignment, true);
+      assignments.setReadAgain(assignment, true);
       assignment.woken = false;
     }
     sendWake(workflow, assignment, workflow.calls().unseen());
@@ -398,33 +332,16 @@ final class WorkflowScheduler implements LeaderTask {
     return Flows.isLarge(bytes) ? bytes : 0;
   }
 
-  /** Each home may run one large workflow, whatever the others hold. */
   private boolean hasRoom(int queue) {
     return switch (queue) {
-      case TO_RUN -> memory.isEmpty() || !memory.isSpent();
+      case TO_RUN -> assignments.hasRoomForALargeOne();
       case GATHERING -> hasRoom(TO_RUN) && gathering.releasesOne();
       default -> hasRoomToCommit.test(queue);
     };
   }
 
-  private void charge(Assignment assignment, long bytes) {
-    memory.add(bytes - assignment.bytes);
-    assignment.bytes = bytes;
-  }
-
-  private @Nullable Assignment remove(String id) {
-    var assignment = assignments.remove(id);
-    if (assignment != null) {
-      charge(assignment, 0);
-      entryMemory.add(-ASSIGNMENT_BYTES);
-      count(assignment.type, -1);
-      readingAgain -= assignment.readAgain ? 1 : 0;
-    }
-    return assignment;
-  }
-
   int size() {
-    return assignments.size();
+    return assignments.all().size();
   }
 
   Loaded load(Load load) {
@@ -469,7 +386,7 @@ final class WorkflowScheduler implements LeaderTask {
     if (remind) {
       overflow.allowPass();
     }
-    if (mayAssign(false)) {
+    if (assignments.hasRoom(false)) {
       overflow.visitSome(!overflow.isEmpty() && isInOutage(), this::takeIn);
     }
     var suspected = new HashSet<String>();
@@ -483,7 +400,7 @@ final class WorkflowScheduler implements LeaderTask {
       workers.keySet().removeAll(suspected);
       reassign(suspected);
     }
-    if (assignments.isEmpty()) {
+    if (assignments.all().isEmpty()) {
       workers.clear();
     }
   }
@@ -491,13 +408,15 @@ final class WorkflowScheduler implements LeaderTask {
   private void reassign(Set<String> suspected) {
     long now = loop.millis();
     var stuck = new LinkedHashMap<String, Assignment>();
-    assignments.forEach(
-        (id, assignment) -> {
-          assignment.lost |= suspected.contains(assignment.worker);
-          if (assignment.lost || now - assignment.activeAt > assignment.timeoutMillis) {
-            stuck.put(id, assignment);
-          }
-        });
+    assignments
+        .all()
+        .forEach(
+            (id, assignment) -> {
+              assignment.lost |= suspected.contains(assignment.worker);
+              if (assignment.lost || now - assignment.activeAt > assignment.timeoutMillis) {
+                stuck.put(id, assignment);
+              }
+            });
     readBytes = 0;
     owesReminders = false;
     for (var entry : stuck.entrySet()) {
@@ -510,12 +429,12 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private void remind(String id, Assignment old) {
-    remove(id);
+    assignments.remove(id);
     var workflow = read(id);
     boolean isLongStuck = old.timeoutMillis >= loop.timings().workflow().maxRemindMillis;
     if (workflow != null && workflow.hasEnded()) {
       unassign(workflow);
-    } else if ((watchesWait || !overflow.isEmpty()) && entryMemory.isSpent()) {
+    } else if ((watchesWait || !overflow.isEmpty()) && assignments.isMemorySpent()) {
       leaveOut(id, old.readAgain); // It is stuck, so those that were left out get a turn.
     } else if (workflow != null && isLongStuck && mustWait(workflow)) {
       deferRun(workflow, old.readAgain);
@@ -530,10 +449,10 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private Assignment assign(WorkflowState workflow) {
-    boolean isNew = !assignments.containsKey(workflow.id());
+    boolean isNew = !assignments.has(workflow.id());
     var assignment = assign(workflow.id(), workflow.start(), workflow.revision());
     if (isNew) {
-      charge(assignment, largeBytes(workflow));
+      assignments.charge(assignment, largeBytes(workflow));
     }
     return assignment;
   }
@@ -547,11 +466,9 @@ final class WorkflowScheduler implements LeaderTask {
               start.getType(),
               loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
-      setReadAgain(assignment, deferred.remove(id));
+      assignments.setReadAgain(assignment, deferred.remove(id));
       assignment.activeAt = loop.millis();
-      assignments.put(id, assignment);
-      entryMemory.add(ASSIGNMENT_BYTES);
-      count(assignment.type, 1);
+      assignments.add(id, assignment);
       workers.computeIfAbsent(assignment.worker, pinger::lostLinks);
     }
     return assignment;
@@ -582,7 +499,7 @@ final class WorkflowScheduler implements LeaderTask {
   /** Tells the workflow's worker to drop it. */
   void unassign(WorkflowState workflow) {
     deferred.remove(workflow.id());
-    var assignment = remove(workflow.id());
+    var assignment = assignments.remove(workflow.id());
     var worker = assignment == null ? workerPool.workerFor(workflow.id()) : assignment.worker;
     tellToDrop(worker, workflow.id());
   }
