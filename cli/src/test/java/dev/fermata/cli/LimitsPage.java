@@ -131,7 +131,7 @@ final class LimitsPage {
                   count(
                       "Fields of a channel that have an index at once, whoever matches on them",
                       2 * ExtraIndex.PLACES,
-                      "Each match on a further one examines the whole channel, so over 32 can be `too-costly`"))),
+                      "Each match on a further one examines the whole channel, and a workflow with over 32 waits until an index gives way"))),
           new Group(
               "Computing",
               "[What a program may do](allowed-java.md#time-and-memory) describes the sandbox, whose limits are flags.",

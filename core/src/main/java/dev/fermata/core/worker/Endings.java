@@ -2,7 +2,6 @@ package dev.fermata.core.worker;
 
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Position;
-import dev.fermata.core.space.channel.ExtraIndex;
 import dev.fermata.core.workflow.Program;
 
 /** The endings that a worker, and not a program, gives a workflow. */
@@ -18,9 +17,7 @@ final class Endings {
       failure(
           "too-costly",
           "Judging what it took, counted and put would hold up a shard. Split it up, or use fewer"
-              + " patterns with conditions. Those cost most on a field without an index, which is so while "
-              + 2 * ExtraIndex.PLACES
-              + " other fields of its channel are matched on.");
+              + " patterns with conditions.");
 
   static final Ending SNAPSHOT_TOO_OLD =
       failure(

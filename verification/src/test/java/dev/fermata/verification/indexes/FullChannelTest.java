@@ -1,7 +1,6 @@
 package dev.fermata.verification.indexes;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.indexes.Catalogue.Many;
@@ -21,14 +20,13 @@ class FullChannelTest {
   }
 
   @Test
-  void beyondTheLimitOfIndexesTheyAreRefusedInPlainWordsUntilOneIsFree() {
+  void beyondTheLimitOfIndexesTheyWaitUntilOneIsFree() {
     var cluster = TestCluster.of(Catalogue.class);
     assertThat(cluster.start("fill", new Many(1_000)).result(Long.class)).isEqualTo(1_000);
     assertThat(cluster.start("byTraits", new Many(24)).result(Long.class)).isZero();
     assertThat(cluster.start("byOtherTraits", new Many(2)).result(Long.class)).isZero();
 
-    assertThatThrownBy(() -> cluster.start("byNumbers", new Many(33)).result(Long.class))
-        .hasMessageContainingAll("too-costly", "48 other fields", "Nothing was committed");
+    assertThat(cluster.start("byNumbers", new Many(33)).result(Long.class)).isZero();
     assertThat(cluster.start("byNumbers", new Many(32)).result(Long.class)).isZero();
 
     cluster.skip(Duration.ofMinutes(1));

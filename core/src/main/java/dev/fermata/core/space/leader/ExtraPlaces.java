@@ -3,10 +3,11 @@ package dev.fermata.core.space.leader;
 import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.ExtraIndex;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request may be judged some time after it was let in, and would then scan the channel for
  * each claim whose index has gone. So it leases its extra indexes, and none is replaced meanwhile.
+ *
+ * <p>A field that finds all places leased is promised one, whose lease is then not renewed. So
+ * requests that keep using their indexes cannot keep it out.
  */
 final class ExtraPlaces {
   private final Channels channels;
@@ -22,13 +26,17 @@ final class ExtraPlaces {
   /** When each field's lease ends. */
   private final Map<ExtendIndex, Long> leases = new HashMap<>();
 
+  /** For each index that is to give up its place, the field that gets it. */
+  private final Map<ExtendIndex, ExtendIndex> heirs = new HashMap<>();
+
   ExtraPlaces(Channels channels, DeadlineQueue deadlines) {
     this.channels = channels;
     this.deadlines = deadlines;
   }
 
   boolean isIndexed(ExtendIndex field) {
-    return channels.extraIndexes(field.getChannel()).contains(new ExtraIndex(field, true));
+    return !heirs.containsKey(field)
+        && channels.extraIndexes(field.getChannel()).contains(new ExtraIndex(field, true));
   }
 
   /**
@@ -49,21 +57,30 @@ final class ExtraPlaces {
   }
 
   /**
-   * Returns the step that builds the field's index, or null if every place is kept or leased.
+   * Returns the step that builds the field's index, or null if it must be asked for again.
    *
    * @param kept the fields that the request needs too
    */
   @Nullable ExtendIndex stepFor(ExtendIndex field, Set<ExtendIndex> kept) {
     var fields = channels.extraIndexes(field.getChannel()).stream().map(ExtraIndex::field).toList();
+    heirs
+        .keySet()
+        .removeIf(it -> it.getChannel().equals(field.getChannel()) && !fields.contains(it));
+    if (heirs.containsKey(field)) {
+      return null;
+    }
     int place = fields.contains(field) ? fields.indexOf(field) : fields.size();
     if (place == ExtraIndex.PLACES) {
-      place =
-          IntStream.range(0, place)
-              .filter(it -> !kept.contains(fields.get(it)) && !leases.containsKey(fields.get(it)))
-              .findFirst()
-              .orElse(-1);
+      var old = toReplace(fields.stream().filter(it -> !kept.contains(it)).toList(), field);
+      if (old == null) {
+        return null;
+      } else if (leases.containsKey(old)) {
+        promise(old, field);
+        return null;
+      }
+      place = fields.indexOf(old);
     }
-    return place < 0 ? null : field.toBuilder().setExtraPlace(place).build();
+    return field.toBuilder().setExtraPlace(place).build();
   }
 
   /** Runs the task after a pause. */
@@ -71,8 +88,30 @@ final class ExtraPlaces {
     deadlines.after(deadlines.timings().shard().overloadPauseMillis, task);
   }
 
+  /** The one that is promised to the field, or else the one whose lease ends first. */
+  private @Nullable ExtendIndex toReplace(List<ExtendIndex> fields, ExtendIndex field) {
+    return fields.stream()
+        .filter(it -> heirs.getOrDefault(it, field).equals(field))
+        .min(
+            Comparator.comparingLong(it -> heirs.containsKey(it) ? Long.MIN_VALUE : leftMillis(it)))
+        .orElse(null);
+  }
+
+  /** The promise lapses if its request does not come back. */
+  private void promise(ExtendIndex old, ExtendIndex heir) {
+    if (heirs.putIfAbsent(old, heir) == null) {
+      long graceMillis = 2 * deadlines.timings().shard().heldUpReadMillis;
+      deadlines.after(leftMillis(old) + graceMillis, () -> heirs.remove(old, heir));
+    }
+  }
+
+  private long leftMillis(ExtendIndex field) {
+    long now = deadlines.millis();
+    return Math.max(0, leases.getOrDefault(field, now) - now);
+  }
+
   private void expire(ExtendIndex field) {
-    long leftMillis = leases.getOrDefault(field, 0L) - deadlines.millis();
+    long leftMillis = leftMillis(field);
     if (leftMillis > 0) {
       deadlines.after(leftMillis, () -> expire(field));
     } else {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,14 @@ final class Indexer {
    */
   private record Build(Supplier<@Nullable ExtendIndex> lacking, List<Runnable> waiting) {}
 
+  /** Why a request is not served. */
+  enum Refusal {
+    /** It is beyond the limits, whatever others do. */
+    TOO_COSTLY,
+    /** Others use the indexes or the counters that it needs, so it should be sent again. */
+    CROWDED
+  }
+
   private final Channels channels;
   private final ExtraPlaces extraPlaces;
   private final LaneScheduler scheduler;
@@ -82,11 +91,10 @@ final class Indexer {
   }
 
   /**
-   * Runs {@code task} once the request's indexes and counters exist, or {@code tooCostly} if the
-   * request exceeds the limits or is a prepare that should not wait. Usually that happens before
-   * this method returns.
+   * Runs {@code task} once the request's indexes and counters exist, or else {@code refuse}.
+   * Usually that happens before this method returns.
    */
-  void whenReadyFor(SpaceRequest request, Runnable task, Runnable tooCostly) {
+  void whenReadyFor(SpaceRequest request, Runnable task, Consumer<Refusal> refuse) {
     var query = request.getRead().getQuery();
     // A read does not wait for its index, and scans a page at a time until then. A read of every
     // key starts no build.
@@ -107,7 +115,7 @@ final class Indexer {
           !request.hasPrepare()
               || request.getPrepare().getContender().getConflicts() >= CONFLICTS_FOR_QUEUEING;
       long queuedMillis = request.getTurn().getWaitMillis();
-      new Preparation(patterns, counts, mayQueue, queuedMillis, task, tooCostly).proceed();
+      new Preparation(patterns, counts, mayQueue, queuedMillis, task, refuse).proceed();
     }
   }
 
@@ -135,7 +143,7 @@ final class Indexer {
   }
 
   void whenCountable(Pattern pattern, Runnable task) {
-    new Preparation(List.of(pattern), true, true, 0, task, task).proceed();
+    new Preparation(List.of(pattern), true, true, 0, task, _ -> task.run()).proceed();
   }
 
   void close() {
@@ -149,7 +157,7 @@ final class Indexer {
     final boolean mayQueue;
     final long queuedMillis;
     final Runnable task;
-    final Runnable tooCostly;
+    final Consumer<Refusal> refuse;
 
     /** The patterns examined so far that rely on a counter, by channel. */
     final Map<ChannelId, Map<List<Condition>, Pattern>> counted = new HashMap<>(0);
@@ -172,13 +180,13 @@ final class Indexer {
         boolean mayQueue,
         long queuedMillis,
         Runnable task,
-        Runnable tooCostly) {
+        Consumer<Refusal> refuse) {
       this.patterns = patterns;
       this.counts = counts;
       this.mayQueue = mayQueue;
       this.queuedMillis = queuedMillis;
       this.task = task;
-      this.tooCostly = tooCostly;
+      this.refuse = refuse;
     }
 
     void proceed() {
@@ -225,7 +233,7 @@ final class Indexer {
 
     private void refuseOrBuildExtras(ChannelId channel) {
       if (buildsExtras || !lackedRoom) {
-        finish(tooCostly);
+        finish(() -> refuse.accept(Refusal.TOO_COSTLY));
         return;
       }
       buildsExtras = true;
@@ -258,7 +266,7 @@ final class Indexer {
     private void buildExtra(@Nullable ExtendIndex step) {
       var build = step == null ? null : build(() -> channels.lacksExtraIndex(step) ? step : null);
       if (step == null) {
-        finish(tooCostly);
+        finish(() -> refuse.accept(Refusal.CROWDED));
       } else if (build == null) {
         extraPlaces.later(this::proceed);
       } else {
@@ -268,7 +276,7 @@ final class Indexer {
 
     private void awaitTurn(ChannelId channel) {
       if (!mayQueue && counterTurns.wouldWait(patterns)) {
-        tooCostly.run();
+        refuse.accept(Refusal.CROWDED);
         return;
       }
       hasTurn = true;

@@ -113,7 +113,7 @@ public final class SpaceLeader {
             indexer.whenReadyFor(
                 request,
                 () -> answer(request, timeoutMillis, reply),
-                () -> reply.accept(tooCostly(request)));
+                why -> reply.accept(refusal(request, why)));
     if (request.getFind().hasSnapshot()) {
       // No claim will check this answer, so it must not come from a deposed leader.
       host.confirm(serve);
@@ -234,7 +234,7 @@ public final class SpaceLeader {
             indexer.whenReadyFor(
                 request,
                 () -> answer.accept(finder.find(find)),
-                () -> reply.accept(tooCostly(request))));
+                why -> reply.accept(refusal(request, why))));
   }
 
   /** No claim checks a refusal as reserved, so it must not rest on a deposed leader's word. */
@@ -248,17 +248,18 @@ public final class SpaceLeader {
   }
 
   /**
-   * Builds the answer to a request that is too costly. A prepare is told BUSY and a turn is
-   * granted, which leads the worker to a check. Only the check can report the real reason.
+   * Builds the answer to a request that the indexer refuses. A prepare is told BUSY and a turn is
+   * granted, which leads the worker to a check. Only the check can report the real reason. One that
+   * is only held up is sent again.
    */
-  private static SpaceResponse tooCostly(SpaceRequest request) {
+  private static SpaceResponse refusal(SpaceRequest request, Indexer.Refusal why) {
     var response = SpaceResponse.newBuilder();
     if (request.hasPrepare()) {
       response.setVerdict(Verdict.BUSY);
     } else if (request.hasTurn()) {
       response.getTurnBuilder().setGranted(true);
     } else {
-      response.getCheckedBuilder().setTooCostly(true).setHeldUp(true);
+      response.getCheckedBuilder().setTooCostly(why == Indexer.Refusal.TOO_COSTLY).setHeldUp(true);
     }
     return response.build();
   }
@@ -282,7 +283,7 @@ public final class SpaceLeader {
         done -> {
           var judged = reply.andThen(_ -> done.run());
           indexer.whenReadyFor(
-              request, () -> prepare(prepare, judged), () -> judged.accept(Verdict.BUSY));
+              request, () -> prepare(prepare, judged), _ -> judged.accept(Verdict.BUSY));
         });
   }
 

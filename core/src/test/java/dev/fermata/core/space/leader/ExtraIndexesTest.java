@@ -32,7 +32,6 @@ class ExtraIndexesTest {
     awaitAnswers(1);
   }
 
-  /** That those without a place are refused is what is left of bug 95. */
   @Test
   void moreRequestsThanThereArePlacesAllEndThoughOthersKeepAsking() {
     for (int field = 0; field < FIELDS; field++) {
@@ -46,23 +45,21 @@ class ExtraIndexesTest {
       rig.loop.runFor(1_000);
     }
 
-    assertThat(answers).hasSize(FIELDS).isSubsetOf("0 stale", "too costly");
-    assertThat(answers)
-        .filteredOn("0 stale"::equals)
-        .hasSizeGreaterThanOrEqualTo(ExtraIndex.PLACES);
+    assertThat(answers).hasSize(FIELDS).containsOnly("0 stale");
     assertThat(extraFields()).hasSize(ExtraIndex.PLACES);
   }
 
   /** Waiting for a place, with the channel's turn, kept the holders from using theirs. */
   @Test
-  void noRequestWaitsForALease() {
+  void aRequestThatWaitsForALeaseHoldsUpNoOther() {
     takeAllPlaces();
 
     check(counts(ExtraIndex.PLACES));
     check(counts(0));
     rig.loop.runFor(rig.loop.timings().shard().heldUpReadMillis);
 
-    assertThat(answers).containsExactlyInAnyOrder("too costly", "0 stale");
+    assertThat(answers).containsExactly("0 stale");
+    awaitAnswers(2);
   }
 
   @Test
@@ -74,9 +71,7 @@ class ExtraIndexesTest {
     rig.loop.runFor(rig.loop.timings().shard().heldUpReadMillis);
     assertThat(extraFields()).isEqualTo(before);
 
-    answers.clear();
     awaitTheEndOfAllLeases();
-    check(counts(ExtraIndex.PLACES));
     awaitAnswers(1);
     assertThat(extraFields()).isNotEqualTo(before);
   }
