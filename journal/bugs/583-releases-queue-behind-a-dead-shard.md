@@ -1,6 +1,6 @@
-# Releases queue behind those for a shard that is down
+# Releases queued behind those for a shard that was down
 
-**Open.** It costs time and sales, but no data.
+It cost time and sales, but no data.
 
 ## How it showed
 
@@ -13,8 +13,15 @@ All releases are calls of one service, of which a home has at most 256 under way
 
 ## Fix
 
-None yet. A timeout would make `ServiceHealth` hold back the healthy shards' releases too. It needs a window for each shard, which must follow splits.
+A release's sender gives up once its shard seems to be down, and the home retries it like any detached call. So it leaves the window, and waits on disk.
+Such failures never mark `(space)` as down, and first attempts spend none of its retry budget. Retries do, so a dead shard costs a home little, however many wait.
+
+A window for each shard lost on paper: the queue would need a key by shard, which splits change.
 
 ## Test
 
-`ReleasesTest`: behind 20 such releases the copy is freed, and behind 300 it is not.
+`ReleasesTest`: the copy is freed behind 20 such releases and behind 300, and those are all made once their shard is back.
+
+## Cost
+
+After an outage a release waits for the end of its backoff, where it used to go at once.

@@ -28,4 +28,9 @@ Two options lost on paper. Exempting endings from the limit would send a service
 
 ## Cost
 
-After-commit calls to such a service also go first. A limit below the number of shards is not cured, since another shard can get the turn that a yes has left. The manual says so.
+After-commit calls to such a service also go first.
+
+## Under a limit below the number of shards
+
+That was left at first: another shard got the permit that a yes had given back. A home now reports a kept place as in flight, and sends the ending in it without a new permit, as long as its last report still counts.
+`LimitedParticipantTest` has a limit of 1 for this.

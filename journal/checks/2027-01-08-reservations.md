@@ -64,5 +64,5 @@ Half had a malformed tuple, but none was rewound. So a count that differs is tri
 
 ## Finds
 
-[580](../bugs/580-a-later-try-loses-its-seat.md), [581](../bugs/581-own-tickets-are-rivals.md) and [582](../bugs/582-a-dropped-branch-frees-the-seats.md) are fixed. [583](../bugs/583-releases-queue-behind-a-dead-shard.md) is open.
+[580](../bugs/580-a-later-try-loses-its-seat.md), [581](../bugs/581-own-tickets-are-rivals.md) and [582](../bugs/582-a-dropped-branch-frees-the-seats.md) are fixed. [583](../bugs/583-releases-queue-behind-a-dead-shard.md) was fixed later.
 Not tried: answering a `(space)` call by hand, wide joins, and a find that is aimed at a deposed leader.

@@ -25,7 +25,7 @@ class LimitedParticipantTest {
   private long lockedAt;
 
   @ParameterizedTest
-  @CsvSource({"2, 0", "8, 0", "0, 10/s"})
+  @CsvSource({"1, 0", "2, 0", "8, 0", "0, 10/s"})
   void aConfirmPassesTheVotesThatWait(int limit, String rate) {
     var settings =
         new ServiceSettings(

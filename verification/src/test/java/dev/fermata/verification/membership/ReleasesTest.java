@@ -9,7 +9,6 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.lane.Lane;
-import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,7 +27,6 @@ class ReleasesTest {
   }
 
   @Test
-  @KnownBug(number = 583, failsWith = "the rival's refusal")
   void alsoBehindManyReleasesForTheOneThatIsDown() {
     cancelBehind(300);
   }
@@ -51,11 +49,17 @@ class ReleasesTest {
     var rivals = namesOn(true).reversed();
     assertThat(transact(rivals.get(0), take)).isEqualTo("reserved");
 
-    fleet.kill(nodeOf(down));
+    var victim = nodeOf(down);
+    fleet.kill(victim);
     ids.forEach(id -> this.<Status>done(then -> lane.clientService().cancel(id, then)));
     fleet.scheduler.runFor(20_000);
 
     assertThat(transact(rivals.get(1), take)).as("the rival's refusal").isEmpty();
+
+    fleet.start(victim);
+    fleet.scheduler.runFor(120_000);
+    var rest = "{'take': [{'channel': 'stock', 'key': '%s', 'count': %d}]}".formatted(down, stuck);
+    assertThat(transact(rivals.get(2), rest)).as("the refusal once the shard is back").isEmpty();
   }
 
   private String transact(String id, String body) {

@@ -206,7 +206,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   @Override
   public void prepareEnded(String name, ByteString prepare, boolean confirmed) {
-    service(name).keptPlaces.remove(prepare);
+    service(name).prepareEnded(prepare);
     monitor.prepareEnded(name, confirmed);
   }
 

@@ -25,6 +25,9 @@ final class Permits {
   private long askedAt;
   private int left;
 
+  /** Until then the control group's leader counts the calls that this home has reported. */
+  private long countedUntil = Long.MIN_VALUE;
+
   /**
    * @param use is run while there are permits
    */
@@ -45,6 +48,17 @@ final class Permits {
 
   void spend() {
     left = Math.max(0, left - 1);
+  }
+
+  /** Lets calls have places that are still reported as in flight. A rate allows no such thing. */
+  void reuse(int places, Runnable send) {
+    if (ServiceLimits.rate(router.view(), request.getService()).getCalls() == 0
+        && loop.millis() < countedUntil) {
+      int granted = left;
+      left = places;
+      send.run();
+      left = granted;
+    }
   }
 
   /** Asks for permits or reports calls, unless the control group's leader knows enough. */
@@ -77,7 +91,8 @@ final class Permits {
     if (ServiceLimits.isIndivisible(router.view(), request.getService())) {
       request.setInFlight(request.getInFlight() + permits);
     }
-    if (permits > 0 && loop.millis() - askedAt < ControlTimings.PERMIT_LEASE_MILLIS) {
+    countedUntil = askedAt + ControlTimings.PERMIT_LEASE_MILLIS;
+    if (permits > 0 && loop.millis() < countedUntil) {
       left = permits;
       use.run();
       left = 0;

@@ -104,6 +104,9 @@ final class ServiceCalls {
    */
   final Map<ByteString, Long> keptPlaces = new HashMap<>();
 
+  /** The kept places whose endings have just been recorded. */
+  private int placesOfEndings;
+
   private long usedAt;
   private boolean warnedOfAddress;
   private long loggingSecond;
@@ -198,6 +201,10 @@ final class ServiceCalls {
 
   /** Adds the calls that may go now to the wakes of their workflows. */
   void dispatch(Map<String, Wake.Builder> wakes) {
+    if (placesOfEndings > 0) {
+      permits.reuse(placesOfEndings, () -> offer(Section.DETACHED_NEW, wakes));
+      placesOfEndings = 0;
+    }
     while (!releases.isEmpty() && permits.left() > 0) {
       permits.spend();
       loop.soon(releases.remove());
@@ -208,7 +215,7 @@ final class ServiceCalls {
     if (permits.areNeeded()) {
       permits.update(
           Math.min(MAX_OFFERS, permitsWanted() + releases.size()),
-          Math.max(0, (int) inFlight() - releases.size()) + offers.size());
+          Math.max(0, (int) inFlight() - releases.size()) + offers.size() + keptPlaces.size());
     }
   }
 
@@ -225,6 +232,10 @@ final class ServiceCalls {
     return admitted == 0 && loop.millis() - usedAt > loop.timings().workflow().forgetServiceMillis;
   }
 
+  void prepareEnded(ByteString prepare) {
+    placesOfEndings += keptPlaces.remove(prepare) == null ? 0 : 1;
+  }
+
   void succeeded() {
     noteRecovery();
     health.succeeded();
@@ -234,7 +245,8 @@ final class ServiceCalls {
   void failed(CallReport call, boolean unavailable) {
     usedAt = loop.millis();
     boolean wasDown = health.isDown();
-    if (unavailable) {
+    // One shard that is down says nothing about the others.
+    if (unavailable && !isTheSpace()) {
       boolean awaited =
           call.getKind() == CallReport.Kind.ONCE
               || call.getKind() == CallReport.Kind.KEYED
@@ -328,8 +340,14 @@ final class ServiceCalls {
     return Math.clamp(Math.min(roomIn(section), allowed), 0, unoffered);
   }
 
-  private static boolean isUrgent(Section section) {
-    return section == Section.HELD || section == Section.EARLY_RETRY;
+  private boolean isUrgent(Section section) {
+    return section == Section.HELD
+        || section == Section.EARLY_RETRY
+        || (section == Section.DETACHED_NEW && isTheSpace());
+  }
+
+  private boolean isTheSpace() {
+    return name.equals(TicketCalls.SERVICE);
   }
 
   static boolean isKnown(Router router, String service) {

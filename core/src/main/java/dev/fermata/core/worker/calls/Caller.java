@@ -292,7 +292,7 @@ public final class Caller {
     if (TicketCalls.isOne(grant.intent)) {
       grant.group.unanswered++;
       var request = TicketCalls.requestOf(grant.group.workflow, grant.intent);
-      new TicketSender(router, request, reporting(grant)).send();
+      new TicketSender(router, loop, request, reporting(grant)).send();
       return;
     }
     if (router.view().containsServices(grant.intent.getService())) {
