@@ -70,7 +70,5 @@ A find that shows reservations is confirmed with a majority, since no claim chec
 
 ## What is left
 
-- [Releases queue](bugs/583-releases-queue-behind-a-dead-shard.md) behind those for a shard without a majority.
-- Each loser of a crowd reads all the different tuples that are reserved under its key.
 - A ticket whose release was lost at a restore's position lasts until its time is up. No command ends it sooner.
-- After 32 refused tickets a reservation is `CONTESTED`, even if other copies are free.
+- After 32 requests in vain a reservation is `CONTESTED`, even if other copies are free.

@@ -43,6 +43,7 @@ public final class Channels {
     Contents contents = new InlineContents(List.of());
     long total;
     long tickets;
+    @Nullable ReservedRuns reservedRuns;
     boolean hasRecord;
 
     /** The heap that its contents took when it was last weighed. */
@@ -85,6 +86,28 @@ public final class Channels {
     var channel = channel(id);
     channel.tickets += change;
     changed.add(channel);
+  }
+
+  ReservedRuns reservedRuns(ChannelId id) {
+    var channel = channel(id);
+    if (channel.reservedRuns == null) {
+      channel.reservedRuns = new ReservedRuns();
+    }
+    return channel.reservedRuns;
+  }
+
+  /** Must follow whatever gives a tuple more free copies. */
+  void freed(ChannelId id, ByteString tuple) {
+    var runs = channel(id).reservedRuns;
+    if (runs != null) {
+      runs.freed(ageOf(id, tuple));
+    }
+  }
+
+  /** Returns -1 if there is no such tuple. */
+  long ageOf(ChannelId id, ByteString tuple) {
+    var stored = channel(id).contents.find(tuple);
+    return stored == null ? -1 : stored.getAge();
   }
 
   public long distinct(ChannelId id) {
@@ -155,6 +178,9 @@ public final class Channels {
     channel.contents.change(tuple, change, () -> ++lastAge);
     channel.total += change;
     changed.add(channel);
+    if (change > 0) {
+      freed(id, tuple);
+    }
     if (channel.total == 0) {
       channel.contents = new InlineContents(List.of());
     } else if (channel.contents instanceof InlineContents inlineContents
@@ -295,7 +321,8 @@ public final class Channels {
 
   private void weigh(Channel channel) {
     heapBytes -= channel.heapBytes;
-    channel.heapBytes = channel.contents.heapBytes();
+    var runs = channel.reservedRuns;
+    channel.heapBytes = channel.contents.heapBytes() + (runs == null ? 0 : runs.heapBytes());
     heapBytes += channel.heapBytes;
   }
 

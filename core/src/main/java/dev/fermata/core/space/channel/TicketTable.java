@@ -198,6 +198,9 @@ public final class TicketTable {
     var key = sumKey(channel, EVERYBODY, row.getTuple());
     long added = after.getCopies() - before.getCopies();
     write(key, (channels.hasTickets(channel) ? number(key) : 0) + added);
+    if (added < 0) {
+      channels.freed(channel, row.getTuple());
+    }
   }
 
   private TicketShare share(TicketId id, Row row) {

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.space.Escrow;
 import dev.fermata.core.space.Space;
+import dev.fermata.core.space.channel.FreeSearch;
 import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.Patterns;
 import java.util.LinkedHashMap;
@@ -80,10 +81,11 @@ final class MatchFinder {
       return found;
     }
     var page = new FoundPage(find);
-    space
-        .channels
-        .oldestFirst(pattern, from, slice(), stored -> page.add(stored, stored.getCount()))
-        .ifPresent(page::continueAt);
+    var unexamined =
+        find.getFreeOnly()
+            ? freeSearch(pattern, find.getWorkflow()).run(from, slice(), page::add)
+            : space.channels.oldestFirst(pattern, from, slice(), it -> page.add(it, it.getCount()));
+    unexamined.ifPresent(page::continueAt);
     var rows = page.found(false);
     if (!counts || !rows.getNext().isEmpty()) {
       return rows;
@@ -113,6 +115,10 @@ final class MatchFinder {
     return new Slice(budgets.sliceTuples(), budgets.sliceBytes());
   }
 
+  private FreeSearch freeSearch(Pattern pattern, String workflow) {
+    return new FreeSearch(space.channels, space.tickets.table, pattern, workflow);
+  }
+
   private boolean isSteerable(Find find) {
     return !find.getTaker().isEmpty()
         && find.getCopies() > 0
@@ -136,21 +142,21 @@ final class MatchFinder {
 
     var page = new FoundPage(find);
     var escrow = space.holds.on(find.getPattern().getChannel());
-    var reserved = space.tickets.ofOthers(find.getPattern().getChannel(), find.getTaker());
-    boolean[] skipped = {startAge > from};
+    // The search passes over reserved tuples without a word.
+    boolean[] skipped = {
+      startAge > from || space.channels.hasTickets(find.getPattern().getChannel())
+    };
     var unexamined =
-        space.channels.oldestFirst(
-            find.getPattern(),
-            Math.max(from, startAge),
-            slice(),
-            stored -> {
-              long spokenFor =
-                  Math.max(
-                      offeredOrHeld(stored, find, escrow), reserved.applyAsLong(stored.getTuple()));
-              long free = stored.getCount() - spokenFor;
-              skipped[0] |= free <= 0;
-              return free <= 0 || page.add(stored, free);
-            });
+        freeSearch(find.getPattern(), find.getTaker())
+            .run(
+                Math.max(from, startAge),
+                slice(),
+                (stored, unreserved) -> {
+                  long free =
+                      Math.min(unreserved, stored.getCount() - offeredOrHeld(stored, find, escrow));
+                  skipped[0] |= free <= 0;
+                  return free <= 0 || page.add(stored, free);
+                });
     if (!page.isFull() && unexamined.isEmpty()) {
       return null;
     }

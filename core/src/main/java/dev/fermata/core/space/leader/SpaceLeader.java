@@ -5,6 +5,7 @@ import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
@@ -214,7 +215,7 @@ public final class SpaceLeader {
    */
   private void find(SpaceRequest request, Consumer<SpaceResponse> reply) {
     var find = request.getFind();
-    Consumer<Found> answer = it -> send(it, reply);
+    Consumer<Found> answer = it -> send(find, it, reply);
     var channel = find.getPattern().getChannel();
     if (!find.getAfter().isEmpty()
         || !space.holds.isHeld(channel)
@@ -238,9 +239,9 @@ public final class SpaceLeader {
   }
 
   /** No claim checks a refusal as reserved, so it must not rest on a deposed leader's word. */
-  private void send(Found found, Consumer<SpaceResponse> reply) {
+  private void send(Find find, Found found, Consumer<SpaceResponse> reply) {
     var response = SpaceResponse.newBuilder().setFound(found).build();
-    if (found.getRowsList().stream().anyMatch(row -> row.getReserved() > 0)) {
+    if (find.getFreeOnly() || found.getRowsList().stream().anyMatch(it -> it.getReserved() > 0)) {
       host.confirm(() -> reply.accept(response));
     } else {
       reply.accept(response);

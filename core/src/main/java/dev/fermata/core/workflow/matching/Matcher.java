@@ -31,6 +31,7 @@ final class Matcher {
   private final Fit fit;
   private final Withheld fromReads;
   private Withheld fromTakes;
+  private boolean takesOnlyFree;
   private final Finding.Builder finding = Finding.newBuilder();
 
   Matcher(Deltas privateTuples, PageCache pageCache, List<Want> wants, Fit fit, Withheld withheld) {
@@ -119,6 +120,7 @@ final class Matcher {
     }
     var free = new Matcher(privateTuples, pageCache, wants, fit, fromReads);
     free.fromTakes = fromReads.or(pageCache::reservedAmong);
+    free.takesOnlyFree = true;
     free.choose();
     finding.clearPicks();
     if (free.finding.getAlternative() == finding.getAlternative() && !takesReserved(free.finding)) {
@@ -307,13 +309,14 @@ final class Matcher {
     var withheld = want.takes() ? fromTakes : fromReads;
     Predicate<ByteString> fits = tuple -> fit.test(index, tuple);
     var filter = fit.filterOf(index);
+    boolean freeOnly = takesOnlyFree && want.takes() && !Patterns.isExact(want.pattern());
     if (filter == null) {
-      return pageCache.gather(want, enough, fits, withheld);
+      return pageCache.gather(want, enough, fits, withheld, freeOnly);
     }
     if (enough < Long.MAX_VALUE) {
       // Most tuples are stored as they are read, and an index finds those.
       var likely = new Candidates();
-      pageCache.gather(want, enough, fits, withheld).counts().entrySet().stream()
+      pageCache.gather(want, enough, fits, withheld, freeOnly).counts().entrySet().stream()
           .filter(it -> filter.passes().test(it.getKey()))
           .forEach(it -> likely.add(it.getKey(), it.getValue()));
       if (likely.total() >= enough) {

@@ -82,6 +82,7 @@ public final class PageCache {
   private final String workflow;
   private final Staging staging;
   private Map<Pattern, Cursor> cursors = new HashMap<>();
+  private final Map<Pattern, Cursor> cursorsOfFree = new HashMap<>(0);
   private Map<Pattern, Long> totals = new HashMap<>();
   private final Map<Search, Census> censuses = new HashMap<>(0);
 
@@ -211,6 +212,7 @@ public final class PageCache {
       cursors = new HashMap<>();
       totals = new HashMap<>();
     }
+    cursorsOfFree.clear();
     censuses.clear();
     reserved.clear();
     pagesAt = snapshot;
@@ -256,8 +258,13 @@ public final class PageCache {
     return Math.max(0, Math.addExact(committed, staging.net.of(pattern)));
   }
 
-  /** Gathers at least {@code enough} copies, staged ones first, or else all that there are. */
-  Candidates gather(Want want, long enough, Predicate<ByteString> fits, Withheld withheld)
+  /**
+   * Gathers at least {@code enough} copies, staged ones first, or else all that there are.
+   *
+   * @param freeOnly whether it may leave out tuples of which others have reserved every copy
+   */
+  Candidates gather(
+      Want want, long enough, Predicate<ByteString> fits, Withheld withheld, boolean freeOnly)
       throws PageWanted {
     var pattern = want.pattern();
     var found = staging.net.gatherAdded(pattern, enough);
@@ -275,6 +282,9 @@ public final class PageCache {
       }
     }
     var cursor = cursors.computeIfAbsent(pattern, _ -> new Cursor());
+    if (freeOnly && (!cursor.ended || cursor.steered)) {
+      cursor = cursorsOfFree.computeIfAbsent(pattern, _ -> new Cursor());
+    }
     if (cursor.ended || found.total() + cursor.copies >= enough) {
       scan(cursor, want, enough, fits, withheld, found);
     }
@@ -287,7 +297,7 @@ public final class PageCache {
       cursor.refusesSteering = true;
       cursors.put(pattern, cursor);
     }
-    throw ask(nextPage(cursor, want, enough - found.total()), cursor::add);
+    throw ask(nextPage(cursor, want, enough - found.total(), freeOnly), cursor::add);
   }
 
   /** Fetches all that the filter's coarse pattern matches, and gathers the tuples that pass. */
@@ -353,10 +363,11 @@ public final class PageCache {
   }
 
   /** Requests as many copies as all earlier pages held, so that page sizes double. */
-  private Find nextPage(Cursor cursor, Want want, long missing) {
+  private Find nextPage(Cursor cursor, Want want, long missing, boolean freeOnly) {
     long copies = Math.max(missing, cursor.copies);
-    boolean steer = want.isSteerable() && !cursor.refusesSteering;
+    boolean steer = want.isSteerable() && !cursor.refusesSteering && !freeOnly;
     return findOf(want.pattern())
+        .setFreeOnly(freeOnly)
         .setAfter(cursor.next)
         .setCopies(copies > Limits.MAX_COPIES ? 0 : copies)
         .setTaker(steer ? workflow : "")
