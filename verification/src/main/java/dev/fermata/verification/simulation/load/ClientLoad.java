@@ -94,6 +94,7 @@ public final class ClientLoad {
   private final List<FeedReader> feedReaders = new ArrayList<>();
 
   public ClientLoad(SimulatedCluster fleet, Clients clients, Services services) {
+    services.add(Seats.USHER, new Usher(fleet.appliedLog.tickets)::serve);
     this(
         fleet,
         clients,
@@ -121,7 +122,7 @@ public final class ClientLoad {
     List.of(TIDEWELL, CLASSICS, TRADES).forEach(this::deploy);
     deploy(IMPROVISATIONS, Map.of("oracle", "http://oracle"));
     deploy(TRIALS, Map.of("oracle", "http://oracle"));
-    deploy(SEATS, Map.of("oracle", "http://oracle"));
+    deploy(SEATS, Map.of("oracle", "http://oracle", Seats.USHER, "http://usher"));
     repairs.open();
     inputs.keys.forEach(fleet::placeKey);
     place(inputs.opening());

@@ -275,8 +275,16 @@ final class InputGenerator {
               millis,
               random.scale(1, 2_000),
               random.chance(0.2),
+              false,
               random.chance(0.3));
       items.add(new Item(SeatingModel.TYPE, party));
+    }
+    if (random.chance(0.4)) {
+      long nap = random.scale(100, 2_000);
+      var couple = new Seats.Party(hall, 2, DAY_MILLIS, nap, random.chance(0.2), true, false);
+      items.addFirst(new Item(SeatingModel.TYPE, couple));
+      items.addFirst(putting(List.of(new Put("seats", hall, new Seats.Seat(0), 2))));
+      items.add(new Item("bump", new Counters.Increment(List.of(hall), 0, false)));
     }
     items.add(increment());
     return items;

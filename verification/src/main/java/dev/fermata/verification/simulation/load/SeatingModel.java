@@ -34,7 +34,8 @@ final class SeatingModel implements Model {
       case "full" ->
           WorkflowEffects.observing(
               WorkflowEffects.Count.fewerThan(
-                  party.size(), Event.Query.all("seats", party.hall())));
+                  party.size() + (party.scatters() ? 1 : 0),
+                  Event.Query.all("seats", party.hall())));
       case "reserved" -> WorkflowEffects.NONE;
       default -> ended.abortedWithoutReason();
     };

@@ -3,6 +3,8 @@ package dev.fermata.verification.simulation.programs;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Copies;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Fork;
+import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ public final class Seats {
   /**
    * @param reserveMillis 0 for a plain take
    * @param dithers whether it first reserves in a branch that it cancels
+   * @param scatters whether each guest reserves in a branch, in a way that each rewind changes
    */
   public record Party(
       String hall,
@@ -27,13 +30,23 @@ public final class Seats {
       long reserveMillis,
       long napMillis,
       boolean dithers,
+      boolean scatters,
       boolean regrets) {}
 
   /** A read of this is rewound by each increment. */
-  public record Counter() {}
+  public record Counter(long value) {}
 
   public record Seated(List<Seat> seats) {}
 
+  /** What a party says that it has reserved. */
+  public record Boast(String hall, List<Seat> seats) {}
+
+  public record Nod() {}
+
+  public static final String USHER = "usher";
+
+  private static final Operation<Boast, Nod> BOAST =
+      Operation.of(USHER, "boast", Nod.class).keyed().question();
   private static final Channels<Seat> SEATS = Channels.named("seats", Seat.class);
   private static final Channels<Counter> COUNTERS = Channels.named("counters", Counter.class);
 
@@ -41,24 +54,66 @@ public final class Seats {
 
   @Workflow
   public static Seated seat(Flow flow, Party party) {
-    var _ = flow.read(COUNTERS.at(party.hall()));
+    long counter = flow.read(COUNTERS.at(party.hall())).value();
     if (party.dithers()) {
       var whim = flow.fork(branch -> branch.reserve(SEATS.at(party.hall()), 1, Duration.ofDays(1)));
       flow.sleep(Duration.ofMillis(party.napMillis() / 8));
       whim.cancel();
     }
-    var seats = new ArrayList<Seat>();
-    for (var copies : party.reserveMillis() == 0 ? take(flow, party) : reserve(flow, party)) {
-      for (long i = 0; i < copies.count(); i++) {
-        seats.add(copies.tuple());
-      }
-    }
-    var _ = Oracle.askAt(flow, Oracle.CONSULT, seats.toString(), "");
+    var seats = party.scatters() ? scatter(flow, party, counter) : together(flow, party);
     flow.sleep(Duration.ofMillis(party.napMillis()));
     if (party.regrets()) {
       throw flow.abort("regretted");
     }
     return new Seated(seats);
+  }
+
+  private static List<Seat> together(Flow flow, Party party) {
+    var seats =
+        each(party.reserveMillis() == 0 ? take(flow, party) : reserve(flow, party, party.size()));
+    boast(flow, party, seats);
+    var _ = Oracle.askAt(flow, Oracle.CONSULT, seats.toString(), "");
+    return seats;
+  }
+
+  /** The counter says which guest comes last, and whether a plain take comes first. */
+  private static List<Seat> scatter(Flow flow, Party party, long counter) {
+    var seats = new ArrayList<Seat>();
+    var extra = counter % 3 == 2 ? flow.tryTake(SEATS.at(party.hall())).orElse(null) : null;
+    var guests = new ArrayList<Fork<List<Seat>>>();
+    for (int i = 0; i < party.size(); i++) {
+      var delay = Duration.ofMillis((counter + i) % party.size() * party.napMillis());
+      guests.add(
+          flow.fork(
+              branch -> {
+                branch.sleep(delay);
+                return each(reserve(branch, party, 1));
+              }));
+    }
+    for (int i = 0; i < party.size(); i++) {
+      seats.addAll(guests.get(i).join());
+    }
+    boast(flow, party, seats);
+    if (extra != null) {
+      seats.add(extra);
+    }
+    return seats;
+  }
+
+  private static void boast(Flow flow, Party party, List<Seat> seats) {
+    if (party.reserveMillis() > FRAGILE_MILLIS) {
+      var _ = flow.call(BOAST, new Boast(party.hall(), seats));
+    }
+  }
+
+  private static List<Seat> each(List<Copies<Seat>> tuples) {
+    var seats = new ArrayList<Seat>();
+    for (var copies : tuples) {
+      for (long i = 0; i < copies.count(); i++) {
+        seats.add(copies.tuple());
+      }
+    }
+    return seats;
   }
 
   private static List<Copies<Seat>> take(Flow flow, Party party) {
@@ -70,10 +125,9 @@ public final class Seats {
     return matched.get().all(want);
   }
 
-  private static List<Copies<Seat>> reserve(Flow flow, Party party) {
+  private static List<Copies<Seat>> reserve(Flow flow, Party party, int size) {
     var reserved =
-        flow.reserve(
-            SEATS.at(party.hall()), party.size(), Duration.ofMillis(party.reserveMillis()));
+        flow.reserve(SEATS.at(party.hall()), size, Duration.ofMillis(party.reserveMillis()));
     if (!reserved.isGranted()) {
       throw flow.abort(reserved.isContested() ? "reserved" : "full");
     }

@@ -26,7 +26,7 @@ public enum Check {
    */
   ONE_ENDING,
 
-  /** No tuple has fewer copies than the tickets have whose time is not up. */
+  /** No tuple has fewer copies than workflows were told that they have reserved. */
   RESERVATIONS,
   /** No task, stored value, message or queue is larger than its bound. */
   BOUNDS,

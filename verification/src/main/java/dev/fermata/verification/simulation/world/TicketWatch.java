@@ -5,23 +5,30 @@ import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Prepare;
-import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.TicketId;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.tuple.Member;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Checks {@link Check#RESERVATIONS} on books of its own, which it keeps from the shards' commands
- * and verdicts. A ticket counts here until its time is up, whatever its shard has done with it. So
- * one that has expired early, or was lost in a split, shows once a rival gets its copies.
+ * Checks {@link Check#RESERVATIONS} on books of its own. A program keeps the seats that it has said
+ * it has reserved, until it sets out to end, whatever has become of its tickets. Nothing here knows
+ * how tickets add up.
+ *
+ * <p>No program can tell when a short reservation runs out. So each ticket also keeps its own
+ * copies here, until its release or the end of its time at the shard.
  */
 public final class TicketWatch {
   private record Tuple(ChannelId channel, ByteString bytes) {}
@@ -37,6 +44,8 @@ public final class TicketWatch {
   private final Map<Attempt, Held> holds = new HashMap<>();
   private final Map<TicketId, Granted> tickets = new LinkedHashMap<>();
   private final Map<Integer, Long> shardTimes = new HashMap<>();
+  private final Map<String, Map<Tuple, Long>> told = new HashMap<>();
+  private final Set<String> ending = new HashSet<>();
   private Consumer<TicketRequest> listener = _ -> {};
   private boolean isRestored;
 
@@ -46,6 +55,16 @@ public final class TicketWatch {
 
   public void onGrant(Consumer<TicketRequest> granted) {
     listener = granted;
+  }
+
+  /** A program says that it has all these copies reserved, for longer than the simulation lasts. */
+  public void told(String workflow, ChannelId channel, List<ByteString> copies) {
+    var most = told.computeIfAbsent(workflow, _ -> new HashMap<>());
+    for (var copy : copies) {
+      var tuple = new Tuple(channel, copy);
+      most.merge(tuple, (long) Collections.frequency(copies, copy), Math::max);
+      check(tuple, Long.MAX_VALUE);
+    }
   }
 
   /** A restored cluster has tuples that no command has put, and may have tickets without owners. */
@@ -59,6 +78,9 @@ public final class TicketWatch {
     }
     isRestored |= command.hasRestore();
     long time = shardTimes.merge(group, command.getTime(), Math::max);
+    if (result instanceof HomeResponse response) {
+      onHomeCommand(command.getHome(), response);
+    }
     var space = command.getSpace();
     if (space.hasTicket()) {
       onTicket(space.getTicket(), result == Verdict.GRANTED, time);
@@ -70,6 +92,19 @@ public final class TicketWatch {
       if (held != null && decision.hasPosition()) {
         onCommit(held, time);
       }
+    }
+  }
+
+  private void onHomeCommand(HomeCommand command, HomeResponse response) {
+    var append = command.getAppend();
+    if (command.hasCancel()) {
+      ending.add(command.getCancel());
+    } else if (response.getAppended().getAccepted() && append.hasEnding()) {
+      ending.add(append.getWorkflow());
+    } else if (response.getAppended().getAccepted()) {
+      ending.remove(append.getWorkflow());
+    } else if (ending.contains(command.getStart().getWorkflow())) {
+      told.remove(command.getStart().getWorkflow()); // The id may name another workflow now.
     }
   }
 
@@ -112,33 +147,31 @@ public final class TicketWatch {
     }
   }
 
-  /** The tickets of one workflow may be for the same copies. */
-  private static long promised(List<Row> rows) {
-    return rows.stream().mapToLong(Row::getCount).max().orElse(0);
-  }
-
   private void check(Tuple tuple, long time) {
-    var rows = new HashMap<String, List<Row>>();
+    var promised = new HashMap<String, Long>();
+    told.forEach((workflow, most) -> promised.put(workflow, most.getOrDefault(tuple, 0L)));
+    promised.keySet().removeIf(ending::contains);
     tickets.forEach(
         (id, ticket) -> {
           if (id.getChannel().equals(tuple.channel) && ticket.deadline > time) {
             ticket.request.getRowsList().stream()
                 .filter(row -> row.getTuple().equals(tuple.bytes))
-                .forEach(rows.computeIfAbsent(id.getWorkflow(), _ -> new ArrayList<>())::add);
+                .forEach(row -> promised.merge(id.getWorkflow(), row.getCount(), Math::max));
           }
         });
-    long reserved = rows.values().stream().mapToLong(TicketWatch::promised).sum();
+    promised.values().removeIf(copies -> copies == 0);
+    long reserved = promised.values().stream().mapToLong(it -> it).sum();
     long count = counts.getOrDefault(tuple, 0L);
     if (!isRestored && reserved > 0 && reserved > count) {
       world.fail(
           Check.RESERVATIONS,
-          "%s/%s has %d of %s, but %d are reserved"
+          "%s/%s has %d of %s, but these are reserved: %s"
               .formatted(
                   tuple.channel.getName(),
                   tuple.channel.getKey(),
                   count,
                   tuple.bytes.toStringUtf8(),
-                  reserved));
+                  new TreeMap<>(promised)));
     }
   }
 }
