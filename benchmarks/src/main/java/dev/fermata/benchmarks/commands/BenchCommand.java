@@ -118,7 +118,7 @@ final class BenchCommand implements Callable<Integer> {
 
   private void measure(Setup setup, Load load, Scorecard card) throws IOException {
     try (var started = Rig.start(setup, Example.TIDEWELL)) {
-      var bench = new Bench(started);
+      var bench = Bench.atAConstantLoad(started);
       if (findRate) {
         bench.findSustainedRate(load, p99Millis, card);
       } else {

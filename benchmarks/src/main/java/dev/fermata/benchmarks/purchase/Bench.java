@@ -10,6 +10,7 @@ import dev.fermata.verification.plot.Figures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Runs purchases on a rig at a set rate, or finds the highest rate that it sustains. */
 public final class Bench {
@@ -21,15 +22,34 @@ public final class Bench {
   private static final double STARVED_MILLIS = 1000;
 
   private final Rig rig;
+  private final boolean repeatsReads;
 
   /** The CPU time used so far by the nodes, and by this process with its driver and stubs. */
   private record Usage(Duration nodes, Duration driver, Costs costs) {}
 
   /** One measured window. CPU is that of all nodes, or 0 if they run elsewhere. */
-  public record Trial(Figures figures, double cpuMillisPerPurchase) {}
+  public record Trial(Figures figures, long refusedReads, double cpuMillisPerPurchase) {
+    boolean isSustained(double p99Millis) {
+      return refusedReads == 0 && figures.isSustained(p99Millis);
+    }
+  }
 
+  /** A bench whose clients repeat each refused read every second, as the scenarios' clients do. */
   public Bench(Rig rig) {
+    this(rig, true);
+  }
+
+  private Bench(Rig rig, boolean repeatsReads) {
     this.rig = rig;
+    this.repeatsReads = repeatsReads;
+  }
+
+  /**
+   * A bench that counts refused reads, like refused purchases. Repeating them would raise the load
+   * for as long as it is too high, until the driver measures only itself.
+   */
+  public static Bench atAConstantLoad(Rig rig) {
+    return new Bench(rig, false);
   }
 
   public Trial measure(Load load, Scorecard card) throws IOException {
@@ -46,6 +66,10 @@ public final class Bench {
     long start = rig.now();
     var window = load.window(start);
     rig.driver().record(window);
+    var refusedReads = new LongAdder();
+    if (!repeatsReads) {
+      market.dropRefusedReads(dueAt -> refusedReads.add(window.contains(dueAt) ? 1 : 0));
+    }
     var trading = market.trade(load.rate(), new Window(start, window.endedAt()));
     var before = usageAt(window.beganAt());
     var after = usageAt(window.endedAt());
@@ -56,6 +80,9 @@ public final class Bench {
     double nodesMillis = after.nodes().minus(before.nodes()).toMillis();
     double driverMillis = after.driver().minus(before.driver()).toMillis();
     card.note(figures);
+    if (!repeatsReads && load.traffic().reads() > 0) {
+      card.note("refusedReads", refusedReads.sum());
+    }
     if (rig.isLocal()) {
       card.note("cpuMsPerPurchase", nodesMillis / figures.ended());
       card.note("nodeCores", nodesMillis / 1000 / window.seconds());
@@ -69,7 +96,7 @@ public final class Bench {
     card.note("driverCores", driverMillis / 1000 / window.seconds());
     noteStarvation(history, figures, new Window(start, rig.now()));
     card.checked(rig.check(history, Math.max(1, figures.offered() / 10)));
-    return new Trial(figures, nodesMillis / figures.ended());
+    return new Trial(figures, refusedReads.sum(), nodesMillis / figures.ended());
   }
 
   /**
@@ -83,7 +110,7 @@ public final class Bench {
     var load = first;
     for (int step = 0; step < MAX_STEPS && tooHigh > sustained * PRECISION; step++) {
       var trial = measure(load, card.section("at" + Math.round(load.rate())));
-      if (trial.figures().isSustained(p99Millis)) {
+      if (trial.isSustained(p99Millis)) {
         sustained = load.rate();
         best = trial;
       } else {

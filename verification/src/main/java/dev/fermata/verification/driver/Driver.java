@@ -123,6 +123,22 @@ public final class Driver implements AutoCloseable {
     return track(read(queries, beganAt, nodes::send));
   }
 
+  /** Like {@link #read}, but gives up if the cluster refuses the first page. */
+  public CompletableFuture<Optional<Read>> offerRead(List<Query> queries, long beganAt) {
+    var pages = new Pages(queries, nodes::send, clock);
+    var request = pages.nextRequest();
+    return track(
+        nodes
+            .offer(request)
+            .thenCompose(
+                response ->
+                    response.isOverloaded()
+                        ? CompletableFuture.completedFuture(Optional.<Read>empty())
+                        : pages
+                            .readOn(request, response, beganAt)
+                            .thenApply(read -> Optional.of(recorded(read)))));
+  }
+
   /** Like {@link #read}, but asks one node, once: the future fails if that gives no snapshot. */
   public CompletableFuture<Read> readOn(int node, List<Query> queries) {
     return read(queries, clock.now(), request -> nodes.sendOnce(node, request));
@@ -218,13 +234,12 @@ public final class Driver implements AutoCloseable {
 
   private CompletableFuture<Read> read(
       List<Query> queries, long beganAt, Function<Request, CompletableFuture<Response>> send) {
-    return new Pages(queries, send, clock)
-        .read(beganAt)
-        .thenApply(
-            read -> {
-              record(read);
-              return read;
-            });
+    return new Pages(queries, send, clock).read(beganAt).thenApply(this::recorded);
+  }
+
+  private Read recorded(Read read) {
+    record(read);
+    return read;
   }
 
   private Status status(Request request, Response response) {

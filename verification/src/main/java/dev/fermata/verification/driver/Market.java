@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of skewed items and buyers, and an open-loop load of purchases among them. Its keys and ids
@@ -38,6 +40,7 @@ public final class Market {
   private final String trader;
 
   private volatile BiConsumer<Purchase, Status> onCommit = (_, _) -> {};
+  private volatile @Nullable LongConsumer onRefusedRead;
   private long orders;
 
   private Market(Driver driver, String name, Traffic traffic, long seed) {
@@ -79,6 +82,11 @@ public final class Market {
   /** Says what follows each traded purchase that commits. It runs on an event loop. */
   public void onCommit(BiConsumer<Purchase, Status> next) {
     onCommit = next;
+  }
+
+  /** From now on a refused read is not tried again. The listener is told when it was due. */
+  public void dropRefusedReads(LongConsumer listener) {
+    onRefusedRead = listener;
   }
 
   public String nextId() {
@@ -148,8 +156,21 @@ public final class Market {
                           .filter(Status::isCommitted)
                           .ifPresent(order -> onCommit.accept(purchase, order)));
     } else {
-      var stock = Query.all("stock", item(items.draw(random)));
-      var _ = driver.read(List.of(stock, Query.all("escrow", nextBuyer())), at);
+      read(at);
+    }
+  }
+
+  private void read(long at) {
+    var stock = Query.all("stock", item(items.draw(random)));
+    var queries = List.of(stock, Query.all("escrow", nextBuyer()));
+    var refused = onRefusedRead;
+    if (refused == null) {
+      var _ = driver.read(queries, at);
+    } else {
+      var _ =
+          driver
+              .offerRead(queries, at)
+              .thenAccept(read -> read.ifPresentOrElse(_ -> {}, () -> refused.accept(at)));
     }
   }
 

@@ -41,13 +41,18 @@ final class Pages {
   }
 
   CompletableFuture<Read> read(long beganAt) {
-    var request = Request.post("/v1/reads", Json.write(asked));
-    return send.apply(request)
-        .thenCompose(
-            response ->
-                response.status() == SNAPSHOT_EXPIRED
-                    ? new Pages(queries, send, clock).read(beganAt)
-                    : add(Driver.body(request, response), beganAt));
+    var request = nextRequest();
+    return send.apply(request).thenCompose(response -> readOn(request, response, beganAt));
+  }
+
+  Request nextRequest() {
+    return Request.post("/v1/reads", Json.write(asked));
+  }
+
+  CompletableFuture<Read> readOn(Request sent, Response response, long beganAt) {
+    return response.status() == SNAPSHOT_EXPIRED
+        ? new Pages(queries, send, clock).read(beganAt)
+        : add(Driver.body(sent, response), beganAt);
   }
 
   private CompletableFuture<Read> add(JsonNode page, long beganAt) {
