@@ -3,12 +3,17 @@ package dev.fermata.replication.store;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Value;
 import dev.fermata.replication.schema.Diff;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.Point;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -33,10 +38,22 @@ public final class Diffs {
             diff.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value));
           }
         });
-    return Envelope.newBuilder()
-        .setDiff(unsafeWrap(Checksummed.seal(diff.build())))
-        .build()
-        .toByteString();
+    return envelopeOf(new Value.Sealed(diff.build()));
+  }
+
+  /** Seals the diff in its place, since a builder would copy all of it once more. */
+  private static ByteString envelopeOf(Value diff) {
+    int headBytes = CodedOutputStream.computeUInt32Size(Envelope.DIFF_FIELD_NUMBER, diff.size());
+    var envelope = new byte[headBytes + diff.size()];
+    var head = CodedOutputStream.newInstance(envelope, 0, headBytes);
+    try {
+      head.writeTag(Envelope.DIFF_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      head.writeUInt32NoTag(diff.size());
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    diff.appendTo(ByteBuffer.wrap(envelope).position(headBytes));
+    return unsafeWrap(envelope);
   }
 
   /** Null if it is damaged. */

@@ -8,6 +8,7 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.PermitRequest;
 import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.View;
 import dev.fermata.core.service.ServiceLimits;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ final class Permits {
   private @Nullable PendingRequest open;
   private long askedAt;
   private int left;
+  private @Nullable View lastView;
+  private boolean needed;
 
   /** Until then the control group's leader counts the calls that this home has reported. */
   private long countedUntil = Long.MIN_VALUE;
@@ -38,8 +41,14 @@ final class Permits {
     this.request = PermitRequest.newBuilder().setService(service).setShard(shard);
   }
 
+  /** It is asked several times for each call, and each look at an empty protobuf map allocates. */
+  @SuppressWarnings("ReferenceEquality") // Comparing two views costs more than asking one.
   boolean areNeeded() {
-    return ServiceLimits.needsPermits(router.view(), request.getService());
+    if (router.view() != lastView) {
+      lastView = router.view();
+      needed = ServiceLimits.needsPermits(lastView, request.getService());
+    }
+    return needed;
   }
 
   int left() {
