@@ -46,7 +46,7 @@ public final class JvmFlags {
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 // With compact headers, JDK 25's optimizer can corrupt a copied array: JDK-8380060.
                 // They would save between nothing and 9% of the CPU. Turn them on only with a JDK
-                // that has the fix. See journal/jvm.md.
+                // that has the fix. journal/jvm.md has a program that shows the damage.
                 "-XX:-UseCompactObjectHeaders",
                 // The profile is flat, so less inlining gives code that compiles and runs sooner.
                 "-XX:FreqInlineSize=100",
