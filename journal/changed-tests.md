@@ -790,3 +790,10 @@ The new thief is as strict: no check changed, and a blank node worked out a shar
 | `PollingListenerTest`, a known bug | The same, in the test kit's module, without the mark | No other line of it changed |
 | `FullChannelTest.beyondTheLimitOfIndexesTheyAreRefusedInPlainWordsUntilOneIsFree` expected an abort | `…TheyWaitUntilOneIsFree` expects a commit | The workload is the same, and the abort was the bug |
 | `ExtraIndexesTest` allowed "too costly" for a request without a place, in three tests | Each such request must be judged, without being sent again by the test | The same loads and limits. A request with a place is still answered while the other waits |
+
+## Reservations, as programs were told them
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `TicketWatch` worked out a workflow's share with the shard's formula | A workflow keeps what its program has said it was granted, and at least each live ticket's own copies | A single ticket is judged as before. Parties never held two tickets for one tuple, except a cancelled one, which overlapped. Several tickets are now judged without the formula |
+| `ReleasesTest.alsoBehindMany…`, a known bug | Without the mark. Both cases also restart the shard, and take all its stock | Only assertions were added |

@@ -44,6 +44,30 @@ A guessed read used to be checked before the ticket was asked for, though it had
 A million tickets [took no heap on a node](checks/2027-01-08-reservations.md). `TicketTable` keeps two numbers in memory, and in `TicketsTest` a purchase does the same work in the store beside 5,000 tickets as beside one.
 A channel without tickets pays one test of a field in its cached record, and each find carries its workflow's id.
 
+## A crowd among numbered seats
+
+5,000 workflows at 1,000 seats of one key took 65 s. A refusal has to know that no seat is free, so each loser fetched all 1,000 rows, in ten pages that were each confirmed with a majority.
+
+- The worker's second search asks for free tuples only. It makes no claim, so it needs no complete list. A loser now fetches one row and one empty page.
+- A leader remembers, for each pattern, the runs of ages in which every match is reserved, and jumps over them. A release or a put cuts its own tuple out of a run, so the rest stay known.
+
+In `FreeSearchTest` a refusal does the same work in the store among 3,000 seats as among 100. The two changes were not timed apart.
+`crowds.py`, with three nodes and its client on three cores of a crowded machine, one run each. The seconds include the client's starts and polls, which are now most of them.
+
+| Crowd | Stock | Before | Now |
+| --- | --- | --- | --- |
+| 5,000 | 1,000 copies, on cold nodes | 8 | 7.6 |
+| 2,000 | 2,000 seats | 3 | 2.2 |
+| 5,000 | 100 seats | 18 | 3.8 |
+| 5,000 | 1,000 seats | 65 | 3.8 |
+
+| Option, not built | Why |
+| --- | --- |
+| A count of each key's reserved copies | It answers only when the whole key is gone, and not for one section, or for a pair with one seat left. |
+| A stored index of the free tuples | It would be needed for each index of a field, and each ticket would write to all of them. |
+
+A tuple's conditions that only the worker can test still need all rows. So does a new leader's first search.
+
 ## What the simulation found
 
 | Symptom | Cause | Fix |
