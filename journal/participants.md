@@ -50,6 +50,13 @@ One run, with three nodes, the application, PostgreSQL and the clients all on th
 | 1,000 | 1 | 37 | 5.4 | 26.3 |
 
 A crowd on one row gets 503s, and the row then idles during their backoff. A larger one would outlast the 30 s of a vote.
+That is left: even at 68 a second, one row serves only 2,000 in that time, and a pause loses nothing. These were weighed on paper:
+
+| Option | Why not |
+| --- | --- |
+| Thousands wait in the application, as asynchronous requests | Each keeps a connection and the web server's buffers, in a heap that is not ours. |
+| The application says 202, and queues | Its crash would pause all of them, where they are now sent again. |
+| A home narrows its window of votes at each 503 | A service that fails at random would be throttled until its votes time out. |
 
 ## What checks it
 
