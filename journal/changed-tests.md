@@ -797,3 +797,11 @@ The new thief is as strict: no check changed, and a blank node worked out a shar
 | --- | --- | --- |
 | `TicketWatch` worked out a workflow's share with the shard's formula | A workflow keeps what its program has said it was granted, and at least each live ticket's own copies | A single ticket is judged as before. Parties never held two tickets for one tuple, except a cancelled one, which overlapped. Several tickets are now judged without the formula |
 | `ReleasesTest.alsoBehindMany…`, a known bug | Without the mark. Both cases also restart the shard, and take all its stock | Only assertions were added |
+## Namespaces
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `SecurityIT.eachRouteNeedsItsRole`: deploys and exports need `admin` | They need the new role `deploy` | Each of the three old roles gets the answer that it got. `NamespacesIT` checks that `deploy` cannot set a service. |
+| `OpenApiIT.everyRouteButTheConsolesIsDescribed` | `…WithItsScope` | The same comparison, and one more for each route's scope. |
+| `TokensTest` compared a verdict's role | Also its holder, and that it has no namespace | It compares more. |
+| `BodyAggregatorTest`, `ListedRunsTest`, `TakeoverTest`, `LateRequestsTest`, `ArchiveTest` | They pass a scope, or the default namespace | No assertion changed. |

@@ -11,6 +11,7 @@ import dev.fermata.cli.backup.UpgradeCommand;
 import dev.fermata.cli.cluster.CertifyCommand;
 import dev.fermata.cli.cluster.DownCommand;
 import dev.fermata.cli.cluster.DrainCommand;
+import dev.fermata.cli.cluster.GrantCommand;
 import dev.fermata.cli.cluster.InitCommand;
 import dev.fermata.cli.cluster.PreferZonesCommand;
 import dev.fermata.cli.cluster.ReadOnlyCommand;
@@ -114,6 +115,8 @@ import picocli.CommandLine.ScopeType;
       CertifyCommand.class,
       TokenCommand.class,
       RevokeCommand.class,
+      GrantCommand.class,
+      GrantCommand.Listing.class,
       HelpCommand.class,
     })
 public final class Fermata {

@@ -68,6 +68,24 @@ class ArchitectureTest {
         .check(FERMATA);
   }
 
+  /** So a new route cannot forget its namespace. A reply's token names its own. */
+  @Test
+  void routesReachTheClusterOnlyThroughTheirTenant() {
+    var storedNames =
+        ".*\\.((ClientService|MessageSender|Inspector|Migrator)(\\$\\w+)?\\.\\w+|Admin\\.(deploy|grant|fromCurrentView)|Triggers\\.in)\\(.*";
+    noClasses()
+        .that()
+        .resideInAPackage("dev.fermata.node.gateway")
+        .and()
+        .haveNameNotMatching(".*\\.(Tenant(\\$\\w+)?|Gateway|ReplyRoutes)")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "it reaches any namespace",
+                access -> access.getTarget().getFullName().matches(storedNames)))
+        .check(FERMATA);
+  }
+
   @Test
   void packagesFormNoCycles() {
     slices().matching("dev.fermata.(**)").should().beFreeOfCycles().check(FERMATA);

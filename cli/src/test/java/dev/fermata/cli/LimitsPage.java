@@ -8,6 +8,7 @@ import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.Grants;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.port.timing.WorkflowTimings;
@@ -18,6 +19,7 @@ import dev.fermata.core.space.channel.Counters;
 import dev.fermata.core.space.channel.ExtraIndex;
 import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.worker.ComparisonCost;
 import dev.fermata.core.workflow.Budget;
 import dev.fermata.core.workflow.Execution;
@@ -208,6 +210,8 @@ final class LimitsPage {
                       "What its static initializers keep", SandboxMain.MAX_PROGRAM_BYTES, REFUSED),
                   count("Triggers", Triggers.MAX_TRIGGERS, REFUSED),
                   bytes("A trigger's definition", Triggers.MAX_SPEC_BYTES, REFUSED),
+                  count("Grants", Grants.MAX_GRANTS, REFUSED),
+                  count("Characters of a namespace's name", Namespace.MAX_NAME_CHARS, REFUSED),
                   count("Shards", ShardMap.MAX_SHARDS, REFUSED),
                   count("Lanes of a node", Lanes.MAX, REFUSED))));
 

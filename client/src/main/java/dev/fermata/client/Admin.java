@@ -246,6 +246,36 @@ public final class Admin {
         .asBoolean();
   }
 
+  /**
+   * Lets another namespace use a channel of this client's. Returns once every node that is up
+   * obeys.
+   *
+   * @param rights any of {@code read}, {@code put} and {@code take}. They add to those that it has
+   */
+  public Grant grant(String channel, String to, String... rights) {
+    return changeGrant("PUT", channel, to, rights);
+  }
+
+  /** Takes such rights away again, and returns those that are left. */
+  public Grant revoke(String channel, String from, String... rights) {
+    return changeGrant("DELETE", channel, from, rights);
+  }
+
+  private Grant changeGrant(String method, String channel, String to, String... rights) {
+    var path =
+        new StringBuilder("/v1/admin/grants?channel=" + encode(channel) + "&to=" + encode(to));
+    for (var right : rights) {
+      path.append("&right=").append(encode(right));
+    }
+    return requests.change(method, path.toString(), null, TO_ANSWER, Grant.class);
+  }
+
+  /** The grants that this client's namespace has given or got. An admin of the cluster gets all. */
+  public List<Grant> grants() {
+    record Listed(List<Grant> grants) {}
+    return requests.ask("GET", "/v1/grants", null, TO_ANSWER, Listed.class).grants();
+  }
+
   /** Begins or ends the moving of replicas off a node, and says how many it still has. */
   public int drain(String node, boolean draining) {
     var path = "/v1/admin/drains/" + encode(node);

@@ -39,9 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncClient {
   private record Start(String type, @Nullable Object input) {}
 
-  private record Read(List<Query> queries, int limit, @Nullable String after) {}
+  private record Read(List<?> queries, int limit, @Nullable String after) {}
 
-  private record ReadAt(List<Query> queries, int limit, String at) {}
+  private record ReadAt(List<?> queries, int limit, String at) {}
 
   private record Page(String position, List<List<EqualRows>> results, @Nullable String next) {}
 
@@ -255,8 +255,14 @@ public final class AsyncClient {
   /** Reads one page of a channel's committed changes. See {@link Client#changes}. */
   public CompletableFuture<ChangePage> changes(
       String channel, @Nullable String after, Duration wait) {
+    return changes(null, channel, after, wait);
+  }
+
+  /** The same for a channel that another namespace has granted. Null is the client's own. */
+  public CompletableFuture<ChangePage> changes(
+      @Nullable String namespace, String channel, @Nullable String after, Duration wait) {
     var path = "/v1/changes?channel=" + encode(channel) + "&wait=" + wait.toMillis() + "ms";
-    var query = after == null ? "" : "&after=" + encode(after);
+    var query = Client.parameter("after", after) + Client.parameter("namespace", namespace);
     var timeout = TO_ANSWER.plus(wait);
     return requests.askAsync(null, "GET", path + query, null, timeout, ChangePage.class);
   }
@@ -283,14 +289,14 @@ public final class AsyncClient {
 
   /** The pages of one read, which are asked for one after another. */
   final class Pages {
-    private final List<Query> queries;
+    private final List<?> queries;
     private final @Nullable String at;
     private @Nullable String after;
     private boolean ended;
 
     Pages(List<Query> queries, @Nullable String at) {
       this.at = at;
-      this.queries = queries;
+      this.queries = queries.stream().map(Query::body).toList();
     }
 
     boolean hasNext() {

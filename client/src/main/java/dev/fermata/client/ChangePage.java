@@ -15,7 +15,8 @@ public record ChangePage(List<Change> changes, String next) {
    * What one commit did to the copies of one tuple.
    *
    * @param position the commit's place in the serial order
-   * @param workflow the id of the workflow or transaction that committed
+   * @param workflow the id of the workflow or transaction that committed; empty if that is of
+   *     another namespace
    * @param key the channel's key
    * @param tuple the tuple as JSON. {@link #tuple(Class)} gives it a type
    * @param count how many copies were put; negative for a take

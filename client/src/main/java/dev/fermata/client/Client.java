@@ -236,6 +236,12 @@ public final class Client implements AutoCloseable {
     return block(async.changes(channel, after, wait));
   }
 
+  /** The same for a channel that another namespace has granted. Null is the client's own. */
+  public ChangePage changes(
+      @Nullable String namespace, String channel, @Nullable String after, Duration wait) {
+    return block(async.changes(namespace, channel, after, wait));
+  }
+
   /** Answers a call that a service had accepted with 202. Refused with 410 if it comes too late. */
   public void reply(String token, Object answer) {
     block(async.reply(token, answer));
@@ -316,7 +322,7 @@ public final class Client implements AutoCloseable {
     return new Admin(requests);
   }
 
-  private static String parameter(String name, @Nullable String value) {
+  static String parameter(String name, @Nullable String value) {
     return value == null ? "" : "&" + name + "=" + encode(value);
   }
 

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param authority the cluster's {@code authority.pem}; null trusts whom the JDK trusts
  * @param token from {@code fermata token}. It is sent only over TLS
+ * @param namespace the one to act in, for an admin of the cluster or where no token is needed. Null
+ *     means that of the token
  */
-public record Credentials(@Nullable Path authority, @Nullable String token) {
+public record Credentials(
+    @Nullable Path authority, @Nullable String token, @Nullable String namespace) {
   /** No token, as for a cluster on loopback. */
   public static final Credentials NONE = new Credentials(null, null);
 
@@ -29,13 +32,26 @@ public record Credentials(@Nullable Path authority, @Nullable String token) {
     if (token != null && !token.matches("[!-~]+")) {
       throw new IllegalArgumentException("A token is one word, as 'fermata token' prints it.");
     }
+    if (namespace != null && !namespace.matches("[!-~]+")) {
+      throw new IllegalArgumentException("A namespace's name is one word.");
+    }
   }
 
-  /** Reads {@code FERMATA_AUTHORITY}, a path, and {@code FERMATA_TOKEN}. Either may be unset. */
+  /** For a client that acts in its token's namespace. */
+  public Credentials(@Nullable Path authority, @Nullable String token) {
+    this(authority, token, null);
+  }
+
+  /**
+   * Reads {@code FERMATA_AUTHORITY}, a path, {@code FERMATA_TOKEN} and {@code FERMATA_NAMESPACE}.
+   * Any may be unset.
+   */
   public static Credentials fromEnvironment() {
     var authority = variable("FERMATA_AUTHORITY");
     return new Credentials(
-        authority == null ? null : Path.of(authority), variable("FERMATA_TOKEN"));
+        authority == null ? null : Path.of(authority),
+        variable("FERMATA_TOKEN"),
+        variable("FERMATA_NAMESPACE"));
   }
 
   private static @Nullable String variable(String name) {
@@ -68,6 +84,7 @@ public record Credentials(@Nullable Path authority, @Nullable String token) {
 
   @Override
   public String toString() {
-    return "Credentials[authority=%s, token=%s]".formatted(authority, token == null ? null : "…");
+    return "Credentials[authority=%s, token=%s, namespace=%s]"
+        .formatted(authority, token == null ? null : "…", namespace);
   }
 }

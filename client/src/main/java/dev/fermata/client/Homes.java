@@ -23,6 +23,9 @@ public final class Homes {
   /** A reply token begins with this many bytes of the call's key. The workflow's id follows. */
   private static final int TOKEN_KEY_BYTES = 16;
 
+  /** A namespace may stand before that id, and ends with this. It has no say in the home. */
+  private static final char END_OF_NAMESPACE = 0x0f;
+
   private record Shard(Optional<String> leaderUrl, List<String> urls) {}
 
   private final int initialShards;
@@ -85,6 +88,7 @@ public final class Homes {
       int length = bytes.length - TOKEN_KEY_BYTES;
       return length > 0
           ? Optional.of(new String(bytes, TOKEN_KEY_BYTES, length, UTF_8))
+              .map(id -> id.substring(id.indexOf(END_OF_NAMESPACE) + 1))
           : Optional.empty();
     } catch (IllegalArgumentException notBase64) {
       return Optional.empty();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes and puts that happen together or not at all. A tuple is a record, a map, or anything else
@@ -33,7 +34,14 @@ public final class Transaction {
    * @param match the fields that must be equal; an empty map matches any tuple
    */
   public Transaction take(String channel, String key, Object match, long count) {
-    takes.add(Map.of("channel", channel, "key", key, "match", match, "count", count));
+    return take(null, channel, key, match, count);
+  }
+
+  /** The same from a channel that another namespace has granted. Null is the client's own. */
+  public Transaction take(
+      @Nullable String namespace, String channel, String key, Object match, long count) {
+    takes.add(
+        in(namespace, Map.of("channel", channel, "key", key, "match", match, "count", count)));
     return this;
   }
 
@@ -54,18 +62,33 @@ public final class Transaction {
       OutlineWriter.typesFor(tuple)
           .map(types -> takesByOutline.computeIfAbsent(types, any -> new ArrayList<>()))
           .ifPresent(described -> described.add(takes.size()));
-      return take(channel.name(), channel.key(), tuple, count);
+      return take(channel.namespace().orElse(null), channel.name(), channel.key(), tuple, count);
     }
     Object exactly = stored == null ? tuple : stored;
     takes.add(
-        Map.of(
-            "channel", channel.name(), "key", channel.key(), "exactly", exactly, "count", count));
+        in(
+            channel.namespace().orElse(null),
+            Map.of(
+                "channel",
+                channel.name(),
+                "key",
+                channel.key(),
+                "exactly",
+                exactly,
+                "count",
+                count)));
     return this;
   }
 
   /** Adds a put of so many copies of a tuple. */
   public Transaction put(String channel, String key, Object tuple, long count) {
-    puts.add(Map.of("channel", channel, "key", key, "tuple", tuple, "count", count));
+    return put(null, channel, key, tuple, count);
+  }
+
+  /** The same on a channel that another namespace has granted. Null is the client's own. */
+  public Transaction put(
+      @Nullable String namespace, String channel, String key, Object tuple, long count) {
+    puts.add(in(namespace, Map.of("channel", channel, "key", key, "tuple", tuple, "count", count)));
     return this;
   }
 
@@ -75,7 +98,21 @@ public final class Transaction {
    */
   public <T extends Record> Transaction put(Channel<T> channel, T tuple, long count) {
     var stored = Spellings.storedFormOf(channel, tuple);
-    return put(channel.name(), channel.key(), stored == null ? tuple : stored, count);
+    return put(
+        channel.namespace().orElse(null),
+        channel.name(),
+        channel.key(),
+        stored == null ? tuple : stored,
+        count);
+  }
+
+  private static Map<String, Object> in(@Nullable String namespace, Map<String, Object> operation) {
+    if (namespace == null) {
+      return operation;
+    }
+    var named = new LinkedHashMap<>(operation);
+    named.put("namespace", namespace);
+    return named;
   }
 
   Object body() {

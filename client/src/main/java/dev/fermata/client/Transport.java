@@ -81,6 +81,9 @@ final class Transport implements AutoCloseable {
       if (credentials.token() != null && isTls(url)) {
         built.header("Authorization", "Bearer " + credentials.token());
       }
+      if (credentials.namespace() != null) {
+        built.header("Fermata-Namespace", credentials.namespace());
+      }
       var heardAtNanos = new AtomicLong(System.nanoTime());
       var link = linkTo(url);
       var response = link.http.sendAsync(built.build(), headers -> collecting(heardAtNanos, link));

@@ -8,6 +8,7 @@ import dev.fermata.core.cluster.Membership;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.control.AgreedClock;
 import dev.fermata.core.control.CounterReplica;
+import dev.fermata.core.control.GrantGate;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.feed.ChangeFeed;
@@ -130,6 +131,7 @@ public final class Lane implements Network.Receiver {
                 programLoader.load(
                     start.getProgram(),
                     program -> supervisor.checkAnswer(program, start, type, answer, then)));
+    var grants = new GrantGate(router, loop, this::hasAllDeploys);
     this.worker =
         new Worker(
             router,
@@ -140,6 +142,7 @@ public final class Lane implements Network.Receiver {
             supervisor,
             new WorkflowConverter(router, loop, programLoader, supervisor, scheduler),
             snapshots,
+            grants,
             nodeState.settings().speculateAfter());
     var feed = new ChangeFeed(router, loop, scheduler, positions);
     var refresher = new ViewRefresher(router);
@@ -154,6 +157,7 @@ public final class Lane implements Network.Receiver {
                 supervisor,
                 reads,
                 feed,
+                grants,
                 refresher::refresh,
                 this::hasAllDeploys);
     this.clientService = serviceFor.apply(Party.CLIENTS, snapshots);

@@ -32,10 +32,12 @@ public final class FermataAutoConfiguration {
   Client fermataClient(FermataProperties properties) {
     var authority = properties.authority();
     var token = properties.token();
+    var namespace = properties.namespace();
     var credentials =
         new Credentials(
             authority == null || authority.isBlank() ? null : Path.of(authority),
-            token == null || token.isBlank() ? null : token.strip());
+            token == null || token.isBlank() ? null : token.strip(),
+            namespace == null || namespace.isBlank() ? null : namespace.strip());
     var client = Client.of(properties.urls(), properties.timeout(), credentials);
     client.onDelay(
         trouble -> LoggerFactory.getLogger(Client.class).warn("Still trying Fermata. {}", trouble));

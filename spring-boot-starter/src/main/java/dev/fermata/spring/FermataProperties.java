@@ -13,6 +13,7 @@ import org.springframework.util.unit.DataSize;
  * @param urls the HTTP addresses of some nodes
  * @param token a token for a secured cluster, from {@code fermata token}
  * @param authority the path of a secured cluster's {@code authority.pem}
+ * @param namespace the one to act in, if that is not the token's
  * @param timeout how long the client repeats a request that gets no answer
  * @param useAdvertisedAddresses whether the client may also ask nodes that are not in {@code urls}.
  *     That can save a hop, whose gain was not measured. It is off because behind a proxy or in
@@ -26,6 +27,7 @@ public record FermataProperties(
     @DefaultValue("http://127.0.0.1:7100") List<String> urls,
     @Nullable String token,
     @Nullable String authority,
+    @Nullable String namespace,
     @DefaultValue("60s") Duration timeout,
     boolean useAdvertisedAddresses,
     @DefaultValue Services services,

@@ -1,9 +1,12 @@
 package dev.fermata.spring;
 
+import org.jspecify.annotations.Nullable;
+
 /** What an operation may know of the call that it serves. Declare it as a parameter to get it. */
 public final class ServiceCall {
   private final String id;
   private final String idempotencyKey;
+  private final String namespace;
   private final String workflowId;
   private final String replyToken;
   private boolean deferred;
@@ -15,6 +18,16 @@ public final class ServiceCall {
 
   /** The same for a call whose key is not its id, such as the notice of a cancellation. */
   public ServiceCall(String id, String idempotencyKey, String workflowId, String replyToken) {
+    this(id, idempotencyKey, null, workflowId, replyToken);
+  }
+
+  ServiceCall(
+      String id,
+      String idempotencyKey,
+      @Nullable String namespace,
+      String workflowId,
+      String replyToken) {
+    this.namespace = namespace == null ? "default" : namespace;
     this.id = id;
     this.idempotencyKey = idempotencyKey;
     this.workflowId = workflowId;
@@ -32,6 +45,11 @@ public final class ServiceCall {
    */
   public String idempotencyKey() {
     return idempotencyKey;
+  }
+
+  /** The namespace of the workflow that calls. Its id is unique only there. */
+  public String namespace() {
+    return namespace;
   }
 
   /** The id of the workflow that calls. */

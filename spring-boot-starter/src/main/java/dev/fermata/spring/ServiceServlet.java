@@ -92,7 +92,7 @@ final class ServiceServlet extends HttpServlet {
     var token = header(request, "Fermata-Reply-Token");
     // The header is percent-encoded, and the token has the id as it is.
     var workflow = Homes.workflowOf(token).orElseGet(() -> header(request, "Fermata-Workflow"));
-    return new ServiceCall(call, key, workflow, token);
+    return new ServiceCall(call, key, request.getHeader("Fermata-Namespace"), workflow, token);
   }
 
   private static String header(HttpServletRequest request, String name) {

@@ -5,6 +5,7 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
@@ -57,7 +58,8 @@ final class ConflictCheck {
               %s would be paused as conflict, if just before its end somebody %s.
               %s
               If nobody can do that, name the channel in changingEachMatch."""
-                  .formatted(status.getWorkflow(), rival.text(), conflict.get()));
+                  .formatted(
+                      Namespace.localName(status.getWorkflow()), rival.text(), conflict.get()));
         }
       }
     }
@@ -65,7 +67,8 @@ final class ConflictCheck {
 
   private List<Rival> rivals(Claim claim, Tuples space) {
     var pattern = claim.getPattern();
-    var place = pattern.getChannel().getName() + "/" + pattern.getChannel().getKey();
+    var place =
+        Namespace.localName(pattern.getChannel().getName()) + "/" + pattern.getChannel().getKey();
     var rows = space.rows(pattern);
     var rivals = new ArrayList<Rival>();
     if (claim.getMin() > 0 && !rows.isEmpty()) {

@@ -2,6 +2,7 @@ package dev.fermata.testkit;
 
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.schema.Export;
+import dev.fermata.core.tuple.Namespace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,9 @@ public final class Recording {
     var difference = Replay.of(export, TestCluster.pack(List.of(workflows)), 0).difference();
     if (difference.isPresent()) {
       throw new AssertionError(
-          export.getStatus().getWorkflow() + " does not replay. " + difference.get());
+          Namespace.localName(export.getStatus().getWorkflow())
+              + " does not replay. "
+              + difference.get());
     }
   }
 }

@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.SelfReport;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Labels;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.TypeMismatch;
 import dev.fermata.memory.SoloCluster;
@@ -30,15 +31,17 @@ import java.util.stream.Stream;
 public final class Run {
   private static final Duration TIMEOUT = Duration.ofDays(3_650);
 
+  private final String storedId;
   private final String id;
   private final SoloCluster cluster;
   private final SkippedTime time;
   private final Runnable conflictCheck;
   private boolean isChecked;
 
-  Run(String id, SoloCluster cluster, SkippedTime time, Runnable conflictCheck) {
+  Run(String storedId, SoloCluster cluster, SkippedTime time, Runnable conflictCheck) {
     this.conflictCheck = conflictCheck;
-    this.id = id;
+    this.storedId = storedId;
+    this.id = Namespace.localName(storedId);
     this.cluster = cluster;
     this.time = time;
   }
@@ -50,11 +53,14 @@ public final class Run {
 
   /** Its status now. Fails if one of its checkpoints was refused. */
   public Status status() {
-    Status status = cluster.done(then -> cluster.lane().clientService().status(id, 0, then));
+    Status status = cluster.done(then -> cluster.lane().clientService().status(storedId, 0, then));
     if (!status.getWarning().isEmpty()) {
       throw new AssertionError(id + " cannot be checkpointed. " + status.getWarning());
     }
-    return status;
+    return status.toBuilder()
+        .setWorkflow(id)
+        .setType(Namespace.localName(status.getType()))
+        .build();
   }
 
   /** What it has published last, once it waits. Fails if it has published nothing, or has ended. */
@@ -152,7 +158,7 @@ public final class Run {
 
   void migrate(Migrator.Options options) {
     List<MigrationResult> results =
-        cluster.done(then -> cluster.lane().migrator().migrate(List.of(id), options, then));
+        cluster.done(then -> cluster.lane().migrator().migrate(List.of(storedId), options, then));
     var result = results.getFirst();
     if (result.kind() != MigrationResult.Kind.MIGRATED) {
       throw new AssertionError(id + " is not migrated: " + result.kind() + ". " + result.detail());
@@ -162,18 +168,18 @@ public final class Run {
   /** Sends it a message, as a client would. Fails if that is not recorded. */
   public <I extends Record, O extends Record> Sent<O> send(
       Mailbox<I, O> mailbox, String messageId, I body) {
-    return new Sent<>(cluster, time, id, mailbox, messageId, TestCluster.json(body));
+    return new Sent<>(cluster, time, storedId, mailbox, messageId, TestCluster.json(body));
   }
 
   /** As an operator's {@code fermata resume} would. */
   public void resume() {
-    cluster.<Status>done(then -> cluster.lane().clientService().resume(id, then));
+    cluster.<Status>done(then -> cluster.lane().clientService().resume(storedId, then));
   }
 
   /** Lets it go on without the deeds that it owes, as {@code fermata resume --waive} would. */
   public void waive() {
     cluster.<Status>done(
-        then -> cluster.lane().clientService().intervene(Intervention.waive(id), then));
+        then -> cluster.lane().clientService().intervene(Intervention.waive(storedId), then));
   }
 
   /**
@@ -182,18 +188,18 @@ public final class Run {
    */
   public void retry(Operation<?, ?> operation) {
     var _ = paused();
-    var retry = Intervention.retry(id, operation.service() + "/" + operation.name());
+    var retry = Intervention.retry(storedId, operation.service() + "/" + operation.name());
     cluster.<Status>done(then -> cluster.lane().clientService().intervene(retry, then));
   }
 
   void pause() {
-    cluster.<Status>done(then -> cluster.lane().clientService().pause(id, then));
+    cluster.<Status>done(then -> cluster.lane().clientService().pause(storedId, then));
   }
 
   void pauseAs(String reason) {
     var request = HomeRequest.newBuilder();
-    request.getPauseBuilder().setWorkflow(id).getPausedBuilder().setReason(reason);
-    var _ = cluster.lane().router().askHome(id, request, _ -> {});
+    request.getPauseBuilder().setWorkflow(storedId).getPausedBuilder().setReason(reason);
+    var _ = cluster.lane().router().askHome(storedId, request, _ -> {});
   }
 
   private Status endedOrPaused() {
@@ -217,13 +223,16 @@ public final class Run {
     time.passUntil(() -> status().getAfterCommit().getPending() == 0, Duration.ofDays(1));
     if (status().hasAfterCommit()) {
       WorkflowExport workflowExport =
-          cluster.done(then -> cluster.lane().inspector().inspect(id, then));
+          cluster.done(then -> cluster.lane().inspector().inspect(storedId, then));
       throw new AssertionError(
           workflowExport.calls().stream()
               .map(
                   call ->
                       "%s/%s: %s"
-                          .formatted(call.getService(), call.getOperation(), call.getLastError()))
+                          .formatted(
+                              Namespace.localName(call.getService()),
+                              call.getOperation(),
+                              call.getLastError()))
               .collect(joining("; ", id + " has after-commit calls that are not delivered. ", "")));
     }
     return this;
@@ -232,7 +241,7 @@ public final class Run {
   /** The last 20 lines that it has logged, each after its level: "INFO shipped". */
   public List<String> log() {
     WorkflowExport workflowExport =
-        cluster.done(then -> cluster.lane().inspector().inspect(id, then));
+        cluster.done(then -> cluster.lane().inspector().inspect(storedId, then));
     return workflowExport.log().stream()
         .map(line -> line.getLevel() + " " + line.getText())
         .toList();
@@ -240,17 +249,17 @@ public final class Run {
 
   /** Its journal so far, for a later version of the code to be replayed against. */
   public Recording recording() {
-    return new Recording(cluster.done(then -> cluster.lane().inspector().export(id, then)));
+    return new Recording(cluster.done(then -> cluster.lane().inspector().export(storedId, then)));
   }
 
   /** As a client's {@code DELETE} would. */
   public void cancel() {
-    cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
+    cluster.<Status>done(then -> cluster.lane().clientService().cancel(storedId, then));
   }
 
   private String waits() {
     WorkflowExport workflowExport =
-        cluster.done(then -> cluster.lane().inspector().inspect(id, then));
+        cluster.done(then -> cluster.lane().inspector().inspect(storedId, then));
     return Objects.requireNonNull(workflowExport.summarize()).branches().stream()
         .flatMap(branch -> Stream.ofNullable(branch.waitingFor()))
         .map(need -> "\n  %s: %s %s".formatted(need.at(), need.verb(), need.subject()))

@@ -2,6 +2,7 @@ package dev.fermata.testkit;
 
 import dev.fermata.api.Operation;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,7 +45,7 @@ final class Services implements CallTransport {
 
   @Override
   public void send(Post post, Consumer<Result> then) {
-    var name = post.method() + " " + post.service() + "/" + post.operation();
+    var name = post.method() + " " + Namespace.localName(post.service()) + "/" + post.operation();
     var ending = endings.get(name);
     if (ending != null && !post.call().equals(post.idempotencyKey())) {
       ending.send(post, then);
@@ -56,7 +57,8 @@ final class Services implements CallTransport {
 
     var stub = stubs.get(name);
     if (stub == null) {
-      throw new AssertionError(post.workflow() + " calls " + name + ", which has no stub.");
+      throw new AssertionError(
+          Namespace.localName(post.workflow()) + " calls " + name + ", which has no stub.");
     }
     stub.receive(post, then);
   }

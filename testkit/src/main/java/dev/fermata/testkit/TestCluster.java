@@ -8,9 +8,11 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Copies;
 import dev.fermata.api.Operation;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.Grants.Grant;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.inspect.Page;
+import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Browse;
@@ -19,8 +21,10 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.ChannelUse.Right;
 import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Decoder;
@@ -68,6 +72,7 @@ public final class TestCluster {
   private final Map<ByteString, Program> programs = new HashMap<>();
 
   private @Nullable ConflictCheck conflictCheck;
+  private Namespace namespace = Namespace.DEFAULT;
   private int deployedServices = -1;
   private int ids;
 
@@ -125,9 +130,47 @@ public final class TestCluster {
     if (ids > 0 || deployedServices >= 0) {
       throw new IllegalStateException("Call changingEachMatch before the first put or start.");
     }
-    var names = Stream.of(exceptOn).map(Channels::name).collect(toSet());
+    var names = Stream.of(exceptOn).map(this::storedName).collect(toSet());
     conflictCheck = new ConflictCheck(proposals, names);
     return this;
+  }
+
+  /** Runs the program in this namespace, and not in {@code default}. Call it before all else. */
+  public TestCluster in(String namespace) {
+    if (ids > 0 || deployedServices >= 0 || conflictCheck != null) {
+      throw new IllegalStateException("Name the namespace before anything else is done.");
+    }
+    this.namespace = Namespace.named(namespace);
+    return this;
+  }
+
+  /**
+   * Lets the program use channels of another namespace, as {@code fermata grant} would. The test's
+   * own puts, takes and reads need no grant.
+   *
+   * @param rights any of {@code read}, {@code put} and {@code take}
+   */
+  public void grant(Channels<?> channels, String... rights) {
+    changeGrant(channels, rights, false);
+  }
+
+  /** Takes such rights away again. */
+  public void revoke(Channels<?> channels, String... rights) {
+    changeGrant(channels, rights, true);
+  }
+
+  private void changeGrant(Channels<?> channels, String[] rights, boolean revoke) {
+    var grant =
+        new Grant(storedName(channels), namespace, Stream.of(rights).map(Right::parse).toList());
+    cluster.<Grant>done(then -> cluster.lane().admin().grant(grant, revoke, Stamps.NONE, then));
+  }
+
+  private Namespace ownerOf(Channel<?> channel) {
+    return namespace.orNamed(channel.namespace().orElse(null));
+  }
+
+  private String storedName(Channels<?> channels) {
+    return ownerOf(channels.at("")).stored(channels.name());
   }
 
   /** Deploys another version. Running workflows stay on theirs until they {@link Run#migrate}. */
@@ -154,12 +197,21 @@ public final class TestCluster {
   public Run start(String id, String type, String json) {
     deploy();
     var input = ByteString.copyFromUtf8(json);
-    cluster.<Status>done(then -> cluster.lane().clientService().start(id, type, input, "", then));
+    cluster.<Status>done(
+        then ->
+            cluster
+                .lane()
+                .clientService()
+                .start(namespace.stored(id), namespace.stored(type), input, "", then));
     return find(id);
   }
 
   /** A workflow by its id, such as one that another has started. */
   public Run find(String id) {
+    return findStored(namespace.stored(id));
+  }
+
+  private Run findStored(String id) {
     return new Run(id, cluster, time, () -> checkConflicts(id));
   }
 
@@ -175,11 +227,15 @@ public final class TestCluster {
 
   private List<String> running(Browse.Builder browse) {
     time.settle();
-    browse.setState(Browse.State.RUNNING).setNewestFirst(true).setLimit(PAGE_WORKFLOWS);
+    browse
+        .setNamespace(namespace.name())
+        .setState(Browse.State.RUNNING)
+        .setNewestFirst(true)
+        .setLimit(PAGE_WORKFLOWS);
     var found = new ArrayList<String>();
     while (true) {
       Page page = cluster.done(then -> cluster.lane().inspector().list(browse.build(), then));
-      page.workflows().forEach(status -> found.add(status.getWorkflow()));
+      page.workflows().forEach(status -> found.add(Namespace.localName(status.getWorkflow())));
       if (page.next() == null) {
         return found;
       }
@@ -204,7 +260,8 @@ public final class TestCluster {
 
   /** The committed tuples. */
   public <T extends Record> List<Copies<T>> readAll(Channel<T> channel) {
-    var pattern = Patterns.any(Limits.channel(channel.name(), channel.key()));
+    var pattern =
+        Patterns.any(ownerOf(channel).stored(Limits.channel(channel.name(), channel.key())));
     var queries = List.of(Query.newBuilder().setPattern(pattern).build());
     var all = new ArrayList<Copies<T>>();
     String next = null;
@@ -232,17 +289,19 @@ public final class TestCluster {
     var all = new ArrayList<Change<T>>();
     var after = Position.getDefaultInstance();
     while (true) {
-      var request = new ChangeFeed.Request(channels.name(), after, ChangeFeed.MAX_LIMIT, 0);
+      var request = new ChangeFeed.Request(storedName(channels), after, ChangeFeed.MAX_LIMIT, 0);
       ChangeFeed.Page page =
           cluster.done(then -> cluster.lane().clientService().changes(request, then));
       if (page.commits().isEmpty()) {
         return all;
       }
       for (var commit : page.commits()) {
+        var workflow =
+            namespace.owns(commit.getWorkflow()) ? Namespace.localName(commit.getWorkflow()) : "";
         for (var delta : commit.getDeltasList()) {
           var tuple = Decoder.TUPLE.decode(delta.getTuple(), channels.type());
           var key = delta.getChannel().getKey();
-          all.add(new Change<>(commit.getWorkflow(), key, tuple, delta.getChange()));
+          all.add(new Change<>(workflow, key, tuple, delta.getChange()));
         }
       }
       after = page.next();
@@ -266,9 +325,9 @@ public final class TestCluster {
   private void transact(String verb, String field, Channel<?> channel, Record tuple, long copies) {
     var op = Map.of("channel", channel.name(), "key", channel.key(), field, tuple, "count", copies);
     var body = json(Map.of(verb, List.of(op)));
-    var id = verb + "-" + ++ids;
+    var id = ownerOf(channel).stored(verb + "-" + ++ids);
     cluster.<Status>done(then -> cluster.lane().clientService().transact(id, body, then));
-    find(id).committed();
+    findStored(id).committed();
   }
 
   private void note(Object proposed) {
@@ -292,9 +351,10 @@ public final class TestCluster {
     if (addresses.size() != deployedServices) {
       var settings = ServiceSettings.of(addresses);
       // A test has one program, so each of its types is that program's to replace.
-      var types = cluster.lane().router().view().getTypesMap().keySet();
+      var types = LocalDeploys.in(cluster.lane().router().view(), namespace).getTypesMap().keySet();
       cluster.<Admin.Deployed>done(
-          then -> cluster.lane().admin().deploy(jar, settings, types, Stamps.NONE, then));
+          then ->
+              cluster.lane().admin().deploy(namespace, jar, settings, types, Stamps.NONE, then));
       deployedServices = addresses.size();
     }
   }

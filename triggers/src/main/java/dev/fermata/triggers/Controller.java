@@ -8,6 +8,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.triggers.TriggerState.Run;
 import java.util.ArrayList;
@@ -51,14 +52,19 @@ final class Controller {
   private String lastTrouble = "";
 
   Controller(
-      Definition definition, String origin, AgreedClock clock, ClientService client, Loop loop) {
+      Namespace namespace,
+      Definition definition,
+      String origin,
+      AgreedClock clock,
+      ClientService client,
+      Loop loop) {
     this.origin = origin;
     this.clock = clock;
     this.definition = definition;
     this.loop = loop;
     this.timings = loop.timings().workflow();
-    this.session = new Session(client, loop, this::onTrouble);
-    this.watcher = new RunWatcher(definition.name(), client, loop, this::wake);
+    this.session = new Session(client, loop, namespace, this::onTrouble);
+    this.watcher = new RunWatcher(namespace, definition.name(), client, loop, this::wake);
     this.setAside = new SetAsideRuns(definition.name(), session);
     this.failedMoves = new FailedMoves(loop);
     this.sleep = loop.after(0, this::beginRound);
@@ -121,12 +127,16 @@ final class Controller {
             this::onFinished);
     round.collectEndings();
     round.reportFailedMove();
-    spec = spec == null ? TriggerSpec.parse(definition.spec()) : spec;
+    var parsed = spec == null ? TriggerSpec.parse(definition.spec()) : spec;
+    var source = parsed.source();
+    spec = parsed;
     spec.settleMissingRuns(round);
     if (definition.paused()) {
       round.finish(timings.maxTriggerSleepMillis);
+    } else if (source == null) {
+      parsed.plan(round);
     } else {
-      spec.plan(round);
+      round.ifGranted(source, () -> parsed.plan(round));
     }
   }
 
@@ -140,7 +150,10 @@ final class Controller {
 
   private void onTrouble(String why) {
     if (!why.equals(lastTrouble) && !stopped) {
-      LOG.info("trigger {}: will try again, since {}", definition.name(), why);
+      LOG.info(
+          "trigger {}: will try again, since {}",
+          session.namespace().stored(definition.name()),
+          why);
     }
     lastTrouble = why;
     // Nothing cuts this pause short, or a cluster in trouble would be asked more often.

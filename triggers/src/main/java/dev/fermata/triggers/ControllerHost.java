@@ -6,6 +6,7 @@ import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.tuple.Namespace;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ public final class ControllerHost {
   private final Loop loop;
   private final Session session;
 
-  /** By name and revision. */
+  /** By stored name and revision. */
   private final Map<String, Controller> controllers = new LinkedHashMap<>();
 
   private boolean reading;
@@ -30,7 +31,7 @@ public final class ControllerHost {
     this.client = client;
     this.clock = clock;
     this.loop = loop;
-    this.session = new Session(client, loop, _ -> reading = false);
+    this.session = new Session(client, loop, Namespace.DEFAULT, _ -> reading = false);
     loop.every(loop.timings().workflow().triggerPollMillis, this::tick);
   }
 
@@ -39,22 +40,14 @@ public final class ControllerHost {
       clock.refresh();
     }
     if (!isResponsible()) {
-      follow(Map.of());
+      follow(List.of());
     } else if (!reading) {
       reading = true;
-      var wanted = new LinkedHashMap<String, Definition>();
-      session.scan(
-          List.of(Definition.queryAll()),
-          Triggers.MAX_TRIGGERS,
-          row -> {
-            Definition.parse(row.getTuple())
-                .filter(it -> Triggers.isName(it.name()))
-                .ifPresent(it -> wanted.put(it.name() + " " + it.revision(), it));
-            return wanted.size() < 2 * Triggers.MAX_TRIGGERS;
-          },
-          () -> {
+      Directory.findAll(
+          session,
+          found -> {
             reading = false;
-            follow(wanted);
+            follow(found);
           });
     }
   }
@@ -66,7 +59,12 @@ public final class ControllerHost {
         && router.leads(Groups.ofShard(router.shardOf(Definition.ALL.getKey())));
   }
 
-  private void follow(Map<String, Definition> wanted) {
+  private void follow(List<Directory.Entry> triggers) {
+    var wanted = new LinkedHashMap<String, Directory.Entry>();
+    for (var it : triggers) {
+      wanted.put(
+          it.namespace().stored(it.definition().name()) + " " + it.definition().revision(), it);
+    }
     controllers.forEach(
         (key, controller) -> {
           if (!wanted.containsKey(key)) {
@@ -80,7 +78,10 @@ public final class ControllerHost {
     wanted.forEach(
         (key, it) ->
             controllers.computeIfAbsent(
-                key, _ -> new Controller(it, origin(), clock, client, loop)));
+                key,
+                _ ->
+                    new Controller(
+                        it.namespace(), it.definition(), origin(), clock, client, loop)));
   }
 
   /** The backup that this cluster was restored from, or empty. */

@@ -41,7 +41,8 @@ final class Expiry implements TriggerSpec {
   }
 
   static Expiry parse(JsonObject spec) {
-    spec.allowOnly("kind", "channel", "key", "match", "field", "unit", "zone", "after", "moveTo");
+    spec.allowOnly(
+        "kind", "channel", "namespace", "key", "match", "field", "unit", "zone", "after", "moveTo");
     return new Expiry(spec);
   }
 
@@ -59,12 +60,18 @@ final class Expiry implements TriggerSpec {
   }
 
   @Override
+  public TupleSource source() {
+    return source;
+  }
+
+  @Override
   public void plan(Round round) {
     var cutoff = Instant.ofEpochMilli(round.nowMillis).minus(after);
     var current = pass == null ? new Pass(field.upTo(cutoff), null, 0) : pass;
     // One tuple that somebody else takes first, or that cannot be moved, fails the whole batch. So
     // batches shrink then, and so does the share of a row's copies, some of which may be taken.
     round.readPage(
+        source,
         current.forms().stream().map(this::queryOf).toList(),
         (int) shrunk(MAX_ROWS_AT_ONCE, round.conflicts),
         current.cursor(),
@@ -100,7 +107,7 @@ final class Expiry implements TriggerSpec {
   private void take(Round round, Row row) {
     if (!round.failedMoves.contains(row)) {
       long copies = shrunk(row.getCount(), round.conflicts);
-      round.move(source.channel(), row, copies, moveTo);
+      round.move(source, row, copies, moveTo);
       round.state.removed = Math.min(round.state.removed + copies, Long.MAX_VALUE / 2);
     }
   }

@@ -22,34 +22,44 @@ public final class ListedRuns implements TriggerRuns {
 
   @Override
   public void read(String trigger, Consumer<Optional<Set<String>>> then) {
+    var namespace = Namespace.of(trigger);
     Query query;
     try {
-      query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(trigger))).build();
+      query =
+          Query.newBuilder()
+              .setPattern(
+                  Patterns.any(
+                      namespace.stored(TriggerState.channelOf(Namespace.localName(trigger)))))
+              .build();
     } catch (IllegalArgumentException _) {
       then.accept(Optional.of(Set.of())); // No trigger can have this name.
       return;
     }
     snapshots.read(
-        Namespace.DEFAULT,
+        namespace,
         List.of(query),
         1,
         null,
         outcome ->
             then.accept(
                 outcome instanceof Outcome.Done<Snapshots.Reading>(var page)
-                    ? idsIn(page)
+                    ? idsIn(namespace, page)
                     : Optional.empty()));
   }
 
   /** A slow read may end its page before it has come to the trigger's state. */
-  static Optional<Set<String>> idsIn(Snapshots.Reading page) {
+  static Optional<Set<String>> idsIn(Namespace namespace, Snapshots.Reading page) {
     var rows = page.results().getFirst();
     if (rows.isEmpty() && page.next() != null) {
       return Optional.empty();
     }
     var ids = new HashSet<String>();
     try {
-      rows.forEach(row -> TriggerState.parse(row.getTuple()).runs.forEach(it -> ids.add(it.id())));
+      rows.forEach(
+          row ->
+              TriggerState.parse(row.getTuple())
+                  .runs
+                  .forEach(it -> ids.add(namespace.stored(it.id()))));
       return Optional.of(ids);
     } catch (IllegalArgumentException _) {
       return Optional.empty();

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Row;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.triggers.TriggerState.Run;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +91,24 @@ final class Round {
 
   String name() {
     return definition.name();
+  }
+
+  Namespace namespace() {
+    return session.namespace();
+  }
+
+  /**
+   * Runs the plan if the trigger may take from this source. Otherwise it shows why not, and ends
+   * the round.
+   */
+  void ifGranted(TupleSource source, Runnable plan) {
+    session.ifGranted(
+        source,
+        plan,
+        why -> {
+          report(why);
+          finish(pollMillis());
+        });
   }
 
   String randomId() {
@@ -192,15 +211,15 @@ final class Round {
   }
 
   void logAfterCommit(String line) {
-    afterCommit.add(() -> LOG.info("trigger {}: {}", name(), line));
+    afterCommit.add(() -> LOG.info("trigger {}: {}", namespace().stored(name()), line));
   }
 
   /**
    * Takes copies of a tuple, and puts them under the same key of another channel, if one is named.
    */
-  void move(String from, Row row, long copies, @Nullable String to) {
+  void move(TupleSource from, Row row, long copies, @Nullable String to) {
     var tuple = Json.parse(row.getTuple());
-    body.takeExactly(Limits.channel(from, row.getKey()), tuple, copies);
+    body.takeExactly(from, row.getKey(), tuple, copies);
     if (to != null) {
       body.put(Limits.channel(to, row.getKey()), tuple, copies);
     }
@@ -213,24 +232,35 @@ final class Round {
   }
 
   /** Visits rows for as long as the visitor returns true, and then finishes the round. */
-  void scan(List<Query> queries, int pageRows, Predicate<Row> visitor) {
-    scan(queries, pageRows, visitor, () -> {});
+  void scan(TupleSource source, List<Query> queries, int pageRows, Predicate<Row> visitor) {
+    scan(source, queries, pageRows, visitor, () -> {});
   }
 
-  void scan(List<Query> queries, int pageRows, Predicate<Row> visitor, Runnable scanned) {
-    session.scan(
-        queries,
-        pageRows,
-        visitor,
-        () -> {
-          scanned.run();
-          finish(pauseAfter(elapsedMillis()));
-        });
+  void scan(
+      TupleSource source,
+      List<Query> queries,
+      int pageRows,
+      Predicate<Row> visitor,
+      Runnable scanned) {
+    session
+        .reading(source)
+        .scan(
+            queries,
+            pageRows,
+            visitor,
+            () -> {
+              scanned.run();
+              finish(pauseAfter(elapsedMillis()));
+            });
   }
 
   void readPage(
-      List<Query> queries, int rows, @Nullable String after, Consumer<Snapshots.Reading> then) {
-    session.readPage(queries, rows, after, then);
+      TupleSource source,
+      List<Query> queries,
+      int rows,
+      @Nullable String after,
+      Consumer<Snapshots.Reading> then) {
+    session.reading(source).readPage(queries, rows, after, then);
   }
 
   long elapsedMillis() {

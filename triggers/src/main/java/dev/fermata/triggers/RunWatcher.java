@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TriggerRun;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,14 +55,17 @@ final class RunWatcher {
 
   private static final RunStatus PAUSED = new Running(true);
 
+  private final Namespace namespace;
   private final String trigger;
   private final ClientService client;
   private final Loop loop;
   private final Runnable changed;
   private final Map<String, RunStatus> runs = new HashMap<>();
 
-  RunWatcher(String trigger, ClientService client, Loop loop, Runnable changed) {
-    this.trigger = trigger;
+  RunWatcher(
+      Namespace namespace, String trigger, ClientService client, Loop loop, Runnable changed) {
+    this.namespace = namespace;
+    this.trigger = namespace.stored(trigger);
     this.client = client;
     this.loop = loop;
     this.changed = changed;
@@ -86,7 +90,14 @@ final class RunWatcher {
       facts.setSeries(trigger + "#" + run.series()).setSentKeys(run.sentKeys());
     }
     runs.put(id, new Pending());
-    client.startRun(trigger, id, type, input, take, facts.build(), observer(id));
+    client.startRun(
+        trigger,
+        namespace.stored(id),
+        namespace.stored(type),
+        input,
+        take,
+        facts.build(),
+        observer(id));
   }
 
   /**
@@ -95,14 +106,14 @@ final class RunWatcher {
    */
   void abandon(String id) {
     runs.put(id, new Pending());
-    client.transact(id, new TransactionBody().build(), observer(id));
+    client.transact(namespace.stored(id), new TransactionBody().build(), observer(id));
   }
 
   private void poll(String id, long waitMillis) {
     if (PAUSED.equals(runs.get(id))) {
-      client.status(id, waitMillis, observer(id));
+      client.status(namespace.stored(id), waitMillis, observer(id));
     } else if (runs.containsKey(id)) {
-      client.statusOnceEndedOrPaused(id, waitMillis, observer(id));
+      client.statusOnceEndedOrPaused(namespace.stored(id), waitMillis, observer(id));
     }
   }
 
@@ -117,7 +128,7 @@ final class RunWatcher {
         case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
             see(id, new Missing());
         case Outcome.Refused<Status>(var why, var detail) when why == Outcome.Why.INVALID ->
-            see(id, new Failed(detail, false, Optional.empty()));
+            see(id, new Failed(namespace.readable(detail), false, Optional.empty()));
         default -> {
           see(id, new Pending());
           loop.after(loop.timings().workflow().triggerPollMillis, () -> poll(id, 0));

@@ -2,6 +2,7 @@ package dev.fermata.triggers;
 
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.triggers.TriggerState.Run;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -42,7 +43,7 @@ record Schedule(
   static Schedule parse(JsonObject spec) {
     spec.allowOnly("kind", "type", "input", "cron", "zone", "overlap", "missed", "timeField");
     return new Schedule(
-        spec.text("type"),
+        Namespace.checkLocal(spec.text("type")),
         spec.object("input").json(),
         Timetable.parse(spec.text("cron"), zone(spec.has("zone") ? spec.text("zone") : "UTC")),
         spec.choice("overlap", Overlap.SKIP),

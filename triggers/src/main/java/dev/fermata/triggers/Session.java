@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Namespace;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,11 +15,49 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A series of reads and transactions, with one place to which any failure is reported.
+ * A series of reads and transactions, with one place to which any failure is reported. It takes
+ * local names.
  *
+ * @param namespace the one that it acts in
+ * @param owner the one whose channels it reads
  * @param failed is told why a request was refused, or why its outcome is unknown
  */
-record Session(ClientService client, Loop loop, Consumer<String> failed) {
+record Session(
+    ClientService client,
+    Loop loop,
+    Namespace namespace,
+    Namespace owner,
+    Consumer<String> failed) {
+  Session(ClientService client, Loop loop, Namespace namespace, Consumer<String> failed) {
+    this(client, loop, namespace, namespace, failed);
+  }
+
+  Session in(Namespace other) {
+    return new Session(client, loop, other, failed);
+  }
+
+  Session reading(TupleSource source) {
+    return new Session(client, loop, namespace, source.ownerFor(namespace), failed);
+  }
+
+  /** A source in another namespace needs a grant to take. */
+  void ifGranted(TupleSource source, Runnable allowed, Consumer<String> forbidden) {
+    Consumer<Outcome<Boolean>> judged = whenDone(_ -> allowed.run());
+    client
+        .grants()
+        .<Boolean>check(
+            namespace,
+            source.usesOutside(namespace),
+            () -> judged.accept(new Outcome.Done<>(true)),
+            outcome -> {
+              if (outcome instanceof Outcome.Refused<Boolean>(_, var why)) {
+                forbidden.accept(why);
+              } else {
+                judged.accept(outcome);
+              }
+            });
+  }
+
   String randomId() {
     return HexFormat.of().toHexDigits(loop.random().nextLong());
   }
@@ -51,8 +90,22 @@ record Session(ClientService client, Loop loop, Consumer<String> failed) {
   /** Each page has a snapshot of its own, since a large channel takes longer than one is kept. */
   void readPage(
       List<Query> queries, int rows, @Nullable String after, Consumer<Snapshots.Reading> then) {
-    var cursor = after == null ? null : Snapshots.atNewSnapshot(after, queries);
-    client.read(queries, rows, cursor, whenDone(then));
+    var stored = queries.stream().map(this::stored).toList();
+    var cursor = after == null ? null : Snapshots.atNewSnapshot(after, stored);
+    var channels = stored.stream().map(query -> query.getPattern().getChannel().getName());
+    client
+        .grants()
+        .read(
+            namespace,
+            channels,
+            it -> client.read(namespace, stored, rows, cursor, it),
+            whenDone(then));
+  }
+
+  private Query stored(Query local) {
+    var query = local.toBuilder();
+    query.getPatternBuilder().setChannel(owner.stored(local.getPattern().getChannel()));
+    return query.build();
   }
 
   /** Says whether the transaction committed. If not, what it expected was no longer so. */
@@ -76,7 +129,7 @@ record Session(ClientService client, Loop loop, Consumer<String> failed) {
               }
             });
     client.transact(
-        Definition.CHANNEL + "#" + randomId(),
+        namespace.stored(Definition.CHANNEL + "#" + randomId()),
         body.build(),
         outcome -> {
           if (outcome instanceof Outcome.Refused<Status>(var why, var detail)
@@ -99,8 +152,8 @@ record Session(ClientService client, Loop loop, Consumer<String> failed) {
             failed.accept(String.valueOf(e.getMessage()));
           }
         }
-        case Outcome.Refused<T>(_, var detail) -> failed.accept(detail);
-        case Outcome.Unknown<T>(var detail) -> failed.accept(detail);
+        case Outcome.Refused<T>(_, var detail) -> failed.accept(namespace.readable(detail));
+        case Outcome.Unknown<T>(var detail) -> failed.accept(namespace.readable(detail));
       }
     };
   }

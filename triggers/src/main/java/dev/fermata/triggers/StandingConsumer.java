@@ -4,6 +4,7 @@ import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.triggers.TriggerState.Run;
 import java.util.HashMap;
@@ -35,13 +36,22 @@ record StandingConsumer(
 
   static StandingConsumer parse(JsonObject spec) {
     spec.allowOnly(
-        "kind", "type", "channel", "key", "match", "limit", "attempts", "deadLetters", "keyField");
+        "kind",
+        "type",
+        "channel",
+        "namespace",
+        "key",
+        "match",
+        "limit",
+        "attempts",
+        "deadLetters",
+        "keyField");
     var source = TupleSource.parse(spec);
     var deadLetters =
         spec.has("deadLetters") ? spec.text("deadLetters") : source.channel() + ".dead";
     var _ = source.destination(deadLetters);
     return new StandingConsumer(
-        spec.text("type"),
+        Namespace.checkLocal(spec.text("type")),
         source,
         (int) spec.number("limit", 16, 1, MAX_RUNS),
         (int) spec.number("attempts", 5, 1, 1_000),
@@ -91,6 +101,7 @@ record StandingConsumer(
   private void retry(Round round, Run failed) {
     round.state.runs.remove(failed);
     round.scan(
+        source,
         List.of(source.queryAt(failed.key())),
         limit,
         row -> {
@@ -100,7 +111,7 @@ record StandingConsumer(
           if (failed.failures() < attempts) {
             start(round, row, failed);
           } else {
-            round.move(source.channel(), row, 1, deadLetters);
+            round.move(source, row, 1, deadLetters);
             round.state.removed++;
             round.logAfterCommit(
                 "a tuple of key '%s' is moved to '%s' after %d attempts"
@@ -120,6 +131,7 @@ record StandingConsumer(
     BooleanSupplier hasRoom =
         () -> runs.size() < limit && keyBytes[0] < MAX_KEY_BYTES && round.hasRoom();
     round.scan(
+        source,
         List.of(source.query()),
         limit,
         row -> {
@@ -175,7 +187,8 @@ record StandingConsumer(
                 .with(keyField, row.getKey())
                 .json()
                 .withScale();
-    var channel = Limits.channel(source.channel(), row.getKey());
+    var channel =
+        source.ownerFor(round.namespace()).stored(Limits.channel(source.channel(), row.getKey()));
     var take = Patterns.exactly(channel, row.getTuple());
     round.startAfterCommit(run, type, input, take);
   }

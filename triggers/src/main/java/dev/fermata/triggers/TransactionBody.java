@@ -3,6 +3,7 @@ package dev.fermata.triggers;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,14 @@ final class TransactionBody {
 
   TransactionBody takeExactly(ChannelId channel, Json tuple, long count) {
     return add("take", channel, new JsonObject().with("exactly", tuple).with("count", count));
+  }
+
+  TransactionBody takeExactly(TupleSource source, String key, Json tuple, long count) {
+    var take = new JsonObject().with("exactly", tuple).with("count", count);
+    if (source.owner() != null) {
+      take.with("namespace", source.owner().name());
+    }
+    return add("take", Limits.channel(source.channel(), key), take);
   }
 
   TransactionBody requirePresent(ChannelId channel, JsonObject match) {

@@ -1,6 +1,7 @@
 package dev.fermata.triggers;
 
 import dev.fermata.core.tuple.Json;
+import org.jspecify.annotations.Nullable;
 
 /** What an operator has asked a trigger to do. */
 sealed interface TriggerSpec permits Schedule, StandingConsumer, Expiry {
@@ -16,6 +17,11 @@ sealed interface TriggerSpec permits Schedule, StandingConsumer, Expiry {
       case "expiry" -> Expiry.parse(spec);
       default -> throw new IllegalArgumentException("'kind' must be schedule, consumer or expiry.");
     };
+  }
+
+  /** The tuples that it takes, if any. */
+  default @Nullable TupleSource source() {
+    return null;
   }
 
   /** Adds what is due to a round, and then finishes the round. */

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.triggers.TriggerState.Run;
 import java.time.Instant;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** What an operator can do with triggers. Each change is safe to repeat. */
+/** What an operator can do with one namespace's triggers. Each change is safe to repeat. */
 public final class Triggers {
   public static final int MAX_TRIGGERS = 500;
 
@@ -38,15 +39,27 @@ public final class Triggers {
    * Decides a change from the definitions as they are now, and answers or calls {@link #commit}.
    */
   private interface Edit {
-    void apply(Session session, @Nullable Definition current, int count);
+    void apply(Session session, @Nullable Definition current);
   }
 
   private final ClientService client;
   private final Loop loop;
 
+  private final Namespace namespace;
+
+  /** Those of the default namespace. */
   public Triggers(ClientService client, Loop loop) {
+    this(client, loop, Namespace.DEFAULT);
+  }
+
+  private Triggers(ClientService client, Loop loop, Namespace namespace) {
     this.client = client;
     this.loop = loop;
+    this.namespace = namespace;
+  }
+
+  public Triggers in(Namespace other) {
+    return new Triggers(client, loop, other);
   }
 
   /**
@@ -86,21 +99,25 @@ public final class Triggers {
       then.accept(new Outcome.Refused<>(Why.INVALID, String.valueOf(e.getMessage())));
       return;
     }
-    Runnable write =
-        () -> edit(fence, then, (s, old, count) -> define(s, fence, spec, old, count, then));
+    Runnable write = () -> edit(fence, then, (s, old) -> define(s, fence, spec, old, then));
+    var source = parsed.source();
+    Consumer<String> forbid = why -> then.accept(new Outcome.Refused<>(Why.FORBIDDEN, why));
+    Runnable writeIfGranted =
+        source == null ? write : () -> session(then).ifGranted(source, write, forbid);
     Consumer<Outcome<Boolean>> checked =
         outcome -> {
           switch (outcome) {
-            case Outcome.Done<Boolean> _ -> write.run();
+            case Outcome.Done<Boolean> _ -> writeIfGranted.run();
             case Outcome.Refused<Boolean>(var why, var it) ->
                 then.accept(new Outcome.Refused<>(why, it));
             case Outcome.Unknown<Boolean>(var detail) -> then.accept(new Outcome.Unknown<>(detail));
           }
         };
     switch (parsed) {
-      case Schedule it -> client.check(it.type(), it.inputAt(0).withScale(), checked);
-      case StandingConsumer it -> client.check(it.type(), null, checked);
-      case Expiry _ -> write.run();
+      case Schedule it ->
+          client.check(namespace.stored(it.type()), it.inputAt(0).withScale(), checked);
+      case StandingConsumer it -> client.check(namespace.stored(it.type()), null, checked);
+      case Expiry _ -> writeIfGranted.run();
     }
   }
 
@@ -124,21 +141,18 @@ public final class Triggers {
       TriggerFence fence,
       Json spec,
       @Nullable Definition old,
-      int count,
       Consumer<Outcome<Json>> then) {
     var name = fence.name();
     boolean paused = old != null && old.paused();
     var next = new Definition(name, session.randomId(), spec, paused, loop.wallMillis(), List.of());
     var body = fence.transaction();
-    if (old == null && count >= MAX_TRIGGERS) {
-      var full = "A cluster may have " + MAX_TRIGGERS + " triggers at most.";
-      then.accept(new Outcome.Refused<>(Why.CONFLICT, full));
-    } else if (old == null) {
+    if (old == null) {
       body.requireAbsent(Definition.ALL, new JsonObject().with("name", name));
       var state = new TriggerState();
       state.caughtUpMillis = next.sinceMillis();
       body.put(TriggerState.channelOf(name), state.tuple(), 1);
-      commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
+      body.put(Definition.ALL, next.tuple(), 1);
+      makeRoom(session, () -> commit(session, body, next, then), then);
     } else if (old.spec().withScale().equals(spec.withScale())) {
       then.accept(new Outcome.Done<>(describe(old).json()));
     } else if (!JsonObject.of(old.spec()).get("kind").equals(JsonObject.of(spec).get("kind"))) {
@@ -147,6 +161,20 @@ public final class Triggers {
     } else {
       replace(session, fence, old, spec, paused, then);
     }
+  }
+
+  /** The limit is for all namespaces together, since one lane runs all triggers. */
+  private static void makeRoom(Session session, Runnable create, Consumer<Outcome<Json>> then) {
+    Directory.findAll(
+        session,
+        all -> {
+          if (all.size() < MAX_TRIGGERS) {
+            Directory.enter(session, create);
+          } else {
+            var full = "A cluster may have " + MAX_TRIGGERS + " triggers at most.";
+            then.accept(new Outcome.Refused<>(Why.CONFLICT, full));
+          }
+        });
   }
 
   /**
@@ -161,7 +189,7 @@ public final class Triggers {
     edit(
         fence,
         then,
-        (session, old, _) -> {
+        (session, old) -> {
           if (old == null) {
             then.accept(
                 new Outcome.Refused<>(Why.NOT_FOUND, "There is no trigger '" + name + "'."));
@@ -188,7 +216,7 @@ public final class Triggers {
     edit(
         fence,
         then,
-        (session, old, _) -> {
+        (session, old) -> {
           if (old == null) {
             fence.whetherDeleted(session, it -> then.accept(deleted(it)));
           } else if (old.paused()) {
@@ -265,7 +293,7 @@ public final class Triggers {
     var answers = new ArrayList<Boolean>();
     for (var run : runs) {
       client.status(
-          run.id(),
+          namespace.stored(run.id()),
           0,
           outcome -> {
             answers.add(outcome instanceof Outcome.Done);
@@ -358,7 +386,7 @@ public final class Triggers {
         },
         () -> {
           var current = all.stream().filter(it -> it.name().equals(name)).findFirst();
-          edit.apply(session, current.orElse(null), all.size());
+          edit.apply(session, current.orElse(null));
         });
   }
 
@@ -430,6 +458,6 @@ public final class Triggers {
   }
 
   private Session session(Consumer<Outcome<Json>> then) {
-    return new Session(client, loop, why -> then.accept(new Outcome.Unknown<>(why)));
+    return new Session(client, loop, namespace, why -> then.accept(new Outcome.Unknown<>(why)));
   }
 }

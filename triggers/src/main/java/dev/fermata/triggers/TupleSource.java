@@ -3,29 +3,50 @@ package dev.fermata.triggers;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.tuple.ChannelUse;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The tuples that a consumer or an expiry looks at: those of one key, or of every key. */
-record TupleSource(Pattern pattern, boolean everyKey) {
+/**
+ * The tuples that a consumer or an expiry looks at: those of one key, or of every key.
+ *
+ * @param owner null for the trigger's own namespace
+ */
+record TupleSource(@Nullable Namespace owner, Pattern pattern, boolean everyKey) {
   private static final int DIGEST_BYTES = 12;
 
   static TupleSource parse(JsonObject spec) {
-    var channel = Limits.channel(spec.text("channel"), spec.has("key") ? spec.text("key") : "");
+    var channel =
+        Limits.channel(
+            Namespace.checkLocal(spec.text("channel")), spec.has("key") ? spec.text("key") : "");
     if (channel.getName().startsWith(Definition.CHANNEL)) {
       throw new IllegalArgumentException("A trigger cannot watch the channels that hold triggers.");
     }
     return new TupleSource(
-        Patterns.ofMatch(channel, spec.object("match").json()), !spec.has("key"));
+        spec.has("namespace") ? Namespace.named(spec.text("namespace")) : null,
+        Patterns.ofMatch(channel, spec.object("match").json()),
+        !spec.has("key"));
   }
 
   /** Identifies a tuple under its key, whatever its count. */
   static String digest(Row row) {
     var hash = Digests.sha256(row.toBuilder().clearCount().build().toByteString());
     return HexFormat.of().formatHex(hash.substring(0, DIGEST_BYTES).toByteArray());
+  }
+
+  Namespace ownerFor(Namespace user) {
+    return owner == null ? user : owner;
+  }
+
+  List<ChannelUse> usesOutside(Namespace user) {
+    return ownerFor(user).equals(user)
+        ? List.of()
+        : List.of(new ChannelUse(ownerFor(user).stored(channel()), ChannelUse.Right.TAKE));
   }
 
   String channel() {
@@ -49,7 +70,7 @@ record TupleSource(Pattern pattern, boolean everyKey) {
   /** Checks the name of a channel to which tuples are to be moved from here. */
   @Nullable String destination(@Nullable String name) {
     if (name != null
-        && (Limits.channel(name, "").getName().equals(channel())
+        && (Limits.channel(Namespace.checkLocal(name), "").getName().equals(channel())
             || name.startsWith(Definition.CHANNEL))) {
       throw new IllegalArgumentException("Tuples cannot be moved to '" + name + "'. Name another.");
     }

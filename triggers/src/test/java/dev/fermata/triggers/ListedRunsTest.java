@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.snapshot.Snapshots.Reading;
+import dev.fermata.core.tuple.Namespace;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -12,8 +13,10 @@ class ListedRunsTest {
   @Test
   void onlyAnEmptyPageThatIsTheLastShowsThatNoRunIsListed() {
     var position = Position.getDefaultInstance();
-    assertThat(ListedRuns.idsIn(new Reading(position, List.of(List.of()), "more"))).isEmpty();
-    assertThat(ListedRuns.idsIn(new Reading(position, List.of(List.of()), null)))
+    assertThat(
+            ListedRuns.idsIn(Namespace.DEFAULT, new Reading(position, List.of(List.of()), "more")))
+        .isEmpty();
+    assertThat(ListedRuns.idsIn(Namespace.DEFAULT, new Reading(position, List.of(List.of()), null)))
         .contains(Set.of());
   }
 }

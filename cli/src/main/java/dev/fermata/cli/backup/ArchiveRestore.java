@@ -10,6 +10,7 @@ import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.Bookmark;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.node.objects.StoreClients;
 import java.io.IOException;
@@ -115,7 +116,7 @@ public final class ArchiveRestore extends Restore {
   }
 
   List<String> waived() {
-    return goal.getWaivedList();
+    return goal.getWaivedList().stream().map(Namespace.DEFAULT::label).toList();
   }
 
   /**

@@ -5,12 +5,12 @@ import dev.fermata.client.Client;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.Manifest;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.calls.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.LongConsumer;
 
 /** Bootstraps a cluster, loads a backup, and starts serving. Each step can be retried. */
@@ -34,12 +34,22 @@ public abstract sealed class Restore permits FileRestore, ArchiveRestore {
   void requireSound(Map<String, String> services) {
     for (var name : services.keySet()) {
       var _ = Target.parse(services.get(name));
-      if (!manifest().containsServices(name)) {
+      if (!manifest().containsServices(storedName(name))) {
         throw new IllegalArgumentException(
             "The backup has no service '%s'. It has %s. Nothing was restored."
-                .formatted(name, new TreeSet<>(manifest().getServicesMap().keySet())));
+                .formatted(
+                    name,
+                    manifest().getServicesMap().keySet().stream()
+                        .map(Namespace.DEFAULT::label)
+                        .sorted()
+                        .toList()));
       }
     }
+  }
+
+  /** An operator names a service outside the default namespace as {@code NAMESPACE/NAME}. */
+  private String storedName(String service) {
+    return Namespace.DEFAULT.labelled(service, manifest().getServicesMap().keySet());
   }
 
   /** Bootstraps the cluster and returns its id. Fails if the nodes are in one of another origin. */
@@ -67,7 +77,8 @@ public abstract sealed class Restore permits FileRestore, ArchiveRestore {
 
   /** Starts serving. Workflows then call the backup's services, or the given replacements. */
   public void finish(Client client, Map<String, String> services) {
-    var deployed = manifest().toBuilder().putAllServices(services);
+    var deployed = manifest().toBuilder();
+    services.forEach((name, url) -> deployed.putServices(storedName(name), url));
     new Steps(client).take(BackupRequest.newBuilder().setFinish(deployed));
   }
 }

@@ -9,6 +9,7 @@ import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.ConversionCheck;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.MemoryStore;
@@ -94,7 +95,11 @@ public final class UpgradeCheck {
           case LoadResult.Refused(var errors) -> String.join(" ", errors);
         };
     if (!detail.isEmpty()) {
-      obstacles.add(new Obstacle(start.getWorkflow(), start.getType(), detail));
+      obstacles.add(
+          new Obstacle(
+              Namespace.DEFAULT.label(start.getWorkflow()),
+              Namespace.localName(start.getType()),
+              detail));
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.fermata.cli.cluster;
 
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.security.Role;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -27,13 +29,21 @@ public final class TokenCommand implements Runnable {
       names = "--role",
       required = true,
       showDefaultValue = Visibility.NEVER,
-      description = "read; submit, which also starts and cancels; or admin, which also deploys.")
+      description =
+          "read; submit, which also starts and cancels; deploy, which also deploys and repairs; or admin.")
   private String role = "";
 
   @Option(
       names = "--holder",
       description = "The token's holder: the name by which it can be revoked.")
   private String holder = "operator";
+
+  @Option(
+      names = "--namespace",
+      paramLabel = "NAME",
+      description =
+          "Confines it to this namespace. Without that it acts in 'default', and an admin's in any.")
+  private @Nullable String namespace;
 
   @Option(names = "--days", description = "How long it lasts.")
   private int days = 90;
@@ -43,6 +53,8 @@ public final class TokenCommand implements Runnable {
     if (days < 1) {
       throw new IllegalArgumentException("--days must be at least 1.");
     }
-    System.out.println(new Authority(dir).token(Role.parse(role), holder, Duration.ofDays(days)));
+    var confinedTo = namespace == null ? null : Namespace.named(namespace);
+    System.out.println(
+        new Authority(dir).token(Role.parse(role), holder, Duration.ofDays(days), confinedTo));
   }
 }

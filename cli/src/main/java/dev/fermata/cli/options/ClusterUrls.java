@@ -46,6 +46,21 @@ public final class ClusterUrls {
       description = "A file with a token. Default: the token in $FERMATA_TOKEN.")
   private @Nullable Path tokenFile;
 
+  @Option(
+      names = "--namespace",
+      paramLabel = "NAME",
+      description = "The namespace to act in. Default: $FERMATA_NAMESPACE, or the token's.")
+  private @Nullable String namespace;
+
+  /** For a command whose arguments name the namespace. */
+  public Client connectIn(String named) {
+    if (namespace != null && !namespace.equals(named)) {
+      throw new IllegalArgumentException("This acts in '" + named + "', so leave out --namespace.");
+    }
+    namespace = named;
+    return connect();
+  }
+
   public Client connect() {
     var inherited = System.getenv().getOrDefault("FERMATA_CLUSTER", "").strip();
     var usual = inherited.isEmpty() ? LOCAL : inherited;
@@ -63,7 +78,8 @@ public final class ClusterUrls {
     var inherited = Credentials.fromEnvironment();
     return new Credentials(
         authority == null ? inherited.authority() : authority,
-        tokenFile == null ? inherited.token() : tokenIn(tokenFile));
+        tokenFile == null ? inherited.token() : tokenIn(tokenFile),
+        namespace == null ? inherited.namespace() : namespace);
   }
 
   private static String tokenIn(Path file) {

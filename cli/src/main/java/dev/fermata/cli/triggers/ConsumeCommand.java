@@ -2,8 +2,10 @@ package dev.fermata.cli.triggers;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fermata.cli.options.ChannelOwner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,11 +45,14 @@ public final class ConsumeCommand extends DefiningCommand {
       description = "The field of the input that is given the tuple's key.")
   private @Nullable String keyField;
 
+  @Mixin private ChannelOwner owner = new ChannelOwner();
+
   @Override
   ObjectNode fill(ObjectNode spec) {
     return spec.put("kind", "consumer")
         .put("type", type)
         .put("channel", channel)
+        .put("namespace", owner.namespace)
         .put("key", key)
         .put("limit", limit)
         .put("attempts", attempts)

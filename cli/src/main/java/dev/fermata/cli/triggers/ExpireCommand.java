@@ -2,8 +2,10 @@ package dev.fermata.cli.triggers;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fermata.cli.options.ChannelOwner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,10 +45,13 @@ public final class ExpireCommand extends DefiningCommand {
   @Option(names = "--move-to", description = "A channel that gets the expired tuples.")
   private @Nullable String moveTo;
 
+  @Mixin private ChannelOwner owner = new ChannelOwner();
+
   @Override
   ObjectNode fill(ObjectNode spec) {
     return spec.put("kind", "expiry")
         .put("channel", channel)
+        .put("namespace", owner.namespace)
         .put("field", field)
         .put("key", key)
         .put("unit", unit)

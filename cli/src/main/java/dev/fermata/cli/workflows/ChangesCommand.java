@@ -1,5 +1,6 @@
 package dev.fermata.cli.workflows;
 
+import dev.fermata.cli.options.ChannelOwner;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.client.ChangePage.Change;
@@ -42,6 +43,7 @@ public final class ChangesCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints a JSON object on each line in place of text.")
   private boolean json;
 
+  @Mixin private ChannelOwner owner = new ChannelOwner();
   @Mixin private ClusterUrls cluster = new ClusterUrls();
 
   @Override
@@ -50,7 +52,8 @@ public final class ChangesCommand implements Callable<Integer> {
       // A busy channel has no last page, so stop at the position at which the command began.
       var end = follow ? null : client.read().position();
       while (true) {
-        var page = client.changes(channel, after, follow ? LONG_POLL : Duration.ZERO);
+        var page =
+            client.changes(owner.namespace, channel, after, follow ? LONG_POLL : Duration.ZERO);
         page.changes().forEach(change -> System.out.println(line(change)));
         if (System.out.checkError()) {
           throw new IllegalStateException(
@@ -71,6 +74,10 @@ public final class ChangesCommand implements Callable<Integer> {
         ? JsonValues.toJson(change).toString()
         : "%s  %s  %s  %+d  %s"
             .formatted(
-                change.position(), change.workflow(), change.key(), change.count(), change.tuple());
+                change.position(),
+                change.workflow().isEmpty() ? "-" : change.workflow(),
+                change.key(),
+                change.count(),
+                change.tuple());
   }
 }

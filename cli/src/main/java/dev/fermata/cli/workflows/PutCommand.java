@@ -37,7 +37,13 @@ public final class PutCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (from == null && keyField == null) {
       return tuples.run(
-          new Transaction().put(tuples.channel, tuples.requiredKey(), tuples.fields, tuples.count));
+          new Transaction()
+              .put(
+                  tuples.owner.namespace,
+                  tuples.channel,
+                  tuples.requiredKey(),
+                  tuples.fields,
+                  tuples.count));
     } else if (from == null
         || (tuples.key == null) == (keyField == null)
         || !tuples.fields.isEmpty()) {
@@ -45,7 +51,8 @@ public final class PutCommand implements Callable<Integer> {
           "Give --from with either a KEY or --key-field, and no JSON.");
     }
     var key = keyField == null ? tuples.requiredKey() : "";
-    var file = new TupleFile(from, tuples.channel, key, keyField, tuples.count);
+    var file =
+        new TupleFile(from, tuples.owner.namespace, tuples.channel, key, keyField, tuples.count);
     try (var client = tuples.cluster.connect()) {
       var summary = new TupleImport(file, tuples.id.given, client).run();
       tuples.output.print(summary, _ -> describe(summary));

@@ -1,6 +1,7 @@
 package dev.fermata.cli.workflows;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.cli.options.ChannelOwner;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.Table;
@@ -39,13 +40,14 @@ public final class ReadCommand implements Callable<Integer> {
   @Option(names = "--match", paramLabel = "JSON", description = "The fields that must be equal.")
   private @Nullable JsonNode match;
 
+  @Mixin private ChannelOwner owner = new ChannelOwner();
   @Mixin private ClusterUrls cluster = new ClusterUrls();
   @Mixin private Output output = new Output();
 
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
-      var snapshot = client.read(new Query(channel, key, match));
+      var snapshot = client.read(new Query(channel, key, match, owner.namespace));
       var table = new Table("KEY", "COUNT", "TUPLE");
       snapshot.results().getFirst().forEach(row -> table.add(row.key(), row.count(), row.tuple()));
       output.print(snapshot, _ -> table.toString());

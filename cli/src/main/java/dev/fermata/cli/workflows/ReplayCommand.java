@@ -9,6 +9,7 @@ import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.Table;
 import dev.fermata.cli.text.WorkflowText;
 import dev.fermata.core.inspect.Replay;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.WorkflowSummary;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -103,7 +104,7 @@ public final class ReplayCommand implements Callable<Integer> {
             : Replay.of(export, ByteString.copyFrom(Files.readAllBytes(jar)), events);
     var result =
         new Result(
-            export.getStatus().getWorkflow(),
+            Namespace.localName(export.getStatus().getWorkflow()),
             replay.run().summary(),
             Replay.fate(replay.run().ending()),
             replay.difference().orElse(null));

@@ -16,6 +16,12 @@ public final class TakeCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     return tuples.run(
-        new Transaction().take(tuples.channel, tuples.requiredKey(), tuples.fields, tuples.count));
+        new Transaction()
+            .take(
+                tuples.owner.namespace,
+                tuples.channel,
+                tuples.requiredKey(),
+                tuples.fields,
+                tuples.count));
   }
 }

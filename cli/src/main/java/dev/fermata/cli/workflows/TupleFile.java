@@ -20,7 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the channel's key, unless each tuple has its own in {@code keyField}
  */
-record TupleFile(Path path, String channel, String key, @Nullable String keyField, long count) {
+record TupleFile(
+    Path path,
+    @Nullable String namespace,
+    String channel,
+    String key,
+    @Nullable String keyField,
+    long count) {
   private static final int BATCH_TUPLES = 1_000;
   private static final int BATCH_BYTES = 256 << 10;
 
@@ -59,14 +65,14 @@ record TupleFile(Path path, String channel, String key, @Nullable String keyFiel
       }
       var itsKey = keyOf(tuple, number);
       var put = JsonNodeFactory.instance.arrayNode().add(channel).add(itsKey).add(tuple).add(count);
-      var bytes = SORTED.writeValueAsBytes(put);
+      var bytes = SORTED.writeValueAsBytes(namespace == null ? put : put.add(namespace));
       boolean isFull =
           batch.tuples == BATCH_TUPLES || batch.content.size() + bytes.length > BATCH_BYTES;
       if (isFull && batch.tuples > 0) {
         take.accept(batch);
         batch = new Batch(batch.number + 1);
       }
-      batch.transaction.put(channel, itsKey, tuple, count);
+      batch.transaction.put(namespace, channel, itsKey, tuple, count);
       batch.content.writeBytes(bytes);
       batch.firstLine = batch.tuples++ == 0 ? number : batch.firstLine;
       batch.lastLine = number;

@@ -2,6 +2,7 @@ package dev.fermata.cli.workflows;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.fermata.cli.options.ChannelOwner;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.WorkflowText;
@@ -39,6 +40,7 @@ final class TupleOptions {
   @Option(names = "--count", description = "How many copies.")
   long count = 1;
 
+  @Mixin ChannelOwner owner = new ChannelOwner();
   @Mixin WorkflowId id = new WorkflowId();
 
   @Mixin ClusterUrls cluster = new ClusterUrls();

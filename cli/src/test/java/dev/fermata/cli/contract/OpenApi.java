@@ -37,6 +37,10 @@ final class OpenApi {
     return operations;
   }
 
+  String scopeOf(String operation) {
+    return document.path("paths").path(operation.split(" ", 2)[1]).path("x-scope").asText();
+  }
+
   void checkRequest(String operation, JsonNode body) {
     check(find(operation).at("/requestBody/content/application~1json/schema"), body);
   }

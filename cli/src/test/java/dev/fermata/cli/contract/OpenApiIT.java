@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class OpenApiIT {
   @TempDir private static Path archive;
   private static final Path GATEWAY = Path.of("../node/src/main/java/dev/fermata/node/gateway");
   private static final Pattern ROUTE =
-      Pattern.compile("new Route\\([^\";]*?(GET|PUT|POST|DELETE)[^\";]*\"(/[^\"]*)\"");
+      Pattern.compile("new Route\\(\\s*(\\w+),[^\";]*?(GET|PUT|POST|DELETE)[^\";]*\"(/[^\"]*)\"");
 
   private final Rig rig;
   private final OpenApi api;
@@ -30,19 +31,21 @@ class OpenApiIT {
   }
 
   @Test
-  void everyRouteButTheConsolesIsDescribed() throws IOException {
-    var routes = new TreeSet<String>();
+  void everyRouteButTheConsolesIsDescribedWithItsScope() throws IOException {
+    var routes = new TreeMap<String, String>();
     try (var sources = Files.list(GATEWAY)) {
       for (var source : sources.toList()) {
         ROUTE
             .matcher(Files.readString(source))
             .results()
-            .forEach(row -> routes.add(row.group(1) + " " + row.group(2)));
+            .forEach(row -> routes.put(row.group(2) + " " + row.group(3), row.group(1)));
       }
     }
-    routes.removeAll(Set.of("GET /", "GET /console/{file}"));
+    routes.keySet().removeAll(Set.of("GET /", "GET /console/{file}"));
 
-    assertThat(api.operations()).isEqualTo(routes);
+    assertThat(api.operations()).isEqualTo(routes.keySet());
+    routes.forEach(
+        (route, scope) -> assertThat(api.scopeOf(route)).as(route).isEqualToIgnoringCase(scope));
   }
 
   @Test
@@ -52,6 +55,11 @@ class OpenApiIT {
     ask(400, "PUT /v1/admin/shards", "", "{'auto': true, 'shards': 4}");
     ask(200, "GET /v1/cluster", "");
     ask(200, "GET /v1/map", "");
+    ask(200, "GET /v1/namespace", "");
+    ask(200, "PUT /v1/admin/grants", "?channel=stock&to=buying&right=read");
+    ask(400, "PUT /v1/admin/grants", "?channel=stock&to=buying");
+    ask(200, "GET /v1/grants", "");
+    ask(200, "DELETE /v1/admin/grants", "?channel=stock&to=buying&right=read");
     ask(200, "GET /v1/activity", "");
     ask(200, "GET /v1/admin/reservations", "?channel=stock&key=i1");
     ask(200, "GET /v1/calls", "?state=failed");

@@ -5,6 +5,7 @@ import dev.fermata.api.Channel;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * are told apart by identity.
  */
 public final class Spellings {
-  private record Origin(String channel, String key, JsonNode tuple) {}
+  private record Origin(Optional<String> namespace, String channel, String key, JsonNode tuple) {}
 
   private static final Map<Key, Origin> STORED = new ConcurrentHashMap<>();
   private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
@@ -30,7 +31,9 @@ public final class Spellings {
       STORED.remove((Key) gone);
     }
     if (!isFoundAsWritten(value, stored)) {
-      STORED.put(new Key(value, COLLECTED), new Origin(channel.name(), channel.key(), stored));
+      STORED.put(
+          new Key(value, COLLECTED),
+          new Origin(channel.namespace(), channel.name(), channel.key(), stored));
     }
     return value;
   }
@@ -39,6 +42,7 @@ public final class Spellings {
   public static @Nullable JsonNode storedFormOf(Channel<?> channel, Record record) {
     var origin = STORED.get(new Key(record, null));
     return origin != null
+            && origin.namespace.equals(channel.namespace())
             && origin.channel.equals(channel.name())
             && origin.key.equals(channel.key())
         ? origin.tuple

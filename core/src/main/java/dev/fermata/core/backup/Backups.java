@@ -152,6 +152,7 @@ public final class Backups {
         .setFormat(view.getRequiredFormat())
         .setDeployedIn(view.getDeployedIn())
         .putAllTypes(view.getTypesMap())
+        .putAllGrants(view.getGrantsMap())
         .putAllServices(view.getServicesMap())
         .putAllServiceLimits(view.getServiceLimitsMap())
         .putAllServiceRates(view.getServiceRatesMap())
@@ -234,6 +235,7 @@ public final class Backups {
     var restored =
         Restored.newBuilder()
             .putAllTypes(manifest.getTypesMap())
+            .putAllGrants(manifest.getGrantsMap())
             .putAllServices(manifest.getServicesMap())
             .putAllServiceLimits(manifest.getServiceLimitsMap())
             .putAllServiceRates(manifest.getServiceRatesMap())

@@ -3,6 +3,8 @@ package dev.fermata.core.cluster;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Grants;
+import dev.fermata.core.control.Grants.Grant;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Sequencer;
@@ -28,6 +30,7 @@ import dev.fermata.core.schema.ReplicaReport;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.Zones;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,24 +136,27 @@ public final class Admin {
   }
 
   public void deploy(ByteString jar, ServiceSettings services, Consumer<Outcome<Deployed>> then) {
-    deploy(jar, services, Set.of(), Stamps.NONE, then);
+    deploy(Namespace.DEFAULT, jar, services, Set.of(), Stamps.NONE, then);
   }
 
   /** The workflow types in {@code replaced} may be taken over from an unrelated program. */
   public void deploy(
+      Namespace namespace,
       ByteString jar,
       ServiceSettings services,
       Set<String> replaced,
       Stamp stamp,
       Consumer<Outcome<Deployed>> then) {
-    if (jar.size() > MAX_JAR_BYTES) {
+    if (!services.hasOnlyLocalNames()) {
+      then.accept(invalid("a service's name cannot begin with the character U+000E"));
+    } else if (jar.size() > MAX_JAR_BYTES) {
       then.accept(invalid("a JAR may have up to " + MAX_JAR_BYTES + " bytes"));
     } else if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
     } else if (jobs.router.view().getRestoring()) {
       then.accept(new Outcome.Unknown<>(Backups.RESTORING));
     } else {
-      new Deployment(jobs, programLoader, jar, services, replaced, stamp, then).start();
+      new Deployment(jobs, programLoader, namespace, jar, services, replaced, stamp, then).start();
     }
   }
 
@@ -245,15 +251,7 @@ public final class Admin {
    * so after an answer of 0 it holds nothing that the cluster needs.
    */
   public void drainProgress(String node, Consumer<Outcome<Integer>> then) {
-    var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
-    var job =
-        jobs.begin(
-            jobs.router.timings().request().adminTimeoutMillis,
-            () -> new Outcome.Unknown<>(late),
-            then);
-    job.atEnd(
-        ControlRequests.refresh(jobs.router, () -> job.end(replicasLeft(node, jobs.router.view())))
-            ::cancel);
+    fromCurrentView(view -> replicasLeft(node, view), then);
   }
 
   private static Outcome<Integer> replicasLeft(String node, View view) {
@@ -288,17 +286,38 @@ public final class Admin {
         then);
   }
 
+  /**
+   * Gives rights or revokes them. Returns those in force, once every node that is up obeys them.
+   */
+  public void grant(Grant grant, boolean revoke, Stamp stamp, Consumer<Outcome<Grant>> then) {
+    askControl(
+        Stamps.on(ControlRequest.newBuilder().setGrant(grant.asChange(revoke)), stamp),
+        view -> new Outcome.Done<>(Grants.find(view, grant.channel(), grant.to())),
+        then);
+  }
+
+  /** Answers from a view that is at least as new as the cluster's was at this call. */
+  public <T> void fromCurrentView(Function<View, Outcome<T>> outcome, Consumer<Outcome<T>> then) {
+    var job = beginWithControl(then);
+    job.atEnd(
+        ControlRequests.refresh(jobs.router, () -> job.end(outcome.apply(jobs.router.view())))
+            ::cancel);
+  }
+
+  private <T> AdminJobs.Job<Outcome<T>> beginWithControl(Consumer<Outcome<T>> then) {
+    var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
+    return jobs.begin(
+        jobs.router.timings().request().adminTimeoutMillis,
+        () -> new Outcome.Unknown<>(late),
+        then);
+  }
+
   /** Asks for a change of the view. Unless that is refused, the new view gives the outcome. */
   private <T> void askControl(
       ControlRequest.Builder request,
       Function<View, Outcome<T>> outcome,
       Consumer<Outcome<T>> then) {
-    var late = hasJoined() ? "the control group did not answer" : NOT_JOINED;
-    var job =
-        jobs.begin(
-            jobs.router.timings().request().adminTimeoutMillis,
-            () -> new Outcome.Unknown<>(late),
-            then);
+    var job = beginWithControl(then);
     Consumer<ControlResponse> answered =
         response -> {
           if (response.getOvertaken()) {

@@ -5,6 +5,7 @@ import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.program.Jars;
 import dev.fermata.core.program.LoadResult;
+import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.program.ProgramLinter;
 import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.program.ServiceSettings;
@@ -17,6 +18,7 @@ import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,11 +28,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** One deploy: checks a JAR, stores it, and only then has the view name it. */
+/**
+ * One deploy: checks a JAR, stores it, and only then has the view name it. All its checks see only
+ * its own namespace, and work with local names.
+ */
 final class Deployment {
 
   private final AdminJobs jobs;
   private final ProgramLoader programLoader;
+  private final Namespace namespace;
   private final ByteString jar;
   private final ServiceSettings services;
   private final Takeovers takeovers;
@@ -40,6 +46,7 @@ final class Deployment {
   Deployment(
       AdminJobs jobs,
       ProgramLoader programLoader,
+      Namespace namespace,
       ByteString jar,
       ServiceSettings services,
       Set<String> replaced,
@@ -47,6 +54,7 @@ final class Deployment {
       Consumer<Outcome<Admin.Deployed>> then) {
     this.jobs = jobs;
     this.programLoader = programLoader;
+    this.namespace = namespace;
     this.jar = jar;
     this.services = services;
     this.takeovers = new Takeovers(replaced);
@@ -90,7 +98,7 @@ final class Deployment {
    * Runs the linter. It comes after a view refresh, since it needs the services' current addresses.
    */
   private void lint(Program program) {
-    var known = jobs.router.view().getServicesMap().keySet();
+    var known = ownPart().getServicesMap().keySet();
     var linter = new ProgramLinter(program, services.addresses().keySet(), known);
     if (linter.errors().isEmpty()) {
       compare(program, linter);
@@ -101,7 +109,7 @@ final class Deployment {
 
   /** Compares the program with those that are deployed now, as far as they load in time. */
   private void compare(Program program, ProgramLinter linter) {
-    var others = new LinkedHashSet<>(new TreeMap<>(jobs.router.view().getTypesMap()).values());
+    var others = new LinkedHashSet<>(new TreeMap<>(ownPart().getTypesMap()).values());
     others.remove(program.hash());
     var missing = new HashSet<>(others);
     AdminJobs.Job<Boolean> comparing =
@@ -128,7 +136,7 @@ final class Deployment {
 
   /** A JAR that is refused is not stored. */
   private void store(Program program, ProgramLinter linter) {
-    if (!job.hasEnded() && passes(jobs.router.view(), program)) {
+    if (!job.hasEnded() && passes(ownPart(), program)) {
       long uploadedIn = jobs.router.view().getVersion();
       Runnable stored =
           () -> {
@@ -161,7 +169,7 @@ final class Deployment {
 
   /** It takes effect only if there was no other deploy since the view that it was checked in. */
   private void announce(Program program, ProgramLinter linter) {
-    var view = jobs.router.view();
+    var view = ownPart();
     if (job.hasEnded() || !passes(view, program)) {
       return;
     }
@@ -175,8 +183,11 @@ final class Deployment {
             .putAllServiceLimits(services.limits())
             .putAllServiceRates(services.rates())
             .putAllServiceUsers(services.users(view, program.types(), linter.called()))
-            .setAfter(view.getVersion());
-    var request = Stamps.on(ControlRequest.newBuilder().setDeploy(deploy), stamp);
+            .setAfter(jobs.router.view().getVersion());
+    var request =
+        Stamps.on(
+            ControlRequest.newBuilder().setDeploy(LocalDeploys.stored(deploy.build(), namespace)),
+            stamp);
     job.atEnd(
         ControlRequests.control(jobs.router, request, answer -> end(answer, deployed))::cancel);
   }
@@ -192,6 +203,10 @@ final class Deployment {
         response.hasRefusal()
             ? new Outcome.Unknown<>(response.getRefusal())
             : new Outcome.Done<>(deployed));
+  }
+
+  private View ownPart() {
+    return LocalDeploys.in(jobs.router.view(), namespace);
   }
 
   private void refuse(List<String> errors) {

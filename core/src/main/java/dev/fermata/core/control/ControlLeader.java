@@ -76,6 +76,7 @@ final class ControlLeader implements Server {
           DRAIN,
           RESTORED,
           WRITE_MODE,
+          GRANT,
           PREFER_ZONES,
           RESTORED_SHARDS,
           ARCHIVE,
@@ -261,6 +262,7 @@ final class ControlLeader implements Server {
     var refused =
         switch (request.getKindCase()) {
           case DEPLOY -> draft.deploy(request.getDeploy());
+          case GRANT -> draft.grant(request.getGrant());
           case WRITE_MODE -> draft.setWriteMode(request.getWriteMode());
           case PREFER_ZONES -> draft.preferZones(request.getPreferZones().getNamesList());
           case RESHARD, AUTO_SPLIT -> Resharding.choose(draft, request, heartbeats.starts());

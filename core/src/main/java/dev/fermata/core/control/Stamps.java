@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.ViewOrBuilder;
+import dev.fermata.core.tuple.ChannelUse.Right;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.Collections;
 import java.util.List;
@@ -109,6 +110,13 @@ public final class Stamps {
     }
     if (request.hasWriteMode()) {
       return List.of("write mode");
+    }
+    if (request.hasGrant()) {
+      var change = request.getGrant();
+      return Stream.of(Right.values())
+          .filter(right -> (change.getRights() & right.bit()) != 0)
+          .map(right -> "grant " + right + " " + change.getKey())
+          .toList();
     }
     if (request.hasPreferZones()) {
       return List.of("preferred zones");

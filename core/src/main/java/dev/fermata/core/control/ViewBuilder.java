@@ -13,6 +13,7 @@ import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Created;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Drain;
+import dev.fermata.core.schema.GrantChange;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
 import dev.fermata.core.schema.NodeInfo;
@@ -238,6 +239,10 @@ final class ViewBuilder {
     return null;
   }
 
+  @Nullable String grant(GrantChange change) {
+    return Grants.change(next, change);
+  }
+
   /** Lets no new workflow begin on those of these programs that no type names. */
   void closePrograms(List<ByteString> programs) {
     var open =
@@ -262,6 +267,7 @@ final class ViewBuilder {
       next.putAllServiceLimits(restored.getServiceLimitsMap());
       next.putAllServiceRates(restored.getServiceRatesMap());
       next.putAllServiceUsers(restored.getServiceUsersMap());
+      next.putAllGrants(restored.getGrantsMap());
     }
     return next.hasOrigin() ? null : "this cluster was not restored from a backup";
   }

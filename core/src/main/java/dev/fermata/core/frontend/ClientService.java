@@ -8,10 +8,12 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
+import dev.fermata.core.control.GrantGate;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RequestTimings;
+import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
@@ -30,6 +32,7 @@ import dev.fermata.core.schema.TakeOutline;
 import dev.fermata.core.schema.TriggerRun;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.ChannelUse;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
@@ -42,7 +45,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Validates clients' requests, routes them to the right shards, and times them out. */
+/**
+ * Validates clients' requests, routes them to the right shards, and times them out. It takes and
+ * gives the stored names of a {@link Namespace}.
+ */
 public final class ClientService {
 
   private static final int SECRET_BYTES = 16;
@@ -109,7 +115,12 @@ public final class ClientService {
         request.refuse(Why.INVALID, checked.problem().get());
       } else {
         start.addAllTakeOutlines(checked.body().outlines());
-        send(request, start, status -> awaitEnding(request, status));
+        Consumer<Status> started = status -> awaitEnding(request, status);
+        grants.<Status>check(
+            Namespace.of(id),
+            checked.foreign(),
+            () -> send(request, start, started),
+            refusal -> endUnlessRepeat(request, start, refusal, started));
       }
     }
 
@@ -144,6 +155,7 @@ public final class ClientService {
   private final Supervisor supervisor;
   private final Snapshots snapshots;
   private final ChangeFeed feed;
+  private final GrantGate grants;
   private final Consumer<Runnable> refreshView;
 
   /** False if this node may have missed a deploy, since it was down, frozen or cut off. */
@@ -158,6 +170,7 @@ public final class ClientService {
       Supervisor supervisor,
       Snapshots snapshots,
       ChangeFeed feed,
+      GrantGate grants,
       Consumer<Runnable> refreshView,
       BooleanSupplier hasAllDeploys) {
     this.router = router;
@@ -170,6 +183,7 @@ public final class ClientService {
     this.supervisor = supervisor;
     this.snapshots = snapshots;
     this.feed = feed;
+    this.grants = grants;
     this.refreshView = refreshView;
     this.hasAllDeploys = hasAllDeploys;
   }
@@ -265,7 +279,9 @@ public final class ClientService {
         id,
         Door.bytesOf(body.size()),
         then,
-        admitted -> admitted.transact(checkTransaction(new TransactionBody(body, List.of()))));
+        admitted ->
+            admitted.transact(
+                checkTransaction(Namespace.of(id), new TransactionBody(body, List.of()))));
   }
 
   /** A transaction's input, and the outlines that were sent with it. */
@@ -280,13 +296,21 @@ public final class ClientService {
    * Checks a transaction's body. Any thread may call this, so that a large one need not be checked
    * on a lane.
    */
-  public static CheckedTransaction checkTransaction(TransactionBody body) {
-    return new CheckedTransaction(
-        body, Program.TRANSACTIONS.problemWith(Program.TRANSACTION, body.input()));
+  public static CheckedTransaction checkTransaction(Namespace namespace, TransactionBody body) {
+    try {
+      return new CheckedTransaction(
+          body, Program.checkTransaction(namespace, body.input()), Optional.empty());
+    } catch (IllegalArgumentException e) {
+      return new CheckedTransaction(body, List.of(), Optional.of(String.valueOf(e.getMessage())));
+    }
   }
 
-  /** A transaction's body, and why it is invalid if it is. */
-  public record CheckedTransaction(TransactionBody body, Optional<String> problem) {}
+  /**
+   * A transaction's body, what it does with other namespaces' channels, and why it is invalid if it
+   * is.
+   */
+  public record CheckedTransaction(
+      TransactionBody body, List<ChannelUse> foreign, Optional<String> problem) {}
 
   /** Answers when the workflow has ended, or the wait is over. */
   public void status(String id, long waitMillis, Consumer<Outcome<Status>> then) {
@@ -375,6 +399,11 @@ public final class ClientService {
     return false;
   }
 
+  /** Whoever reads for a namespace does so through this. Transactions are judged here anyway. */
+  public GrantGate grants() {
+    return grants;
+  }
+
   public MessageSender messages() {
     return new MessageSender(this, loop);
   }
@@ -422,7 +451,7 @@ public final class ClientService {
 
   /** If not, this has answered the request. */
   private <T> boolean mayAskAbout(String id, Consumer<Outcome<T>> then) {
-    if (!Limits.isId(id)) {
+    if (!Limits.isId(Namespace.localName(id))) {
       then.accept(new Outcome.Refused<>(Why.INVALID, Limits.RULE_FOR_IDS));
       return false;
     }
@@ -445,10 +474,13 @@ public final class ClientService {
             programLoader.accept(hash, then);
             return;
           }
-          var types = router.view().getTypesMap().keySet().stream().sorted().toList();
+          var types =
+              LocalDeploys.in(router.view(), Namespace.of(type)).getTypesMap().keySet().stream()
+                  .sorted()
+                  .toList();
           missing.accept(
               "No deployed program has the workflow type '%s'. The types are %s."
-                  .formatted(type, types));
+                  .formatted(Namespace.localName(type), types));
         };
     if (hasAllDeploys.getAsBoolean() && router.view().containsTypes(type)) {
       load.run();
@@ -460,14 +492,22 @@ public final class ClientService {
   /** A start that the latest deploy refuses may repeat one that an earlier deploy accepted. */
   private void refuseUnlessRepeat(
       ClientRequest<Status> clientRequest, Start.Builder start, String why) {
+    endUnlessRepeat(
+        clientRequest, start, new Outcome.Refused<>(Why.INVALID, why), clientRequest::done);
+  }
 
+  private void endUnlessRepeat(
+      ClientRequest<Status> clientRequest,
+      Start.Builder start,
+      Outcome<Status> refusal,
+      Consumer<Status> repeated) {
     clientRequest.ask(
         HomeRequest.newBuilder().setLookUp(start),
         response -> {
           if (response.hasStatus()) {
-            clientRequest.done(response.getStatus());
+            repeated.accept(response.getStatus());
           } else {
-            clientRequest.refuse(Why.INVALID, why);
+            clientRequest.end(refusal);
           }
         });
   }

@@ -4,6 +4,7 @@ import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.InspectResponse;
 import dev.fermata.core.schema.Pulse;
+import dev.fermata.core.tuple.Namespace;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,27 @@ public record Activity(
         latency(pulses),
         hottest(pulses),
         result.silent());
+  }
+
+  /**
+   * Gives the channels their {@linkplain Namespace#label labels}, and may leave out those of other
+   * namespaces.
+   */
+  public Activity seenFrom(Namespace namespace, boolean withOthers) {
+    var shown =
+        hottest.stream()
+            .filter(hot -> withOthers || namespace.owns(hot.channel))
+            .map(
+                hot -> new HotChannel(namespace.label(hot.channel), hot.key, hot.attemptsPerSecond))
+            .toList();
+    return new Activity(
+        running,
+        commitsPerSecond,
+        abortsPerSecond,
+        conflictsPerSecond,
+        answerToAckMillis,
+        shown,
+        silent);
   }
 
   private static double rate(List<Pulse> pulses, ToDoubleFunction<Pulse> count) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An LRU cache of loaded programs. All lanes of a process share it, so it is synchronized. */
 public final class ProgramCache {
-  private static final int MAX_PROGRAMS = 64;
+  static final int MAX_PROGRAMS = 64;
 
   private final SequencedMap<ByteString, Program> byLastUse = new LinkedHashMap<>(16, 0.75f, true);
 

@@ -57,7 +57,11 @@ public final class ProgramLoader {
 
   /** Loads the deployed programs before a workflow has to wait for one. */
   public void prefetch(View view) {
-    for (var hash : new TreeMap<>(view.getTypesMap()).values()) {
+    var deployed = new TreeMap<>(view.getTypesMap()).values().stream().distinct().toList();
+    if (deployed.size() > ProgramCache.MAX_PROGRAMS) {
+      return; // They would only push out those that are in use, at each new view.
+    }
+    for (var hash : deployed) {
       if (!waiting.containsKey(hash)) {
         load(hash, _ -> {});
       }

@@ -4,6 +4,7 @@ import dev.fermata.core.schema.CallRate;
 import dev.fermata.core.schema.ServiceUsers;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.service.ServiceLimits;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -62,7 +63,8 @@ public record ServiceSettings(
   public Map<String, ServiceUsers> users(View view, Set<String> types, Set<String> called) {
     var earlier = earlierVersions(view, types);
     var names = named();
-    names.addAll(called);
+    called.stream().filter(Namespace.DEFAULT::owns).forEach(names::add); // No other can be called.
+
     names.addAll(view.getServicesMap().keySet());
     var changed = new TreeMap<String, ServiceUsers>();
     for (var name : names) {
@@ -77,6 +79,10 @@ public record ServiceSettings(
       }
     }
     return changed;
+  }
+
+  public boolean hasOnlyLocalNames() {
+    return named().stream().allMatch(Namespace.DEFAULT::owns);
   }
 
   private SortedSet<String> named() {

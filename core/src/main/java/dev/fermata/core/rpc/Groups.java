@@ -3,6 +3,7 @@ package dev.fermata.core.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fermata.core.schema.View;
+import dev.fermata.core.tuple.Namespace;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -46,10 +47,13 @@ public final class Groups {
     return (int) Long.remainderUnsigned(hash(keyOrId), shards);
   }
 
-  /** FNV-1a with a final mixing step, so that keys which differ in one digit land far apart. */
+  /**
+   * FNV-1a with a final mixing step, so that keys which differ in one digit land far apart. It
+   * leaves out a namespace, so that a client can find a home from the id that it knows.
+   */
   static long hash(String text) {
     long hash = 0xcbf29ce484222325L;
-    for (byte b : text.getBytes(UTF_8)) {
+    for (byte b : Namespace.localName(text).getBytes(UTF_8)) {
       hash = (hash ^ (b & 0xff)) * 0x100000001b3L;
     }
     hash = (hash ^ (hash >>> 32)) * 0x9e3779b97f4a7c15L;

@@ -5,6 +5,8 @@ public sealed interface Outcome<T> {
   /** Why a request was refused. */
   enum Why {
     INVALID,
+    /** It uses a channel of another namespace, without a grant. */
+    FORBIDDEN,
     NOT_FOUND,
     CONFLICT,
     GONE,

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Participation;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Namespace;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.TreeMap;
@@ -58,7 +59,10 @@ public final class TicketCalls {
       String operation, ChannelId channel, List<Row> rows, TreeMap<String, Json> request) {
     var tuples = new TreeMap<String, Json>();
     rows.forEach(row -> tuples.put(row.getTuple().toStringUtf8(), number(row.getCount())));
-    request.put("channel", new Json.Text(channel.getName()));
+    request.put("channel", new Json.Text(Namespace.localName(channel.getName())));
+    if (!Namespace.DEFAULT.owns(channel.getName())) {
+      request.put("namespace", new Json.Text(Namespace.of(channel.getName()).name()));
+    }
     request.put("key", new Json.Text(channel.getKey()));
     request.put("tuples", new Json.Fields(tuples));
     return Intent.newBuilder()
@@ -79,7 +83,11 @@ public final class TicketCalls {
     }
     var request = TicketRequest.newBuilder().setAddsUp(call.getOperation().equals(ADD_UP));
     var id = request.getIdBuilder().setWorkflow(workflow).setCall(IdempotencyKeys.subjectOf(call));
-    id.getChannelBuilder().setName(name).setKey(key);
+    var owner =
+        fields.get("namespace") instanceof Json.Text(var text)
+            ? Namespace.named(text)
+            : Namespace.DEFAULT;
+    id.getChannelBuilder().setName(owner.stored(name)).setKey(key);
     if (call.getEnds() == Intent.Ends.NOTHING) {
       request.setMillis(number(fields.getOrDefault("millis", number(0))));
       tuples.forEach(

@@ -3,6 +3,7 @@ package dev.fermata.core.tuple;
 import dev.fermata.core.schema.ChannelId;
 import java.util.Collection;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One team's part of a cluster, and the only class that adds or strips its prefix. Users give and
@@ -20,10 +21,16 @@ public final class Namespace {
 
   private static final char CLOSE = 0x0f;
 
+  /** Holds the cluster's own tuples about all namespaces. No user can name it. */
+  public static final Namespace INTERNAL = new Namespace(OPEN + "_internal" + CLOSE);
+
   private static final String DEFAULT_NAME = "default";
   private static final Pattern NAME =
       Pattern.compile("[a-z0-9][a-z0-9_-]{0," + (MAX_NAME_CHARS - 1) + "}");
-  private static final Pattern PREFIX = Pattern.compile(OPEN + "(" + NAME + ")" + CLOSE);
+
+  /** A prefix in plain text, or in JSON. */
+  private static final Pattern PREFIX =
+      Pattern.compile("(?:\\x0e|(?<!\\\\)\\\\u000[eE])([a-z0-9_-]+)(?:\\x0f|\\\\u000[fF])");
 
   private final String prefix;
 
@@ -64,16 +71,26 @@ public final class Namespace {
     return prefix.isEmpty();
   }
 
+  /** The namespace that a request or a program names beside a channel, or else this one. */
+  public Namespace orNamed(@Nullable String name) {
+    return name == null ? this : named(name);
+  }
+
   public boolean owns(String stored) {
     return isDefault() ? prefixLength(stored) == 0 : stored.startsWith(prefix);
   }
 
   /** Throws an {@link IllegalArgumentException} for a name that could pass for another's. */
-  public String stored(String local) {
-    if (prefixLength(local) > 0) {
+  public static String checkLocal(String name) {
+    if (prefixLength(name) > 0) {
       throw new IllegalArgumentException("A name or an id cannot begin with the character U+000E.");
     }
-    return isDefault() ? local : prefix + local;
+    return name;
+  }
+
+  /** The stored form of one of its names, which must pass {@link #checkLocal}. */
+  public String stored(String local) {
+    return isDefault() ? checkLocal(local) : prefix + checkLocal(local);
   }
 
   /** The stored form of one of its channels. */
@@ -83,11 +100,12 @@ public final class Namespace {
   }
 
   /**
-   * The ids of a namespace are next to each other in a sorted table, and so are its services. They
-   * begin here.
+   * Where a sorted table of stored ids or services has this namespace's, from any text on. Those of
+   * one namespace are next to each other, and the default one's come last.
    */
-  public String lowerBound() {
-    return isDefault() ? String.valueOf(CLOSE) : prefix;
+  public String searchKey(String from) {
+    var first = String.valueOf(CLOSE);
+    return prefix + (from.compareTo(first) < 0 ? first : from);
   }
 
   /** A stored name for people in this namespace. Another's is shown as {@code NAMESPACE/NAME}. */
@@ -109,9 +127,7 @@ public final class Namespace {
    * Rewrites the stored names in one of the cluster's own messages. Never use it on users' data.
    */
   public String readable(String message) {
-    return message.indexOf(OPEN) < 0
-        ? message
-        : PREFIX.matcher(message).replaceAll(it -> label(it.group()));
+    return PREFIX.matcher(message).replaceAll(it -> label(OPEN + it.group(1) + CLOSE));
   }
 
   @Override

@@ -6,6 +6,8 @@ import dev.fermata.core.workflow.Program;
 
 /** The endings that a worker, and not a program, gives a workflow. */
 final class Endings {
+  static final String FORBIDDEN = "forbidden";
+
   static final Ending OVERFLOW =
       failure("overflow", "A tuple would be counted more than 2^53 times.");
 
@@ -26,6 +28,10 @@ final class Endings {
               + " dropped. Read before you wait, or raise --change-retention.");
 
   private Endings() {}
+
+  static Ending forbidden(String why) {
+    return failure(FORBIDDEN, why + ".");
+  }
 
   static Ending ofBug(RuntimeException bug) {
     return failure("internal-error", "A bug in Fermata stopped this workflow: " + bug);

@@ -93,6 +93,7 @@ final class Run {
 
   private final RunLoader loader = new RunLoader(this);
   private final SpaceReads spaceReads;
+  private final Wall wall;
 
   private State state = State.READY;
   private @Nullable ExecutionHandle execution;
@@ -118,6 +119,7 @@ final class Run {
     checker = new ClaimChecker(worker.snapshots, worker.router, worker.loop);
     conflictRetry = new ConflictRetry(id, worker.loop, worker.router);
     spaceReads = new SpaceReads(worker.router, worker.speculativeReads);
+    wall = new Wall(this);
   }
 
   void stop() {
@@ -173,6 +175,10 @@ final class Run {
     if (state instanceof State.Ready) {
       guarded(() -> step(betweenOtherWork));
     }
+  }
+
+  List<Claim> claims() {
+    return execution == null ? List.of() : execution.claims();
   }
 
   void drop() {
@@ -248,6 +254,8 @@ final class Run {
     }
     switch (pause) {
       case Pause.Preempted() -> yieldLane();
+      case Pause.Reading(var finds) when wall.isCrossedByReads(finds) ->
+          wall.pass(() -> read(execution, finds, betweenOtherWork));
       case Pause.Reading(var finds) -> read(execution, finds, betweenOtherWork);
       case Pause.Yielded() -> {
         markYielded();
@@ -352,7 +360,17 @@ final class Run {
 
   /** Checks every claim against one snapshot, and rewinds if any is false. */
   void check(ExecutionHandle execution, Purpose purpose, Consumer<Position> ifTrue) {
-    checker.check(purpose, execution.claims(), then(finding -> judge(execution, finding, ifTrue)));
+    var claims = execution.claims();
+    if (wall.isCrossedByCheck(claims)) {
+      wall.pass(() -> check(execution, claims, purpose, ifTrue));
+    } else {
+      check(execution, claims, purpose, ifTrue);
+    }
+  }
+
+  private void check(
+      ExecutionHandle execution, List<Claim> claims, Purpose purpose, Consumer<Position> ifTrue) {
+    checker.check(purpose, claims, then(finding -> judge(execution, finding, ifTrue)));
   }
 
   private void judge(
@@ -423,7 +441,16 @@ final class Run {
   }
 
   void append(Append.Builder builder) {
-    var pieces = AppendPieces.of(builder.build());
+    var append = builder.build();
+    if (wall.isCrossedBy(append)) {
+      wall.pass(() -> send(append));
+    } else {
+      send(append);
+    }
+  }
+
+  private void send(Append append) {
+    var pieces = AppendPieces.of(append);
     if (pieces.stream().anyMatch(piece -> piece.getSerializedSize() > AppendPieces.MAX_BYTES)) {
       giveUpUnlessStale(Endings.TOO_LARGE);
       return;
@@ -517,7 +544,7 @@ final class Run {
   }
 
   /** Stops a workflow that has gone beyond a limit, if its view was true. See {@link Retrial}. */
-  private void unlessStale(Runnable stop) {
+  void unlessStale(Runnable stop) {
     var stopped = execution;
     if (stopped == null || retrial.isAtOnePosition()) {
       stop.run();
@@ -557,7 +584,7 @@ final class Run {
     loader.load(Load.newBuilder());
   }
 
-  private void giveUp(Ending ending) {
+  void giveUp(Ending ending) {
     conflictRetry.leave();
     append(Append.newBuilder().setEnding(ending));
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.admission.Share;
+import dev.fermata.core.control.GrantGate;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
@@ -42,6 +43,7 @@ public final class Worker {
   final Supervisor supervisor;
   final Converter converter;
   final Snapshots snapshots;
+  final GrantGate grants;
   final SpeculativeReads speculativeReads;
   final LaneScheduler scheduler;
 
@@ -73,6 +75,7 @@ public final class Worker {
       Supervisor supervisor,
       Converter converter,
       Snapshots snapshots,
+      GrantGate grants,
       int speculateAfter) {
     this.router = router;
     this.loop = loop;
@@ -84,6 +87,7 @@ public final class Worker {
     this.supervisor = supervisor;
     this.converter = converter;
     this.snapshots = snapshots;
+    this.grants = grants;
     this.speculativeReads = new SpeculativeReads(speculateAfter);
     loop.every(loop.timings().workflow().workerTickMillis, this::tick);
   }

@@ -4,6 +4,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.tuple.Namespace;
 import java.util.HashSet;
 
 /**
@@ -24,7 +25,7 @@ final class AfterCommitActions {
       if (!services.add(participant.getService())) {
         throw new IllegalArgumentException(
             "'%s' has two requests at the commit, which could wait for each other. Make them one."
-                .formatted(participant.getService()));
+                .formatted(Namespace.localName(participant.getService())));
       }
     }
     branch.commitActions = all;

@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Participation;
 import dev.fermata.core.schema.RetryPolicy;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.HttpRequests;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,18 @@ final class CallBuilder {
   private static final int MAX_NAME_CHARS = 200;
 
   private final Intent.Builder intent = Intent.newBuilder();
+  private final Namespace namespace;
+  private String storedService = "";
   private @Nullable String checkedService;
   private @Nullable String checkedOperation;
   private Retry retry = Retry.standard();
 
   /** Null for the standard one. */
   private @Nullable RetryPolicy policy;
+
+  CallBuilder(Namespace namespace) {
+    this.namespace = namespace;
+  }
 
   /** Returns all of the intent but its key. Call {@link #finish} before any code of the program. */
   Intent.Builder begin(Operation<?, ?> operation, Record request) {
@@ -35,16 +42,19 @@ final class CallBuilder {
     var sent = HttpRequests.encode(operation, request);
     if (!operation.service().equals(checkedService)) {
       checkedService = name(operation.service());
+      storedService = namespace.stored(checkedService);
     }
+    var service = storedService;
     var body = Requests.message(sent.body());
     var options = operation.options();
     var business = options.keys().business().orElse(null);
-    var sharedKey = business == null ? null : businessKey(operation, business.apply(request));
+    var sharedKey =
+        business == null ? null : businessKey(service, operation, business.apply(request));
 
     intent.clear();
     intent
         .setKind(operation.resent() ? Intent.Kind.KEYED : Intent.Kind.ONCE)
-        .setService(operation.service())
+        .setService(service)
         .setOperation(operation.name())
         .setQuestion(operation.isQuestion())
         .setRequest(body)
@@ -99,15 +109,19 @@ final class CallBuilder {
     return call;
   }
 
-  /** Services remember what this returns, so it must never change. */
-  private static String businessKey(Operation<?, ?> operation, @Nullable Object key) {
+  /**
+   * Services remember what this returns, so it must never change. The stored name keeps the equal
+   * keys of two namespaces apart.
+   */
+  private static String businessKey(
+      String service, Operation<?, ?> operation, @Nullable Object key) {
     var json = key == null ? Json.Literal.NULL : Json.parse(Requests.encoded(key));
     if (json == Json.Literal.NULL || json.equals(new Json.Text(""))) {
       throw new IllegalArgumentException(
           "The business key of a call of %s/%s is null or empty."
               .formatted(operation.service(), operation.name()));
     }
-    var scope = operation.service() + " " + operation.options().method() + " " + operation.name();
+    var scope = service + " " + operation.options().method() + " " + operation.name();
     return IdempotencyKeys.of(ByteString.copyFromUtf8(scope + " ").concat(json.canonical()));
   }
 

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.UnknownFields;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import java.util.ArrayList;
@@ -303,7 +304,7 @@ final class CarriedFields {
     } catch (UnknownFields.WouldBeLost e) {
       throw stop(
           "%s The workflow puts a changed one on '%s', which would lose that."
-              .formatted(e.getMessage(), channel.getName()));
+              .formatted(e.getMessage(), Namespace.localName(channel.getName())));
     }
   }
 
@@ -313,7 +314,7 @@ final class CarriedFields {
           """
           The workflow puts a %s on '%s' that stands for a tuple with more fields, and then \
           matches there with another record, which would not see those fields."""
-              .formatted(record.getSimpleName(), channel.getName()));
+              .formatted(record.getSimpleName(), Namespace.localName(channel.getName())));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Values;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.WorkflowSummary.Need;
 import dev.fermata.core.workflow.matching.Want;
 import java.time.Instant;
@@ -110,7 +111,7 @@ public final class Descriptions {
   static String subject(Intent call) {
     var http = call.getHttp();
     var target = http.getTarget().isEmpty() ? call.getOperation() : clip(http.getTargetBytes());
-    return (http.getMethod() + " " + call.getService() + "/" + target).strip();
+    return (http.getMethod() + " " + Namespace.localName(call.getService()) + "/" + target).strip();
   }
 
   /** Names a deed by its operation and the beginning of its request. */
@@ -120,7 +121,7 @@ public final class Descriptions {
     if (!http.getMethod().isEmpty()) {
       text.add(http.getMethod()).addAscii(' ');
     }
-    text.add(call.getService()).addAscii('/');
+    text.add(Namespace.localName(call.getService())).addAscii('/');
     text.add(http.getTarget().isEmpty() ? call.getOperation() : http.getTarget());
     if (!call.getRequest().isEmpty()) {
       text.addAscii(' ').add(call.getRequest());
@@ -182,7 +183,7 @@ public final class Descriptions {
   private static String pattern(Pattern pattern) {
     return tuples(pattern)
         + " on "
-        + pattern.getChannel().getName()
+        + Namespace.localName(pattern.getChannel().getName())
         + "/"
         + pattern.getChannel().getKey();
   }

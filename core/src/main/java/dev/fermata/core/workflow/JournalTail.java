@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Events;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +83,7 @@ final class JournalTail {
     Invariants.invariant(
         from + events.size() == history.getUntil(),
         "the journal of %s should run from %s to %s, but has %s events",
-        history.getStart().getWorkflow(),
+        Namespace.localName(history.getStart().getWorkflow()),
         from,
         history.getUntil(),
         events.size());

@@ -17,7 +17,9 @@ import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.StartOrBuilder;
+import dev.fermata.core.tuple.ChannelUse;
 import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.core.workflow.binding.TypeMismatch;
@@ -39,7 +41,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A JAR's types of workflow, checked and ready to run. Immutable, and shared by all threads. */
+/**
+ * A JAR's types of workflow, checked and ready to run. Immutable, and shared by all threads and
+ * namespaces. So it takes a type by its local name or by any stored one.
+ */
 public final class Program {
   public static final String TRANSACTION = "transaction";
 
@@ -196,7 +201,20 @@ public final class Program {
 
   /** The keys that a transaction names. Its input must have been checked. */
   public static Stream<String> keysOfTransaction(Start start) {
-    return Transaction.parse(start.getInput()).keys();
+    return Transaction.parse(Namespace.of(start.getWorkflow()), start.getInput()).keys();
+  }
+
+  /**
+   * Checks a transaction, and returns what it does with other namespaces' channels.
+   *
+   * @throws IllegalArgumentException if it is invalid
+   */
+  public static List<ChannelUse> checkTransaction(Namespace namespace, ByteString input) {
+    try {
+      return Transaction.parse(namespace, input).usesOutside(namespace);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(Stop.clip(Thrown.messageOf(e), Stop.MAX_DETAIL_CHARS), e);
+    }
   }
 
   public Set<String> types() {
@@ -213,21 +231,21 @@ public final class Program {
   }
 
   boolean pausesOnFailure(String type) {
-    var entry = workflows.get(type);
+    var entry = workflows.get(Namespace.localName(type));
     return entry != null && entry.method().getAnnotation(Workflow.class).pauseOnFailure();
   }
 
   /** The service and operation that are told when a workflow of this type ends, or empty. */
   public String onEnd(String type) {
-    return onEnd.getOrDefault(type, "");
+    return onEnd.getOrDefault(Namespace.localName(type), "");
   }
 
   public boolean isReadOnly(String type) {
-    return readOnlyTypes.contains(type);
+    return readOnlyTypes.contains(Namespace.localName(type));
   }
 
   Type resultType(String type) {
-    var entry = workflows.get(type);
+    var entry = workflows.get(Namespace.localName(type));
     return entry == null ? Object.class : entry.method().getGenericReturnType();
   }
 
@@ -297,11 +315,13 @@ public final class Program {
     if (cannotTake(start)) {
       throw new Stop(Stop.FAILED, READ_ONLY_CONSUMER);
     }
-    var input = input(start.getType(), start.getInput(), decoderOf(start));
-    if (input instanceof Transaction transaction) {
-      return transaction.readAs(start.getTakeOutlinesList()).runOn(interpreter);
+    if (isTransaction(start.getType())) {
+      return Transaction.parse(interpreter.namespace(), start.getInput())
+          .readAs(start.getTakeOutlinesList())
+          .runOn(interpreter);
     }
-    var entry = Objects.requireNonNull(workflows.get(start.getType()));
+    var input = input(start.getType(), start.getInput(), decoderOf(start));
+    var entry = Objects.requireNonNull(workflows.get(Namespace.localName(start.getType())));
     var routine = new Routine.Code(entry.start(new RunningFlow(interpreter), input));
     if (!start.hasTake()) {
       return routine;
@@ -326,14 +346,19 @@ public final class Program {
     return resumesAtEveryWait;
   }
 
+  private boolean isTransaction(String type) {
+    return code == null && type.equals(TRANSACTION);
+  }
+
   private Object input(String type, ByteString json, Decoder decoder) {
-    if (code == null && type.equals(TRANSACTION)) {
-      return Transaction.parse(json);
+    if (isTransaction(type)) {
+      return Transaction.parse(Namespace.DEFAULT, json); // Only to check it.
     }
-    var entry = workflows.get(type);
+    var entry = workflows.get(Namespace.localName(type));
     if (entry == null) {
       throw new IllegalArgumentException(
-          "The program has no workflow \"%s\". It has %s.".formatted(type, types()));
+          "The program has no workflow \"%s\". It has %s."
+              .formatted(Namespace.localName(type), types()));
     }
     try {
       var record = entry.method().getParameterTypes()[1];
@@ -376,7 +401,7 @@ public final class Program {
       return Optional.of("a workflow must be static, and take a Flow and a record.");
     }
     var onEnd = workflow.getAnnotation(Workflow.class).onEnd();
-    if (!onEnd.matches("|[^/]{1,256}/[\\w./~-]{1,256}")) {
+    if (!onEnd.matches("|[^/\\p{Cntrl}]{1,256}/[\\w./~-]{1,256}")) {
       return Optional.of("onEnd must be a service and a plain path, such as \"office/ended\".");
     }
     return Optional.empty();

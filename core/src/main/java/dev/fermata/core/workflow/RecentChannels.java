@@ -4,6 +4,7 @@ import dev.fermata.api.Channel;
 import dev.fermata.api.Match;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.matching.Want;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,25 @@ final class RecentChannels {
   /** The last want of any tuple on the channel in the same slot. */
   private final @Nullable Want[] wants = new Want[SLOTS];
 
+  /** What the id in the same slot was made from. */
+  private final @Nullable Channel<?>[] sources = new Channel<?>[SLOTS];
+
+  private final Namespace namespace;
+
+  RecentChannels(Namespace namespace) {
+    this.namespace = namespace;
+  }
+
+  /** Every channel of a program gets its stored name here. */
   ChannelId idOf(Channel<?> channel) {
     int slot = slotOf(channel);
     var id = ids[slot];
-    if (id == null || !id.getName().equals(channel.name()) || !id.getKey().equals(channel.key())) {
+    if (id == null || !channel.equals(sources[slot])) {
       id = Limits.channel(channel.name(), channel.key());
+      if (channel.shared()) {
+        id = namespace.orNamed(channel.namespace().orElse(null)).stored(id);
+      }
+      sources[slot] = channel;
       ids[slot] = id;
       wants[slot] = null;
     }
@@ -36,8 +51,7 @@ final class RecentChannels {
     if (want == null
         || want.alternative() != alternative
         || want.verb() != verb
-        || want.copies() != asked.copies()
-        || want.shared() != channel.shared()) {
+        || want.copies() != asked.copies()) {
       want = Requests.want(alternative, verb, asked, id);
       wants[slotOf(channel)] = want;
     }

@@ -11,6 +11,7 @@ import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.core.workflow.binding.TypeMismatch;
@@ -27,7 +28,7 @@ final class Replies {
     try {
       return new Reply.Value(value(matching, finding, mail));
     } catch (TypeMismatch mismatch) {
-      var channel = matching.wants().getFirst().channel().getName();
+      var channel = Namespace.localName(matching.wants().getFirst().channel().getName());
       var problem =
           "A tuple on %s does not fit its record: %s."
               .formatted(channel, mismatch.describe("tuple"));
@@ -64,7 +65,12 @@ final class Replies {
     }
     var intent = calling.intent();
     var message =
-        "The call of " + intent.getService() + "/" + intent.getOperation() + " " + problem;
+        "The call of "
+            + Namespace.localName(intent.getService())
+            + "/"
+            + intent.getOperation()
+            + " "
+            + problem;
     int status = kind == CallFailed.Kind.REFUSED ? answer.getStatus() : 0;
     var headers = new TreeMap<String, String>();
     answer

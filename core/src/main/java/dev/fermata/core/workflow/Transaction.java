@@ -8,9 +8,12 @@ import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.TakeOutline;
+import dev.fermata.core.tuple.ChannelUse;
+import dev.fermata.core.tuple.ChannelUse.Right;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Outlines;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
@@ -19,6 +22,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -32,8 +36,9 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
   static final String NO_MATCH = "no-match";
   private static final List<String> VERBS = List.of("take", "put", "read", "absent");
   private static final List<String> OF_A_WANT =
-      List.of("channel", "key", "match", "count", "exactly");
-  private static final List<String> OF_A_PUT = List.of("channel", "key", "tuple", "count");
+      List.of("channel", "key", "match", "count", "exactly", "namespace");
+  private static final List<String> OF_A_PUT =
+      List.of("channel", "key", "tuple", "count", "namespace");
   private static final Json ANY_TUPLE = new Json.Fields(Collections.emptySortedMap());
 
   /** A hash map would take quadratic time over tuples that were chosen to have equal hashes. */
@@ -43,8 +48,8 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
           .thenComparing(Delta::getTuple, ByteString.unsignedLexicographicalComparator());
 
   /** Throws an {@link IllegalArgumentException} that says what is wrong, and where. */
-  static Transaction parse(ByteString input) {
-    var body = Part.of(JsonText.of(input), JsonText.ROOT, VERBS);
+  static Transaction parse(Namespace namespace, ByteString input) {
+    var body = Part.of(namespace, JsonText.of(input), JsonText.ROOT, VERBS);
     var transaction = new Transaction(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     body.forEach("take", OF_A_WANT, op -> transaction.takes.add(want(Want.Verb.TAKE, op)));
     body.forEach("read", OF_A_WANT, op -> transaction.takes.add(want(Want.Verb.READ, op)));
@@ -74,6 +79,25 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
   Stream<String> keys() {
     var wanted = Stream.concat(absent.stream(), takes.stream()).map(Want::channel);
     return Stream.concat(wanted, puts.stream().map(Delta::getChannel)).map(ChannelId::getKey);
+  }
+
+  /** What it does with channels that are not this namespace's own. */
+  List<ChannelUse> usesOutside(Namespace namespace) {
+    var uses = new LinkedHashSet<ChannelUse>(0);
+    for (var wants : List.of(takes, absent)) {
+      for (var want : wants) {
+        if (!namespace.owns(want.channel().getName())) {
+          uses.add(
+              new ChannelUse(want.channel().getName(), want.takes() ? Right.TAKE : Right.READ));
+        }
+      }
+    }
+    for (var put : puts) {
+      if (!namespace.owns(put.getChannel().getName())) {
+        uses.add(new ChannelUse(put.getChannel().getName(), Right.PUT));
+      }
+    }
+    return List.copyOf(uses);
   }
 
   /** Lets the takes that these outlines describe find their records in any spelling. */
@@ -176,7 +200,11 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
   /** A trigger names the stored bytes of the tuple that it moves, and must take no other. */
   private boolean isOfATrigger() {
     return takes.stream()
-        .anyMatch(it -> it.takes() && it.channel().getName().startsWith(Limits.TRIGGER_CHANNELS));
+        .anyMatch(
+            it ->
+                it.takes()
+                    && Namespace.localName(it.channel().getName())
+                        .startsWith(Limits.TRIGGER_CHANNELS));
   }
 
   private static Delta put(Part op) {
@@ -188,8 +216,8 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
   }
 
   /** An object of the input: the whole of it, or one operation. */
-  private record Part(JsonText json, int object) {
-    static Part of(JsonText json, int value, List<String> known) {
+  private record Part(Namespace user, JsonText json, int object) {
+    static Part of(Namespace user, JsonText json, int value, List<String> known) {
       if (json.kind(value) != JsonText.Kind.OBJECT) {
         throw new IllegalArgumentException("Expected an object with the fields " + known + ".");
       }
@@ -197,7 +225,7 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
       if (unknown != null) {
         throw new IllegalArgumentException("\"" + unknown + "\" is not one of " + known + ".");
       }
-      return new Part(json, value);
+      return new Part(user, json, value);
     }
 
     boolean has(String name) {
@@ -222,7 +250,7 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
       }
       for (int i = 0, op = ops + 1; op < json.after(ops); i++, op = json.after(op)) {
         try {
-          action.accept(of(json, op, known));
+          action.accept(of(user, json, op, known));
         } catch (IllegalArgumentException e) {
           throw new IllegalArgumentException(name + "[" + i + "]: " + e.getMessage(), e);
         }
@@ -232,9 +260,17 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
     ChannelId channel() {
       if (tree("channel") instanceof Json.Text(var name)
           && tree("key") instanceof Json.Text(var key)) {
-        return Limits.channel(name, key);
+        return owner().stored(Limits.channel(name, key));
       }
       throw new IllegalArgumentException("\"channel\" and \"key\" must both be strings.");
+    }
+
+    private Namespace owner() {
+      return switch (tree("namespace")) {
+        case Json.Text(var name) -> Namespace.named(name);
+        case Json.Literal.NULL -> user;
+        default -> throw new IllegalArgumentException("\"namespace\" must be a string.");
+      };
     }
 
     long count() {

@@ -5,6 +5,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.service.Retries;
+import dev.fermata.core.tuple.Namespace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -75,7 +76,7 @@ final class Vote {
 
   /** Only a no aborts. A fault must not cost a workflow that may have run for days. */
   private static Pause failure(Intent participant, Answer answer) {
-    var name = participant.getService() + "/" + participant.getOperation();
+    var name = Namespace.localName(participant.getService()) + "/" + participant.getOperation();
     int status = answer.getKind() == Answer.Kind.FAILED ? answer.getStatus() : 0;
     var detail =
         status == 0

@@ -5,6 +5,7 @@ import dev.fermata.api.Match;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.matching.Want;
 import java.util.List;
 import java.util.Objects;
@@ -112,7 +113,7 @@ sealed interface Wait {
       return calling.intent().getOperation();
     }
     var shared = this instanceof Matching matching ? Want.firstShared(matching.wants()) : null;
-    return shared == null ? "" : shared.channel().getName();
+    return shared == null ? "" : Namespace.localName(shared.channel().getName());
   }
 
   /** Returns the call or timer whose answer ends this wait or times it out, or null. */

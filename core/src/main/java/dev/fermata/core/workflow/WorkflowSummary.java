@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.tuple.Namespace;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public record WorkflowSummary(
           .map(
               row ->
                   new Reservation(
-                      channel.getName(),
+                      Namespace.localName(channel.getName()),
                       channel.getKey(),
                       Descriptions.clip(row.getTuple()),
                       row.getCount(),
@@ -105,7 +106,7 @@ public record WorkflowSummary(
     public static Effect of(Delta delta) {
       var channel = delta.getChannel();
       return new Effect(
-          channel.getName(),
+          Namespace.localName(channel.getName()),
           channel.getKey(),
           Descriptions.clip(delta.getTuple()),
           delta.getChange());

@@ -1,10 +1,13 @@
 package dev.fermata.node.calls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.calls.ServiceCredentials.Credential;
 import dev.fermata.node.calls.ServiceCredentials.Entry;
 import dev.fermata.node.calls.ServiceCredentials.Header;
+import dev.fermata.node.calls.ServiceCredentials.Users;
 import dev.fermata.node.security.Pem;
 import dev.fermata.node.security.TextFiles;
 import java.io.IOException;
@@ -17,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One reading of the file of {@code --service-headers}, and of the files that it names. No error
@@ -114,6 +118,7 @@ final class CredentialsFile {
         case "oauth" -> client(text);
         case "sign" -> signer(text);
         case "tls" -> tls(text);
+        case "namespaces" -> users(text);
         default -> header(text);
       };
     } catch (IllegalArgumentException e) {
@@ -131,6 +136,15 @@ final class CredentialsFile {
       throw new IllegalArgumentException("names a header that Fermata sets itself.");
     }
     return new Header(parts.group(1), parts.group(2));
+  }
+
+  private static Users users(String text) {
+    try {
+      return new Users(
+          Stream.of(text.split("[\\s,]+")).skip(1).map(Namespace::named).collect(toSet()));
+    } catch (IllegalArgumentException _) {
+      throw notOfTheForm("namespaces NAME NAME");
+    }
   }
 
   private static OAuthClient client(String text) {

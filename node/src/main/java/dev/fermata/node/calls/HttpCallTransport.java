@@ -2,6 +2,7 @@ package dev.fermata.node.calls;
 
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.loop.LaneLoop;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -139,7 +140,7 @@ public final class HttpCallTransport implements CallTransport {
 
   private void askForToken(Post post, Consumer<Result> then) {
     var target = Target.parse(post.baseUrl());
-    var endpoint = endpointOf(target, false);
+    var endpoint = endpointOf(target, false, credentials);
     var pool = pools.computeIfAbsent(new Owner(endpoint, ""), this::open);
     pool.send(
         new PendingCall(
@@ -154,24 +155,22 @@ public final class HttpCallTransport implements CallTransport {
 
   private Route routeTo(Service service) {
     var target = Target.parse(service.baseUrl());
-    var endpoint = endpointOf(target, service.needsTunnel());
+    var usable = credentials.usableBy(Namespace.of(service.name()));
+    var endpoint = endpointOf(target, service.needsTunnel(), usable);
     var owner = new Owner(endpoint, target.multiplexed() ? "" : service.name());
     var pool = pools.computeIfAbsent(owner, this::open);
     return new Route(
         new RequestHeaders(
-            target,
-            credentials.of(target),
-            credentials.closest(Signer.class, target),
-            endpoint.forwarder()),
+            target, usable.of(target), usable.closest(Signer.class, target), endpoint.forwarder()),
         pool,
-        credentials.closest(OAuthClient.class, target));
+        usable.closest(OAuthClient.class, target));
   }
 
-  private Endpoint endpointOf(Target target, boolean needsTunnel) {
+  private Endpoint endpointOf(Target target, boolean needsTunnel, ServiceCredentials usable) {
     var proxy = proxies.of(target);
     boolean forwarded = proxy != null && !needsTunnel && !target.secure() && !target.multiplexed();
     return new Endpoint(
-        target.origin(), proxy, forwarded, credentials.closest(ServiceTls.class, target));
+        target.origin(), proxy, forwarded, usable.closest(ServiceTls.class, target));
   }
 
   private ConnectionPool open(Owner owner) {

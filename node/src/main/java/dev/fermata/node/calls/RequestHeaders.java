@@ -3,6 +3,7 @@ package dev.fermata.node.calls;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.fermata.core.port.CallTransport.Post;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.HttpRequests;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
@@ -33,6 +34,7 @@ final class RequestHeaders {
   private static final Name KEY = new Name("Idempotency-Key");
   private static final Name CALL = new Name("Fermata-Call");
   private static final Name WORKFLOW = new Name("Fermata-Workflow");
+  private static final Name NAMESPACE = new Name("Fermata-Namespace");
   private static final Name TOKEN = new Name("Fermata-Reply-Token");
   private static final Name TRACE = new Name("traceparent");
   private static final Name TYPE = new Name("Content-Type");
@@ -185,7 +187,13 @@ final class RequestHeaders {
       add(KEY, post.idempotencyKey().equals(post.call()) ? call : ascii(post.idempotencyKey()));
     }
     add(CALL, call);
-    add(WORKFLOW, ascii(Target.printable(post.workflow().replace("%", "%25"))));
+    add(
+        WORKFLOW,
+        ascii(Target.printable(Namespace.localName(post.workflow()).replace("%", "%25"))));
+    var namespace = Namespace.of(post.workflow());
+    if (!namespace.isDefault()) {
+      add(NAMESPACE, ascii(namespace.name()));
+    }
     add(TOKEN, ascii(post.replyToken()));
   }
 

@@ -1,9 +1,11 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.tuple.Namespace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 public final class ServiceCredentials {
   public static final ServiceCredentials NONE = new ServiceCredentials(List.of());
 
-  sealed interface Credential permits Header, OAuthClient, Signer, ServiceTls {}
+  sealed interface Credential permits Header, OAuthClient, Signer, ServiceTls, Users {}
+
+  /**
+   * The namespaces that get the credentials at or below its URL. Without one, that is the default
+   * one.
+   */
+  record Users(Set<Namespace> namespaces) implements Credential {}
 
   record Header(String name, String value) implements Credential {
     @Override
@@ -36,6 +44,18 @@ public final class ServiceCredentials {
   /** Reads the file once. {@link CredentialsWatcher} follows its changes. */
   public static ServiceCredentials read(Path file) throws IOException {
     return new CredentialsFile(file).parse();
+  }
+
+  /**
+   * Those that a namespace's calls may carry. A team could otherwise borrow another's, by its URL.
+   */
+  ServiceCredentials usableBy(Namespace namespace) {
+    return new ServiceCredentials(entries.stream().filter(it -> isFor(it, namespace)).toList());
+  }
+
+  private boolean isFor(Entry entry, Namespace namespace) {
+    var users = closest(Users.class, entry.under());
+    return users == null ? namespace.isDefault() : users.namespaces().contains(namespace);
   }
 
   List<Header> of(Target service) {

@@ -1,5 +1,7 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.Scope.CLUSTER;
+import static dev.fermata.node.gateway.Scope.NEUTRAL;
 import static dev.fermata.node.security.Role.ADMIN;
 import static dev.fermata.node.security.Role.ANYONE;
 import static dev.fermata.node.security.Role.READ;
@@ -13,6 +15,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.AutoSplitter;
+import dev.fermata.core.inspect.Activity;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.AutoSplit;
@@ -22,57 +25,68 @@ import dev.fermata.core.schema.Stamp;
 import dev.fermata.node.transport.Address;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The routes for operators and health probes. */
-final class AdminRoutes {
+record AdminRoutes(
+    Admin admin,
+    Consumer<Consumer<Outcome<Activity>>> survey,
+    InspectionExecutor inspectionExecutor) {
+
   private static final int MAX_BACKUP_REQUEST_BYTES = 16 << 20;
   private static final int MAX_REPLICAS = 5;
 
-  private final Admin admin;
-
-  AdminRoutes(Admin admin) {
-    this.admin = admin;
-  }
-
   List<Route> routes(Stamping stamping) {
     return List.of(
-        new Route(READ, GET, "/v1/cluster", this::cluster),
-        new Route(READ, GET, "/v1/map", it -> it.answer(200, Documents.map(admin.map()))),
-        new Route(ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
-        new Route(ANYONE, GET, "/health/ready", this::ready),
-        new Route(ADMIN, POST, "/v1/admin/founding", this::bootstrap),
-        new Route(ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
-        new Route(ADMIN, PUT, "/v1/admin/shards", stamping.of(this::reshard)),
-        new Route(ADMIN, PUT, "/v1/admin/preferred-zones", stamping.of(this::preferZones)),
-        new Route(ADMIN, GET, "/v1/admin/drains/{node}", this::drainProgress),
+        new Route(CLUSTER, READ, GET, "/v1/cluster", this::cluster),
+        new Route(CLUSTER, READ, GET, "/v1/activity", this::activity),
+        new Route(NEUTRAL, READ, GET, "/v1/map", it -> it.answer(200, Documents.map(admin.map()))),
         new Route(
+            NEUTRAL, ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
+        new Route(NEUTRAL, ANYONE, GET, "/health/ready", this::ready),
+        new Route(CLUSTER, ADMIN, POST, "/v1/admin/founding", this::bootstrap),
+        new Route(
+            CLUSTER, ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
+        new Route(CLUSTER, ADMIN, PUT, "/v1/admin/shards", stamping.of(this::reshard)),
+        new Route(CLUSTER, ADMIN, PUT, "/v1/admin/preferred-zones", stamping.of(this::preferZones)),
+        new Route(CLUSTER, ADMIN, GET, "/v1/admin/drains/{node}", this::drainProgress),
+        new Route(
+            CLUSTER,
             ADMIN,
             PUT,
             "/v1/admin/drains/{node}",
             stamping.of((it, stamp) -> drain(it, true, stamp))),
         new Route(
+            CLUSTER,
             ADMIN,
             DELETE,
             "/v1/admin/drains/{node}",
             stamping.of((it, stamp) -> drain(it, false, stamp))),
         new Route(
+            CLUSTER,
             ADMIN,
             PUT,
             "/v1/admin/read-only",
             stamping.of((it, stamp) -> setReadOnly(it, true, stamp))),
         new Route(
+            CLUSTER,
             ADMIN,
             DELETE,
             "/v1/admin/read-only",
             stamping.of((it, stamp) -> setReadOnly(it, false, stamp))),
-        new Route(ADMIN, POST, "/v1/admin/vouch", this::trustDisk),
-        new Route(ADMIN, POST, "/v1/admin/vouch/{node}", this::trustDiskOf));
+        new Route(CLUSTER, ADMIN, POST, "/v1/admin/vouch", this::trustDisk),
+        new Route(CLUSTER, ADMIN, POST, "/v1/admin/vouch/{node}", this::trustDiskOf));
   }
 
   private void cluster(Exchange exchange) {
-    admin.cluster(overview -> exchange.answer(200, Documents.cluster(overview)));
+    admin.cluster(
+        overview -> exchange.answer(200, Documents.cluster(overview, exchange.namespace())));
+  }
+
+  private void activity(Exchange exchange) {
+    survey.accept(
+        InspectRoutes.answering(
+            inspectionExecutor, exchange, it -> Reports.activity(it, exchange.principal())));
   }
 
   private void ready(Exchange exchange) {
@@ -103,7 +117,7 @@ final class AdminRoutes {
         form.has("shards") ? form.count("shards", 1, ShardMap.MAX_SHARDS) : null,
         form.count("replicas", 3, MAX_REPLICAS),
         form.has("origin") ? Backups.parse(form.text("origin")) : null,
-        answering(exchange, id -> json -> json.writeStringField("id", id)));
+        exchange.answering(id -> json -> json.writeStringField("id", id)));
   }
 
   private void backup(Exchange exchange) {
@@ -118,12 +132,11 @@ final class AdminRoutes {
   }
 
   private void drain(Exchange exchange, boolean draining, Stamp stamp) {
-    admin.drain(
-        exchange.subject(), draining, stamp, answering(exchange, AdminRoutes::replicasLeft));
+    admin.drain(exchange.subject(), draining, stamp, exchange.answering(AdminRoutes::replicasLeft));
   }
 
   private void drainProgress(Exchange exchange) {
-    admin.drainProgress(exchange.subject(), answering(exchange, AdminRoutes::replicasLeft));
+    admin.drainProgress(exchange.subject(), exchange.answering(AdminRoutes::replicasLeft));
   }
 
   private static Documents.Fields replicasLeft(int replicas) {
@@ -134,7 +147,7 @@ final class AdminRoutes {
     admin.setReadOnly(
         readOnly,
         stamp,
-        answering(exchange, now -> json -> json.writeBooleanField("readOnly", now)));
+        exchange.answering(now -> json -> json.writeBooleanField("readOnly", now)));
   }
 
   private void reshard(Exchange exchange, Stamp stamp) {
@@ -155,7 +168,7 @@ final class AdminRoutes {
     admin.reshard(
         request,
         stamp,
-        answering(exchange, serving -> json -> json.writeNumberField("serving", serving)));
+        exchange.answering(serving -> json -> json.writeNumberField("serving", serving)));
   }
 
   private static AutoSplit.Builder autoSplitIn(JsonBody form) {
@@ -173,16 +186,16 @@ final class AdminRoutes {
     admin.preferZones(
         form.items("zones").stream().map(zone -> JsonBody.text("zones", zone)).toList(),
         stamp,
-        answering(exchange, zones -> json -> Documents.writeTexts(json, "zones", zones)));
+        exchange.answering(zones -> json -> Documents.writeTexts(json, "zones", zones)));
   }
 
   /** An operator declares that this node's disk holds all that the node ever acknowledged. */
   private void trustDisk(Exchange exchange) {
-    admin.trustDisk(answering(exchange, AdminRoutes::trustedGroups));
+    admin.trustDisk(exchange.answering(AdminRoutes::trustedGroups));
   }
 
   private void trustDiskOf(Exchange exchange) {
-    admin.trustDiskOf(exchange.subject(), answering(exchange, AdminRoutes::trustedGroups));
+    admin.trustDiskOf(exchange.subject(), exchange.answering(AdminRoutes::trustedGroups));
   }
 
   private static Documents.Fields trustedGroups(List<Integer> groups) {
@@ -190,10 +203,5 @@ final class AdminRoutes {
       json.writeFieldName("groups");
       json.writeArray(groups.stream().mapToInt(Integer::intValue).toArray(), 0, groups.size());
     };
-  }
-
-  static <T> Consumer<Outcome<T>> answering(
-      Exchange exchange, Function<T, Documents.Fields> fields) {
-    return exchange.whenDone(value -> exchange.answer(200, Documents.object(fields.apply(value))));
   }
 }

@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.Scope.CLUSTER;
 import static dev.fermata.node.security.Role.ADMIN;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
@@ -12,6 +13,7 @@ import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.node.objects.StoreClients;
 import java.io.IOException;
@@ -25,12 +27,13 @@ record ArchiveRoutes(Admin admin) {
   List<Route> routes(Stamping stamping) {
     return List.of(
         new Route(
+            CLUSTER,
             ADMIN,
             GET,
             "/v1/admin/archive",
             exchange -> admin.archive().status(answering(exchange))),
-        new Route(ADMIN, PUT, "/v1/admin/archive", stamping.of(this::start)),
-        new Route(ADMIN, DELETE, "/v1/admin/archive", stamping.of(this::stop)));
+        new Route(CLUSTER, ADMIN, PUT, "/v1/admin/archive", stamping.of(this::start)),
+        new Route(CLUSTER, ADMIN, DELETE, "/v1/admin/archive", stamping.of(this::stop)));
   }
 
   private void start(Exchange exchange, Stamp stamp) {
@@ -46,7 +49,10 @@ record ArchiveRoutes(Admin admin) {
       asked.setRetentionMillis(1_000L * form.count("retentionSeconds", 0, Integer.MAX_VALUE));
     }
     if (form.has("waived")) {
-      form.items("waived").forEach(service -> asked.addWaived(JsonBody.text("waived", service)));
+      var services = admin.map().view().getServicesMap().keySet();
+      for (var service : form.items("waived")) {
+        asked.addWaived(Namespace.DEFAULT.labelled(JsonBody.text("waived", service), services));
+      }
     }
     admin
         .archive()
@@ -76,7 +82,8 @@ record ArchiveRoutes(Admin admin) {
     json.writeStringField("url", settings.getUrl());
     json.writeNumberField("cutMillis", settings.getCutMillis());
     json.writeNumberField("retentionSeconds", settings.getRetentionMillis() / 1_000);
-    Documents.writeTexts(json, "waived", settings.getWaivedList());
+    Documents.writeTexts(
+        json, "waived", settings.getWaivedList().stream().map(Namespace.DEFAULT::label).toList());
     Documents.writeIfAny(json, "problem", status.problem());
     if (settings.getState() == ArchiveSettings.State.STOPPING) {
       json.writeStringField("forceFrom", CutLease.allowsForceFrom(settings).toString());

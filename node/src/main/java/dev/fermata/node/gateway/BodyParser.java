@@ -5,10 +5,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Door;
 import dev.fermata.core.admission.Flows;
-import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
-import dev.fermata.core.tuple.Namespace;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,13 +34,12 @@ final class BodyParser {
           Thread.ofPlatform().daemon().name("large-bodies").factory());
 
   private final Executor lane;
-  private final ClientService clientService;
+
   private final int connectionBytes;
 
-  BodyParser(Executor lane, ClientService clientService, int connectionBytes) {
+  BodyParser(Executor lane, int connectionBytes) {
     this.connectionBytes = connectionBytes;
     this.lane = lane;
-    this.clientService = clientService;
   }
 
   private static boolean isLarge(Exchange exchange) {
@@ -60,14 +57,15 @@ final class BodyParser {
       then.accept(parser.apply(body));
       return;
     }
-    clientService.admitLarge(
-        Namespace.DEFAULT,
-        body.size(),
-        permit -> {
-          exchange.onResponse(_ -> permit.release());
-          parseOffLane(exchange, body, parser, then);
-        },
-        exchange.whenDone(_ -> {}));
+    exchange
+        .tenant()
+        .admitLarge(
+            body.size(),
+            permit -> {
+              exchange.onResponse(_ -> permit.release());
+              parseOffLane(exchange, body, parser, then);
+            },
+            exchange.whenDone(_ -> {}));
   }
 
   /** The same for a start or a transaction. A small one is parsed only once it is admitted. */
@@ -75,18 +73,20 @@ final class BodyParser {
       Exchange exchange,
       Function<ByteString, T> parser,
       Consumer<Outcome<Status>> answer,
-      BiConsumer<ClientService.Admitted, T> then) {
+      BiConsumer<Tenant.Admitted, T> then) {
     var id = exchange.subject();
     var body = exchange.body();
     int bytes =
         Math.max(Door.bytesOf(body.size()), exchange.holdsItsConnection() ? connectionBytes : 0);
     Consumer<Supplier<T>> admit =
         parsed ->
-            clientService.admit(
-                id,
-                bytes,
-                answer,
-                admitted -> exchange.handle(body, _ -> then.accept(admitted, parsed.get())));
+            exchange
+                .tenant()
+                .admit(
+                    id,
+                    bytes,
+                    answer,
+                    admitted -> exchange.handle(body, _ -> then.accept(admitted, parsed.get())));
     if (isLarge(exchange)) {
       parse(exchange, parser, parsed -> admit.accept(() -> parsed));
     } else {

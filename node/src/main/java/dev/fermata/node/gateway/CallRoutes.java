@@ -1,6 +1,7 @@
 package dev.fermata.node.gateway;
 
-import static dev.fermata.node.security.Role.ADMIN;
+import static dev.fermata.node.gateway.Scope.NAMESPACE;
+import static dev.fermata.node.security.Role.DEPLOY;
 import static dev.fermata.node.security.Role.READ;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
@@ -9,15 +10,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
-import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.CallList;
-import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.tuple.Namespace;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Base64;
@@ -27,24 +27,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes that list, resend and discard undelivered after-commit calls. */
 final class CallRoutes {
-  private final ClientService clientService;
-  private final Inspector inspector;
-
-  CallRoutes(ClientService clientService, Inspector inspector) {
-    this.clientService = clientService;
-    this.inspector = inspector;
-  }
 
   List<Route> routes(Stamping stamping) {
     return List.of(
-        new Route(READ, GET, "/v1/calls", this::list),
+        new Route(NAMESPACE, READ, GET, "/v1/calls", this::list),
         new Route(
-            ADMIN,
+            NAMESPACE,
+            DEPLOY,
             POST,
             "/v1/admin/calls/{id}",
             stamping.of((it, stamp) -> resolve(it, false, stamp))),
         new Route(
-            ADMIN,
+            NAMESPACE,
+            DEPLOY,
             DELETE,
             "/v1/admin/calls/{id}",
             stamping.of((it, stamp) -> resolve(it, true, stamp))));
@@ -54,9 +49,9 @@ final class CallRoutes {
     json.writeArrayFieldStart(name);
     for (var call : calls) {
       json.writeStartObject();
-      json.writeStringField("workflow", call.getWorkflow());
+      json.writeStringField("workflow", Namespace.localName(call.getWorkflow()));
       json.writeStringField("key", call.getIdempotencyKey());
-      json.writeStringField("service", call.getService());
+      json.writeStringField("service", Namespace.localName(call.getService()));
       json.writeStringField("operation", call.getOperation());
       json.writeStringField("kind", word(call.getKind()));
       boolean prepared =
@@ -86,18 +81,20 @@ final class CallRoutes {
             .setService(requireNonNullElse(exchange.parameter("service"), ""))
             .setAfter(cursor(exchange.parameter("after")))
             .setLimit(InspectRoutes.limit(exchange.parameter("limit")));
-    inspector.calls(list.build(), exchange.whenDone(page -> exchange.answer(200, json(page))));
+    exchange.tenant().calls(list, exchange.whenDone(page -> exchange.answer(200, json(page))));
   }
 
   private void resolve(Exchange exchange, boolean discard, Stamp stamp) {
     var resolve =
         ResolveCalls.newBuilder()
-            .setWorkflow(exchange.subject())
             .setIdempotencyKey(requireNonNullElse(exchange.parameter("key"), ""))
             .setDiscard(discard);
-    clientService.intervene(
-        Intervention.resolve(resolve.build()).stamped(stamp),
-        exchange.whenDone(status -> exchange.answer(200, Documents.status(status))));
+    exchange
+        .tenant()
+        .intervene(
+            exchange.subject(),
+            id -> Intervention.resolve(resolve.setWorkflow(id).build()).stamped(stamp),
+            exchange.whenDone(status -> exchange.answer(200, Documents.status(status))));
   }
 
   static ByteString cursor(@Nullable String text) {

@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.Scope.NAMESPACE;
 import static dev.fermata.node.security.Role.READ;
 import static dev.fermata.node.security.Role.SUBMIT;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
@@ -9,18 +10,14 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.feed.ChangeFeed;
-import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
-import dev.fermata.core.tuple.JsonText;
-import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
-import dev.fermata.triggers.Triggers;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,11 +37,13 @@ final class ClientRoutes {
   }
 
   private record ReadForm(List<Query> queries, int limit, @Nullable String after) {
-    static ReadForm of(ByteString body) {
+    static ReadForm of(Tenant tenant, ByteString body) {
       var form = JsonBody.ofBody(body, List.of("queries", "limit", "after", "at"));
       var queries =
-          form.objects("queries", "A query", List.of("channel", "key", "match")).stream()
-              .map(ClientRoutes::query)
+          form
+              .objects("queries", "A query", List.of("channel", "key", "match", "namespace"))
+              .stream()
+              .map(query -> query(tenant, query))
               .toList();
       var after =
           form.has("at") && !form.has("after")
@@ -54,23 +53,22 @@ final class ClientRoutes {
     }
   }
 
-  private final ClientService clientService;
   private final BodyParser bodies;
 
-  ClientRoutes(ClientService clientService, BodyParser bodies) {
-    this.clientService = clientService;
+  ClientRoutes(BodyParser bodies) {
+
     this.bodies = bodies;
   }
 
   List<Route> routes() {
     return List.of(
-        new Route(SUBMIT, PUT, "/v1/workflows/{id}", this::start),
-        new Route(READ, GET, "/v1/workflows/{id}", this::status),
-        new Route(SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
-        new Route(SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
-        new Route(READ, POST, "/v1/reads", this::read),
-        new Route(READ, GET, "/v1/changes", this::changes),
-        new Route(READ, GET, "/v1/placement", this::placement));
+        new Route(NAMESPACE, SUBMIT, PUT, "/v1/workflows/{id}", this::start),
+        new Route(NAMESPACE, READ, GET, "/v1/workflows/{id}", this::status),
+        new Route(NAMESPACE, SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
+        new Route(NAMESPACE, SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
+        new Route(NAMESPACE, READ, POST, "/v1/reads", this::read),
+        new Route(NAMESPACE, READ, GET, "/v1/changes", this::changes),
+        new Route(NAMESPACE, READ, GET, "/v1/placement", this::placement));
   }
 
   private void start(Exchange exchange) {
@@ -92,28 +90,26 @@ final class ClientRoutes {
             exchange.answer(200, Documents.status(status));
           }
         };
-    clientService.status(exchange.subject(), waitMillis, exchange.whenDone(answer));
+    exchange.tenant().status(exchange.subject(), waitMillis, exchange.whenDone(answer));
   }
 
   private void cancel(Exchange exchange) {
     var reason = Parameters.pauseReason(exchange.parameter("reason"));
-    var cancel = Intervention.cancel(exchange.subject()).ifPausedAs(reason);
-    clientService.intervene(
-        cancel.ifLabelled(exchange.labelsBeside("reason")), withStatus(exchange, 200));
+    var labels = exchange.labelsBeside("reason");
+    exchange
+        .tenant()
+        .intervene(
+            exchange.subject(),
+            id -> Intervention.cancel(id).ifPausedAs(reason).ifLabelled(labels),
+            withStatus(exchange, 200));
   }
 
   private void transact(Exchange exchange) {
     bodies.parseStart(
         exchange,
-        body -> ClientService.checkTransaction(transaction(body)),
+        exchange.tenant()::checkTransaction,
         withStatus(exchange, 200),
-        ClientService.Admitted::transact);
-  }
-
-  private static ClientService.TransactionBody transaction(ByteString body) {
-    var json = JsonText.of(body);
-    Triggers.checkLeftAlone(json);
-    return ClientService.TransactionBody.of(json);
+        Tenant.Admitted::transact);
   }
 
   static Consumer<Outcome<Status>> withStatus(Exchange exchange, int code) {
@@ -123,7 +119,9 @@ final class ClientRoutes {
   }
 
   private void read(Exchange exchange) {
-    bodies.parse(exchange, ReadForm::of, form -> read(exchange, form, form.limit()));
+    var tenant = exchange.tenant();
+    bodies.parse(
+        exchange, body -> ReadForm.of(tenant, body), form -> read(exchange, form, form.limit()));
   }
 
   private void read(Exchange exchange, ReadForm form, int limit) {
@@ -133,11 +131,15 @@ final class ClientRoutes {
                 Documents.reading(page),
                 page.results().stream().mapToInt(List::size).sum(),
                 fewer -> read(exchange, form, fewer));
-    clientService.read(form.queries(), limit, form.after(), exchange.whenDone(answer));
+    exchange.tenant().read(form.queries(), limit, form.after(), exchange.whenDone(answer));
   }
 
-  private static Query query(JsonBody form) {
-    var channel = Limits.channel(form.text("channel"), form.has("key") ? form.text("key") : "");
+  private static Query query(Tenant tenant, JsonBody form) {
+    var channel =
+        tenant.channel(
+            form.optionalText("namespace"),
+            form.text("channel"),
+            form.has("key") ? form.text("key") : "");
     var pattern =
         form.has("match") ? Patterns.ofMatch(channel, form.value("match")) : Patterns.any(channel);
     return Query.newBuilder().setPattern(pattern).setEveryKey(!form.has("key")).build();
@@ -150,7 +152,8 @@ final class ClientRoutes {
     }
     var request =
         new ChangeFeed.Request(
-            Limits.channel(channel, "").getName(),
+            exchange.namespace(),
+            exchange.tenant().channel(exchange.parameter("namespace"), channel, "").getName(),
             Parameters.after(exchange.parameter("after")),
             Parameters.limit(exchange.parameter("limit"), DEFAULT_ROWS),
             Parameters.waitMillis(exchange.parameter("wait")));
@@ -162,14 +165,15 @@ final class ClientRoutes {
         page -> {
           int rows = page.commits().stream().mapToInt(AppliedCommit::getDeltasCount).sum();
           exchange.answerWithPage(
-              Documents.changes(page),
+              Documents.changes(page, exchange.namespace()),
               Math.min(rows, request.limit()),
               fewer ->
                   changes(
                       exchange,
-                      new ChangeFeed.Request(request.channel(), request.after(), fewer, 0)));
+                      new ChangeFeed.Request(
+                          exchange.namespace(), request.channel(), request.after(), fewer, 0)));
         };
-    clientService.changes(request, exchange.whenDone(answer));
+    exchange.tenant().changes(request, exchange.whenDone(answer));
   }
 
   private void placement(Exchange exchange) {
@@ -181,6 +185,6 @@ final class ClientRoutes {
     }
     Consumer<Integer> answer =
         shard -> exchange.answer(200, Documents.object(j -> j.writeNumberField("shard", shard)));
-    exchange.whenDone(answer).accept(clientService.shardOf(subject));
+    exchange.whenDone(answer).accept(exchange.tenant().shardOf(subject));
   }
 }

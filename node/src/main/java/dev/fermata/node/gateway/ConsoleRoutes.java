@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.Scope.NEUTRAL;
 import static dev.fermata.node.security.Role.ANYONE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 
@@ -17,9 +18,15 @@ final class ConsoleRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route(ANYONE, GET, "/", exchange -> serve(exchange, "index.html")),
-        new Route(ANYONE, GET, "/console/{file}", exchange -> serve(exchange, exchange.subject())),
-        new Route(ANYONE, GET, "/openapi.yaml", exchange -> serve(exchange, "openapi.yaml")));
+        new Route(NEUTRAL, ANYONE, GET, "/", exchange -> serve(exchange, "index.html")),
+        new Route(
+            NEUTRAL,
+            ANYONE,
+            GET,
+            "/console/{file}",
+            exchange -> serve(exchange, exchange.subject())),
+        new Route(
+            NEUTRAL, ANYONE, GET, "/openapi.yaml", exchange -> serve(exchange, "openapi.yaml")));
   }
 
   private void serve(Exchange exchange, String name) {

@@ -9,6 +9,7 @@ import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.home.state.Starvation;
+import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Ending;
@@ -19,6 +20,7 @@ import dev.fermata.core.schema.View;
 import dev.fermata.core.snapshot.Snapshots.Reading;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Labels;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -84,7 +86,7 @@ final class Documents {
 
   static void writeStatus(JsonGenerator json, Status status) throws IOException {
     var ending = status.getEnding();
-    json.writeStringField("id", status.getWorkflow());
+    json.writeStringField("id", Namespace.localName(status.getWorkflow()));
     json.writeStringField("state", status.hasEnding() ? state(ending) : "running");
     json.writeStringField(
         "position", ending.hasPosition() ? SerialOrder.text(ending.getPosition()) : null);
@@ -101,7 +103,7 @@ final class Documents {
       json.writeNumberField("failed", status.getAfterCommit().getFailed());
       json.writeEndObject();
     }
-    writeIfAny(json, "type", status.getType());
+    writeIfAny(json, "type", Namespace.localName(status.getType()));
     writeIfAny(json, "detail", ending.getDetail());
     writeIfAny(json, "warning", status.getWarning());
     if (status.hasReport()) {
@@ -127,7 +129,8 @@ final class Documents {
     if (Starvation.isStarving(status)) {
       json.writeObjectFieldStart("starving");
       json.writeNumberField("rewinds", status.getSetbacks().getCount());
-      json.writeStringField("channel", status.getSetbacks().getChannel().getName());
+      json.writeStringField(
+          "channel", Namespace.localName(status.getSetbacks().getChannel().getName()));
       json.writeStringField("key", status.getSetbacks().getChannel().getKey());
       json.writeEndObject();
     }
@@ -173,16 +176,19 @@ final class Documents {
         });
   }
 
-  static ByteString changes(ChangeFeed.Page page) {
+  /** The ids of other namespaces' workflows are left empty. */
+  static ByteString changes(ChangeFeed.Page page, Namespace reader) {
     return object(
         json -> {
           json.writeArrayFieldStart("changes");
           for (var commit : page.commits()) {
             var position = SerialOrder.text(commit.getPosition());
+            var workflow =
+                reader.owns(commit.getWorkflow()) ? Namespace.localName(commit.getWorkflow()) : "";
             for (var delta : commit.getDeltasList()) {
               json.writeStartObject();
               json.writeStringField("position", position);
-              json.writeStringField("workflow", commit.getWorkflow());
+              json.writeStringField("workflow", workflow);
               json.writeStringField("key", delta.getChannel().getKey());
               writeRaw(json, "tuple", delta.getTuple());
               json.writeNumberField("count", delta.getChange());
@@ -266,7 +272,7 @@ final class Documents {
     return Views.isBootstrapped(view) ? ShardMap.of(view).initial() : 0;
   }
 
-  static ByteString cluster(ClusterOverview overview) {
+  static ByteString cluster(ClusterOverview overview, Namespace reader) {
     var view = overview.view();
     return object(
         json -> {
@@ -321,7 +327,10 @@ final class Documents {
           json.writeObjectFieldStart("sequencer");
           writeGroup(json, overview.sequencer());
           json.writeEndObject();
-          writeTexts(json, "types", view.getTypesMap().keySet().stream().sorted().toList());
+          writeTexts(
+              json,
+              "types",
+              LocalDeploys.in(view, reader).getTypesMap().keySet().stream().sorted().toList());
         });
   }
 

@@ -3,12 +3,15 @@ package dev.fermata.node.gateway;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Label;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.http.Request;
 import dev.fermata.http.Response;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ final class Exchange {
   private List<Response.Header> headers = List.of();
   private Consumer<Response> observer = _ -> {};
   private boolean over;
+  private Principal principal = Principal.STRANGER;
+  private @Nullable Tenant tenant;
+  private Consumer<Problem> forbidden = _ -> {};
 
   Exchange(Request request, IntConsumer answered) {
     this.request = request;
@@ -47,6 +53,28 @@ final class Exchange {
     } finally {
       this.body = ByteString.EMPTY;
     }
+  }
+
+  /**
+   * @param itsTenant null unless the route's scope is the namespace
+   * @param ifForbidden hears of a 403
+   */
+  void authorized(Principal sender, @Nullable Tenant itsTenant, Consumer<Problem> ifForbidden) {
+    principal = sender;
+    tenant = itsTenant;
+    forbidden = ifForbidden;
+  }
+
+  Principal principal() {
+    return principal;
+  }
+
+  Namespace namespace() {
+    return principal.namespace();
+  }
+
+  Tenant tenant() {
+    return Objects.requireNonNull(tenant, "the scope of this route is not a namespace");
   }
 
   void onResponse(Consumer<Response> newObserver) {
@@ -103,13 +131,20 @@ final class Exchange {
       try {
         switch (outcome) {
           case Outcome.Done<T>(var value) -> then.accept(value);
-          case Outcome.Refused<T>(var why, var detail) -> refuse(Problem.of(why, detail));
-          case Outcome.Unknown<T>(var detail) -> refuse(new Problem(503, detail));
+          case Outcome.Refused<T>(var why, var detail) ->
+              refuse(Problem.of(why, namespace().readable(detail)));
+          case Outcome.Unknown<T>(var detail) ->
+              refuse(new Problem(503, namespace().readable(detail)));
         }
       } catch (RuntimeException bug) {
         answerInternalError(bug);
       }
     };
+  }
+
+  /** Like {@link #whenDone}, and answers a success with an object that has these fields. */
+  <T> Consumer<Outcome<T>> answering(Function<T, Documents.Fields> fields) {
+    return whenDone(value -> answer(200, Documents.object(fields.apply(value))));
   }
 
   void addHeader(String name, String value) {
@@ -164,6 +199,8 @@ final class Exchange {
     }
     if (problem.status() == 401) {
       addHeader("www-authenticate", "Bearer");
+    } else if (problem.status() == 403) {
+      forbidden.accept(problem);
     }
     answer(problem.status(), PROBLEM, problem.document());
   }

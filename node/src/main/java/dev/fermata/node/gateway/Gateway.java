@@ -28,6 +28,7 @@ public final class Gateway implements Request.Handler {
   private final AccessMode accessMode;
   private final RequestAuthorizer authorizer;
   private final RequestAudit audit;
+  private final Tenant.Backend backend;
   private final Meters meters;
   private final RequestMemory memory;
   private final BodyAggregator bodies;
@@ -54,27 +55,28 @@ public final class Gateway implements Request.Handler {
     this.accessMode = accessMode;
     authorizer = new RequestAuthorizer(accessMode);
     audit = new RequestAudit(auditLogs, accessMode);
+    backend = new Tenant.Backend(clientService, admin, inspector, migrator, triggers);
     this.meters = meters;
     this.memory = memory;
     bodies = memory.bodies();
     bodiesOfStrangers = memory.bodiesOfStrangers();
-    var parser = new BodyParser(loop, clientService, memory.bytesOfAWaitingConnection());
+    var parser = new BodyParser(loop, memory.bytesOfAWaitingConnection());
     routes.addAll(new ReplyRoutes(clientService).routes());
-    routes.addAll(new ClientRoutes(clientService, parser).routes());
+    routes.addAll(new ClientRoutes(parser).routes());
+    var inspectionExecutor = new InspectionExecutor(loop);
     var stamping = new Stamping(admin, loop);
     routes.add(stamping.route());
-    routes.addAll(new MessageRoutes(clientService.messages(), parser).routes());
-    routes.addAll(new AdminRoutes(admin).routes(stamping));
-    routes.addAll(new ProgramRoutes(admin).routes(stamping));
+    routes.addAll(new MessageRoutes(parser).routes());
+    routes.addAll(new AdminRoutes(admin, inspector::activity, inspectionExecutor).routes(stamping));
+    routes.addAll(new ProgramRoutes().routes(stamping));
     routes.addAll(new ArchiveRoutes(admin).routes(stamping));
-    var inspectionExecutor = new InspectionExecutor(loop);
-    routes.addAll(new InspectRoutes(inspector, inspectionExecutor, guards).routes());
-    routes.addAll(new CallRoutes(clientService, inspector).routes(stamping));
-    routes.addAll(
-        new RepairRoutes(clientService, inspector, migrator, inspectionExecutor, guards)
-            .routes(stamping));
-    routes.addAll(new ReservationRoutes(inspector).routes());
-    routes.addAll(new TriggerRoutes(triggers).routes(stamping));
+
+    routes.addAll(new InspectRoutes(inspectionExecutor, guards).routes());
+    routes.addAll(new CallRoutes().routes(stamping));
+    routes.addAll(new RepairRoutes(inspectionExecutor, guards).routes(stamping));
+    routes.addAll(new ReservationRoutes().routes());
+    routes.addAll(NamespaceRoutes.routes(stamping));
+    routes.addAll(new TriggerRoutes().routes(stamping));
     routes.addAll(new ConsoleRoutes(inspectionExecutor).routes());
     routes.add(meters.route(loop));
     largeBodies =
@@ -126,17 +128,26 @@ public final class Gateway implements Request.Handler {
 
   private Request.Body begin(Request request, Route route) {
     var exchange = exchangeOf(request, route, meters);
-    var refusalOf = authorizer.refusalOf(request, route.role());
-    if (refusalOf != null) {
-      audit.refused(request, route, refusalOf);
-      exchange.refuse(refusalOf);
-      return Request.Body.IGNORED;
-    }
+    return switch (authorizer.authorize(request, route)) {
+      case Principal principal -> admit(request, route, principal, exchange);
+      case Problem refusal -> {
+        audit.refused(request, route, refusal);
+        exchange.refuse(refusal);
+        yield Request.Body.IGNORED;
+      }
+    };
+  }
+
+  private Request.Body admit(Request request, Route route, Principal principal, Exchange exchange) {
     if (route.role() == Role.ANYONE) {
       return bodiesOfStrangers.gather(request, route, exchange);
     }
     request.trust();
-    if (!audit.hasRoomFor(route)) {
+    exchange.authorized(
+        principal,
+        route.scope() == Scope.NAMESPACE ? new Tenant(principal, backend) : null,
+        refusal -> audit.refused(request, route, principal, refusal));
+    if (!audit.hasRoomFor(route, principal)) {
       exchange.refuse(new Problem(429, "The audit log is behind. Try again shortly."));
       return Request.Body.IGNORED;
     }

@@ -1,12 +1,12 @@
 package dev.fermata.node.gateway;
 
-import static dev.fermata.node.security.Role.ADMIN;
+import static dev.fermata.node.gateway.Scope.NAMESPACE;
+import static dev.fermata.node.security.Role.DEPLOY;
 import static dev.fermata.node.security.Role.READ;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.schema.Browse;
@@ -19,28 +19,25 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The routes by which the console and the command line inspect workflows and activity. */
+/** The routes by which the console and the command line inspect workflows. */
 final class InspectRoutes {
   private static final int DEFAULT_WORKFLOWS = 50;
   private static final int MAX_WORKFLOWS = 250;
 
-  private final Inspector inspector;
   private final InspectionExecutor inspectionExecutor;
   private final Supplier<Guard> guards;
 
-  InspectRoutes(
-      Inspector inspector, InspectionExecutor inspectionExecutor, Supplier<Guard> guards) {
+  InspectRoutes(InspectionExecutor inspectionExecutor, Supplier<Guard> guards) {
     this.guards = guards;
-    this.inspector = inspector;
+
     this.inspectionExecutor = inspectionExecutor;
   }
 
   List<Route> routes() {
     return List.of(
-        new Route(READ, GET, "/v1/workflows", this::list),
-        new Route(READ, GET, "/v1/inspections/{id}", this::inspect),
-        new Route(READ, GET, "/v1/activity", this::activity),
-        new Route(ADMIN, GET, "/v1/admin/journals/{id}", this::export));
+        new Route(NAMESPACE, READ, GET, "/v1/workflows", this::list),
+        new Route(NAMESPACE, READ, GET, "/v1/inspections/{id}", this::inspect),
+        new Route(NAMESPACE, DEPLOY, GET, "/v1/admin/journals/{id}", this::export));
   }
 
   private void list(Exchange exchange) {
@@ -66,32 +63,33 @@ final class InspectRoutes {
     if (!browse.getProgram().matches("[0-9a-f]{0,64}")) {
       throw new IllegalArgumentException("'program' must be the start of a hash, in hex.");
     }
-    inspector.list(
-        browse.build(), answering(inspectionExecutor.forLists(), exchange, Reports::page));
+    exchange
+        .tenant()
+        .list(browse, answering(inspectionExecutor.forLists(), exchange, Reports::page));
   }
 
   private void inspect(Exchange exchange) {
-    inspector.inspect(
-        exchange.subject(),
-        answering(
-            inspectionExecutor,
-            exchange,
-            workflowExport -> Reports.inspection(workflowExport, guards.get())));
-  }
-
-  private void activity(Exchange exchange) {
-    inspector.activity(answering(inspectionExecutor, exchange, Reports::activity));
+    exchange
+        .tenant()
+        .inspect(
+            exchange.subject(),
+            answering(
+                inspectionExecutor,
+                exchange,
+                workflowExport -> Reports.inspection(workflowExport, guards.get())));
   }
 
   private void export(Exchange exchange) {
     Consumer<ByteString> send = bytes -> exchange.answer(200, "application/x-protobuf", bytes);
-    inspector.export(
-        exchange.subject(),
-        exchange.whenDone(
-            export -> inspectionExecutor.prepare(exchange, export::toByteString, send)));
+    exchange
+        .tenant()
+        .export(
+            exchange.subject(),
+            exchange.whenDone(
+                export -> inspectionExecutor.prepare(exchange, export::toByteString, send)));
   }
 
-  private static <T> Consumer<Outcome<T>> answering(
+  static <T> Consumer<Outcome<T>> answering(
       InspectionExecutor executor, Exchange exchange, Function<T, ByteString> report) {
     return exchange.whenDone(
         found ->

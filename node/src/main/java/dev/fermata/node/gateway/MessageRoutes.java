@@ -1,10 +1,10 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.Scope.NAMESPACE;
 import static dev.fermata.node.security.Role.SUBMIT;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.fermata.core.frontend.MessageSender;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.MessageStatus;
@@ -16,10 +16,15 @@ import java.util.List;
 import java.util.Locale;
 
 /** The route by which clients speak to running workflows. */
-record MessageRoutes(MessageSender sender, BodyParser bodies) {
+record MessageRoutes(BodyParser bodies) {
   List<Route> routes() {
     return List.of(
-        new Route(SUBMIT, PUT, "/v1/workflows/{id}/mailboxes/{mailbox}/{messageId}", this::send));
+        new Route(
+            NAMESPACE,
+            SUBMIT,
+            PUT,
+            "/v1/workflows/{id}/mailboxes/{mailbox}/{messageId}",
+            this::send));
   }
 
   /** Writes the part of an inspection that shows the workflow's messages. */
@@ -52,13 +57,15 @@ record MessageRoutes(MessageSender sender, BodyParser bodies) {
         exchange,
         body -> Json.parse(body).withScale(),
         json ->
-            sender.send(
-                workflow,
-                mailbox,
-                id,
-                json,
-                waitMillis,
-                exchange.whenDone(status -> answer(exchange, status))));
+            exchange
+                .tenant()
+                .send(
+                    workflow,
+                    mailbox,
+                    id,
+                    json,
+                    waitMillis,
+                    exchange.whenDone(status -> answer(exchange, status))));
   }
 
   private static void answer(Exchange exchange, MessageStatus status) {

@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.Scope.CLUSTER;
 import static dev.fermata.node.security.Role.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -106,6 +107,7 @@ public final class Meters {
 
   Route route(LaneLoop loop) {
     return new Route(
+        CLUSTER,
         READ,
         HttpMethod.GET,
         "/metrics",

@@ -5,11 +5,12 @@ import dev.fermata.core.rpc.Outcome;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
 /** An error response, as an RFC 9457 problem document. A 4xx means that nothing was changed. */
-record Problem(int status, String detail) {
+record Problem(int status, String detail) implements Authorization {
   static Problem of(Outcome.Why why, String detail) {
     int status =
         switch (why) {
           case INVALID -> 400;
+          case FORBIDDEN -> 403;
           case NOT_FOUND -> 404;
           case CONFLICT -> 409;
           case GONE -> 410;

@@ -1,6 +1,7 @@
 package dev.fermata.node.gateway;
 
-import static dev.fermata.node.security.Role.ADMIN;
+import static dev.fermata.node.gateway.Scope.NAMESPACE;
+import static dev.fermata.node.security.Role.DEPLOY;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import dev.fermata.core.cluster.Admin;
@@ -9,16 +10,22 @@ import dev.fermata.core.schema.CallRate;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.node.calls.Target;
+import dev.fermata.node.security.Role;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 
 /** The route by which programs are deployed. */
-record ProgramRoutes(Admin admin) {
+final class ProgramRoutes {
   List<Route> routes(Stamping stamping) {
     return List.of(
         new Route(
-            ADMIN, POST, "/v1/admin/programs", Admin.MAX_JAR_BYTES, stamping.of(this::deploy)));
+            NAMESPACE,
+            DEPLOY,
+            POST,
+            "/v1/admin/programs",
+            Admin.MAX_JAR_BYTES,
+            stamping.of(this::deploy)));
   }
 
   /**
@@ -51,16 +58,26 @@ record ProgramRoutes(Admin admin) {
       var parsed = ServiceLimits.parseRate(equals < 1 ? "" : rate.substring(equals + 1));
       rates.put(rate.substring(0, equals), parsed);
     }
+    boolean setsServices = !services.isEmpty() || !limits.isEmpty() || !rates.isEmpty();
+    if (setsServices && exchange.principal().role() != Role.ADMIN) {
+      exchange.refuse(
+          new Problem(
+              403,
+              "Only the role admin sets the addresses, limits and rates of services. Deploy without them."));
+      return;
+    }
     var settings =
         new ServiceSettings(
             services, limits, rates, Set.copyOf(exchange.parameters("changeShared")));
     var replaced = Set.copyOf(exchange.parameters("replace"));
-    admin.deploy(
-        exchange.body(),
-        settings,
-        replaced,
-        stamp,
-        AdminRoutes.answering(exchange, ProgramRoutes::deployed));
+    exchange
+        .tenant()
+        .deploy(
+            exchange.body(),
+            settings,
+            replaced,
+            stamp,
+            exchange.answering(ProgramRoutes::deployed));
   }
 
   private static Documents.Fields deployed(Admin.Deployed program) {

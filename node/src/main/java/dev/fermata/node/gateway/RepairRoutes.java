@@ -1,14 +1,13 @@
 package dev.fermata.node.gateway;
 
-import static dev.fermata.node.security.Role.ADMIN;
+import static dev.fermata.node.gateway.Scope.NAMESPACE;
+import static dev.fermata.node.security.Role.DEPLOY;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.frontend.Intervention;
-import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
@@ -17,62 +16,66 @@ import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.sandbox.Usage;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.Json;
-import dev.fermata.core.worker.calls.ReplyToken;
+import dev.fermata.core.tuple.Namespace;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The routes by which an operator pauses, resumes or migrates a workflow, or answers its call. */
-record RepairRoutes(
-    ClientService clientService,
-    Inspector inspector,
-    Migrator migrator,
-    InspectionExecutor inspectionExecutor,
-    Supplier<Guard> guards) {
+record RepairRoutes(InspectionExecutor inspectionExecutor, Supplier<Guard> guards) {
 
   List<Route> routes(Stamping stamping) {
     return List.of(
-        new Route(ADMIN, PUT, "/v1/admin/pauses/{id}", stamping.of(this::pause)),
-        new Route(ADMIN, DELETE, "/v1/admin/pauses/{id}", stamping.of(this::resume)),
-        new Route(ADMIN, POST, "/v1/admin/retries/{id}", stamping.of(this::retry)),
-        new Route(ADMIN, POST, "/v1/admin/migrations", stamping.of(this::migrate)),
-        new Route(ADMIN, POST, "/v1/admin/answers/{id}", this::answer));
+        new Route(NAMESPACE, DEPLOY, PUT, "/v1/admin/pauses/{id}", stamping.of(this::pause)),
+        new Route(NAMESPACE, DEPLOY, DELETE, "/v1/admin/pauses/{id}", stamping.of(this::resume)),
+        new Route(NAMESPACE, DEPLOY, POST, "/v1/admin/retries/{id}", stamping.of(this::retry)),
+        new Route(NAMESPACE, DEPLOY, POST, "/v1/admin/migrations", stamping.of(this::migrate)),
+        new Route(NAMESPACE, DEPLOY, POST, "/v1/admin/answers/{id}", this::answer));
   }
 
   private void pause(Exchange exchange, Stamp stamp) {
-    var pause = Intervention.pause(exchange.subject()).ifLabelled(exchange.labelsBeside("stamp"));
-    clientService.intervene(pause.stamped(stamp), ClientRoutes.withStatus(exchange, 200));
+    var labels = exchange.labelsBeside("stamp");
+    intervene(exchange, id -> Intervention.pause(id).ifLabelled(labels).stamped(stamp));
   }
 
   private void resume(Exchange exchange, Stamp stamp) {
     var reason = Parameters.pauseReason(exchange.parameter("reason"));
     var labels = exchange.labelsBeside("stamp", "reason", "waive");
-    var id = exchange.subject();
+
     boolean waive = Parameters.flag("waive", exchange.parameter("waive"));
-    var resume = waive ? Intervention.waive(id) : Intervention.resume(id);
-    clientService.intervene(
-        resume.ifPausedAs(reason).ifLabelled(labels).stamped(stamp),
-        ClientRoutes.withStatus(exchange, 200));
+    Function<String, Intervention> resume = waive ? Intervention::waive : Intervention::resume;
+    intervene(
+        exchange, id -> resume.apply(id).ifPausedAs(reason).ifLabelled(labels).stamped(stamp));
   }
 
   private void retry(Exchange exchange, Stamp stamp) {
     var labels = exchange.labelsBeside("stamp", "reason", "call");
     var call = Objects.requireNonNullElse(exchange.parameter("call"), "");
-    var retry = Intervention.retry(exchange.subject(), call).ifLabelled(labels).stamped(stamp);
-    clientService.intervene(
-        retry.ifPausedAs(Parameters.pauseReason(exchange.parameter("reason"))),
-        ClientRoutes.withStatus(exchange, 200));
+    var reason = Parameters.pauseReason(exchange.parameter("reason"));
+    intervene(
+        exchange,
+        id -> Intervention.retry(id, call).ifPausedAs(reason).ifLabelled(labels).stamped(stamp));
+  }
+
+  private static void intervene(Exchange exchange, Function<String, Intervention> asked) {
+    exchange.tenant().intervene(exchange.subject(), asked, ClientRoutes.withStatus(exchange, 200));
   }
 
   private void migrate(Exchange exchange, Stamp stamp) {
     var form = JsonBody.ofBody(exchange.body(), List.of("ids", "dryRun", "allowRepeats"));
-    migrator.migrate(
-        form.items("ids").stream().map(id -> JsonBody.text("ids", id)).toList(),
-        new Migrator.Options(
-            form.flag("dryRun"), form.flag("allowRepeats"), stamp, exchange.labelsBeside("stamp")),
-        exchange.whenDone(results -> exchange.answer(200, document(results))));
+    exchange
+        .tenant()
+        .migrate(
+            form.items("ids").stream().map(id -> JsonBody.text("ids", id)).toList(),
+            new Migrator.Options(
+                form.flag("dryRun"),
+                form.flag("allowRepeats"),
+                stamp,
+                exchange.labelsBeside("stamp")),
+            exchange.whenDone(results -> exchange.answer(200, document(results))));
   }
 
   private static ByteString document(List<MigrationResult> results) {
@@ -81,10 +84,11 @@ record RepairRoutes(
           json.writeArrayFieldStart("results");
           for (var result : results) {
             json.writeStartObject();
-            json.writeStringField("id", result.id());
+            json.writeStringField("id", Namespace.localName(result.id()));
             json.writeStringField(
                 "outcome", result.kind().name().toLowerCase(Locale.ROOT).replace('_', '-'));
-            Documents.writeIfAny(json, "detail", result.detail());
+            Documents.writeIfAny(
+                json, "detail", Namespace.of(result.id()).readable(result.detail()));
             json.writeEndObject();
           }
           json.writeEndArray();
@@ -102,14 +106,16 @@ record RepairRoutes(
     if (status / 100 == 2 && !body.isEmpty()) {
       var _ = Json.parse(body);
     }
-    inspector.inspect(
-        exchange.subject(),
-        exchange.whenDone(
-            workflowExport ->
-                inspectionExecutor.prepare(
-                    exchange,
-                    () -> plan(exchange, workflowExport, key, status, body),
-                    Runnable::run)));
+    exchange
+        .tenant()
+        .inspect(
+            exchange.subject(),
+            exchange.whenDone(
+                workflowExport ->
+                    inspectionExecutor.prepare(
+                        exchange,
+                        () -> plan(exchange, workflowExport, key, status, body),
+                        Runnable::run)));
   }
 
   /** Checks the answer by replaying the program, and returns the task for the lane to run. */
@@ -126,8 +132,12 @@ record RepairRoutes(
       var why = "The program could not read this answer, so it is not recorded. " + problem.get();
       return () -> exchange.refuse(new Problem(400, why));
     }
-    var token = new ReplyToken(workflowExport.status().getWorkflow(), call).text();
-    return () -> clientService.answerByHand(token, status, body, ReplyRoutes.withReceipt(exchange));
+
+    return () ->
+        exchange
+            .tenant()
+            .answerByHand(
+                exchange.subject(), call, status, body, ReplyRoutes.withReceipt(exchange));
   }
 
   private Optional<String> problemWith(

@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.Scope.NEUTRAL;
 import static dev.fermata.node.security.Role.ANYONE;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -26,7 +27,7 @@ record ReplyRoutes(ClientService clientService) {
   private static final ByteString NO_REPEAT = ByteString.copyFromUtf8("{\"repeat\":false}");
 
   List<Route> routes() {
-    return List.of(new Route(ANYONE, POST, "/v1/replies/{token}", this::reply));
+    return List.of(new Route(NEUTRAL, ANYONE, POST, "/v1/replies/{token}", this::reply));
   }
 
   private void reply(Exchange exchange) {

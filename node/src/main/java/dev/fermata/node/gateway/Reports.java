@@ -48,7 +48,9 @@ final class Reports {
         });
   }
 
-  static ByteString activity(Activity activity) {
+  /** Keys are data, so only whoever rules the cluster sees those of other namespaces. */
+  static ByteString activity(Activity whole, Principal reader) {
+    var activity = whole.seenFrom(reader.namespace(), reader.rulesCluster());
     try {
       return ByteString.copyFrom(RECORDS.writeValueAsBytes(activity));
     } catch (JsonProcessingException e) {

@@ -7,12 +7,12 @@ import dev.fermata.http.Request;
 import dev.fermata.http.Response;
 import dev.fermata.node.security.AuditLog;
 import dev.fermata.node.security.AuditLogs;
-import dev.fermata.node.security.Role;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Records every request that needs the admin role, and every request that is refused for who sent
- * it. No record holds a token or a request's body, which may be secret.
+ * Records every request of an {@linkplain Route#isAudited audited} route, and every request that is
+ * refused for who sent it. No record holds a token or a request's body, which may be secret.
  */
 final class RequestAudit {
   private static final int MAX_RESULT_BYTES = 2_000;
@@ -30,13 +30,28 @@ final class RequestAudit {
    * Records a refusal. It logs the route, since the path is untrusted and may hold a reply token.
    */
   void refused(Request request, Route route, Problem problem) {
-    ObjectNode record = AuditLog.newRecord("refused").setAll(describe(request, route.template()));
+    refused(
+        describe(request, RequestAuthorizer.holder(accessMode, request), route.template()),
+        problem);
+  }
+
+  /** The same for a request that its token has let in, such as one that lacks a grant. */
+  void refused(Request request, Route route, Principal principal, Problem problem) {
+    refused(describe(request, principal, route.template()), problem);
+  }
+
+  private void refused(ObjectNode facts, Problem problem) {
+    ObjectNode record = AuditLog.newRecord("refused").setAll(facts);
     logs.refusals().add(record.put("status", problem.status()).put("why", problem.detail()));
   }
 
   /** Whether a request may be served now. One that needs a record waits until the log has room. */
-  boolean hasRoomFor(Route route) {
-    return route.role() != Role.ADMIN || logs.actions().isKeepingUp();
+  boolean hasRoomFor(Route route, Principal principal) {
+    return !route.isAudited() || logOf(principal).isKeepingUp();
+  }
+
+  private AuditLog logOf(Principal principal) {
+    return principal.rulesCluster() ? logs.actions() : logs.teams();
   }
 
   /**
@@ -44,13 +59,15 @@ final class RequestAudit {
    * target is never cut, or padding could hide its end. HTTP limits it to 16 KiB.
    */
   void admitted(Request request, Route route, Exchange exchange) {
-    if (route.role() != Role.ADMIN) {
+    if (!route.isAudited()) {
       return;
     }
     var target = request.target();
     var path = Parameters.path(target);
-    var facts = describe(request, path).put("request", REQUESTS.incrementAndGet());
-    logs.actions().add(AuditLog.newRecord("requested").setAll(facts));
+    var log = logOf(exchange.principal());
+    var facts =
+        describe(request, exchange.principal(), path).put("request", REQUESTS.incrementAndGet());
+    log.add(AuditLog.newRecord("requested").setAll(facts));
     exchange.onResponse(
         response -> {
           ObjectNode record = AuditLog.newRecord("answered").setAll(facts);
@@ -59,7 +76,7 @@ final class RequestAudit {
           if (response.status() < 300) {
             addDetails(record, target, response);
           }
-          logs.actions().add(record);
+          log.add(record);
         });
   }
 
@@ -73,11 +90,14 @@ final class RequestAudit {
     }
   }
 
-  private ObjectNode describe(Request request, String path) {
+  private static ObjectNode describe(Request request, Principal principal, String path) {
+    return describe(request, principal.holder(), path)
+        .put("namespace", principal.namespace().name());
+  }
+
+  private static ObjectNode describe(Request request, @Nullable String holder, String path) {
     var facts = JsonNodeFactory.instance.objectNode();
-    facts
-        .put("holder", RequestAuthorizer.holder(accessMode, request))
-        .put("from", request.remoteHost());
+    facts.put("holder", holder).put("from", request.remoteHost());
     return facts.put("method", request.method()).put("path", path);
   }
 }

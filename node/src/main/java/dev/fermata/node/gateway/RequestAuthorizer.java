@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.http.Request;
 import dev.fermata.node.security.Role;
 import dev.fermata.node.security.Tokens;
@@ -12,9 +13,10 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a request's origin and token, before any of its body is buffered. */
+/** Checks a request's origin, token and namespace, before any of its body is buffered. */
 final class RequestAuthorizer {
   private static final String BEARER = "Bearer ";
+  private static final AsciiString NAMESPACE = AsciiString.cached("fermata-namespace");
   private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
 
   /** A name, an IPv4 address or an IPv6 address in brackets, and perhaps a port. */
@@ -30,8 +32,7 @@ final class RequestAuthorizer {
     this.accessMode = accessMode;
   }
 
-  /** Returns why the request is refused, or null if it may use a route that needs this role. */
-  @Nullable Problem refusalOf(Request request, Role needed) {
+  Authorization authorize(Request request, Route route) {
     if (isCrossSite(request)) {
       return new Problem(
           403,
@@ -43,9 +44,11 @@ final class RequestAuthorizer {
               ? new Problem(
                   403,
                   "A node without --security answers only to its address, its --host and the names of --allow-host.")
-              : null;
+              : Principal.OF_AN_OPEN_NODE.choosing(request.header(NAMESPACE));
       case AccessMode.Locked(var security) ->
-          needed == Role.ANYONE ? null : tokenRefusal(request, security.tokens(), needed);
+          route.role() == Role.ANYONE
+              ? Principal.STRANGER
+              : byToken(request, security.tokens(), route);
     };
   }
 
@@ -106,7 +109,8 @@ final class RequestAuthorizer {
         : null;
   }
 
-  private static @Nullable Problem tokenRefusal(Request request, Tokens tokens, Role needed) {
+  private static Authorization byToken(Request request, Tokens tokens, Route route) {
+    var needed = route.role();
     var token = tokenOf(request);
     if (token == null) {
       return new Problem(
@@ -114,10 +118,19 @@ final class RequestAuthorizer {
     }
     return switch (tokens.check(token, Instant.now())) {
       case Verdict.Invalid(var why) -> new Problem(401, why);
-      case Verdict.Valid(var role) ->
-          role.includes(needed)
-              ? null
-              : new Problem(403, "This needs the role %s, not %s.".formatted(needed, role));
+      case Verdict.Valid(var role, _, _) when !role.includes(needed) ->
+          new Problem(403, "This needs the role %s, not %s.".formatted(needed, role));
+      case Verdict.Valid(_, _, var confinedTo)
+          when confinedTo != null && route.scope() == Scope.CLUSTER ->
+          new Problem(
+              403,
+              "This concerns the whole cluster, and the token acts only in the namespace '%s'."
+                  .formatted(confinedTo));
+      case Verdict.Valid(var role, var holder, var confinedTo) -> {
+        var namespace = confinedTo == null ? Namespace.DEFAULT : confinedTo;
+        yield new Principal(holder, role, namespace, confinedTo == null && role == Role.ADMIN)
+            .choosing(request.header(NAMESPACE));
+      }
     };
   }
 }

@@ -1,5 +1,7 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.node.security.Role;
 import io.netty.handler.codec.http.HttpMethod;
@@ -13,11 +15,26 @@ import java.util.function.Consumer;
  * @param handler refuses bad input by throwing an {@link IllegalArgumentException}
  */
 record Route(
-    Role role, HttpMethod method, String template, int maxBodyBytes, Consumer<Exchange> handler) {
+    Scope scope,
+    Role role,
+    HttpMethod method,
+    String template,
+    int maxBodyBytes,
+    Consumer<Exchange> handler) {
   static final int MAX_JSON_BYTES = Limits.MAX_BODY_BYTES;
 
-  Route(Role role, HttpMethod method, String template, Consumer<Exchange> handler) {
-    this(role, method, template, MAX_JSON_BYTES, handler);
+  Route {
+    invariant(
+        role != Role.ANYONE || scope == Scope.NEUTRAL, "%s shows data to strangers", template);
+  }
+
+  Route(Scope scope, Role role, HttpMethod method, String template, Consumer<Exchange> handler) {
+    this(scope, role, method, template, MAX_JSON_BYTES, handler);
+  }
+
+  /** Cancels are, and all that needs more than the role to submit. */
+  boolean isAudited() {
+    return role.includes(Role.DEPLOY) || method.equals(HttpMethod.DELETE);
   }
 
   boolean isReply() {

@@ -1,5 +1,7 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.Scope.NEUTRAL;
+
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.port.timing.RequestTimings;
@@ -16,6 +18,7 @@ record Stamping(Admin admin, LaneLoop loop) {
   /** Where a client gets a stamp, before its first try. */
   Route route() {
     return new Route(
+        NEUTRAL,
         Role.READ,
         HttpMethod.POST,
         "/v1/stamps",

@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.Scope.NAMESPACE;
 import static dev.fermata.node.security.Role.ADMIN;
 import static dev.fermata.node.security.Role.READ;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
@@ -9,30 +10,26 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.Json;
-import dev.fermata.triggers.Triggers;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Lists, defines, pauses and deletes schedules, standing consumers and expiries. */
 final class TriggerRoutes {
 
-  private final Triggers triggers;
-
-  TriggerRoutes(Triggers triggers) {
-    this.triggers = triggers;
-  }
-
   List<Route> routes(Stamping stamping) {
     return List.of(
-        new Route(READ, GET, "/v1/triggers", it -> triggers.list(answer(it))),
-        new Route(ADMIN, PUT, "/v1/admin/triggers/{name}", stamping.of(this::define)),
-        new Route(ADMIN, DELETE, "/v1/admin/triggers/{name}", stamping.of(this::delete)),
         new Route(
+            NAMESPACE, READ, GET, "/v1/triggers", it -> it.tenant().triggers().list(answer(it))),
+        new Route(NAMESPACE, ADMIN, PUT, "/v1/admin/triggers/{name}", stamping.of(this::define)),
+        new Route(NAMESPACE, ADMIN, DELETE, "/v1/admin/triggers/{name}", stamping.of(this::delete)),
+        new Route(
+            NAMESPACE,
             ADMIN,
             PUT,
             "/v1/admin/trigger-pauses/{name}",
             stamping.of((it, stamp) -> setPaused(it, true, stamp))),
         new Route(
+            NAMESPACE,
             ADMIN,
             DELETE,
             "/v1/admin/trigger-pauses/{name}",
@@ -40,15 +37,18 @@ final class TriggerRoutes {
   }
 
   private void define(Exchange exchange, Stamp stamp) {
-    triggers.define(exchange.subject(), Json.parse(exchange.body()), stamp, answer(exchange));
+    exchange
+        .tenant()
+        .triggers()
+        .define(exchange.subject(), Json.parse(exchange.body()), stamp, answer(exchange));
   }
 
   private void delete(Exchange exchange, Stamp stamp) {
-    triggers.delete(exchange.subject(), stamp, answer(exchange));
+    exchange.tenant().triggers().delete(exchange.subject(), stamp, answer(exchange));
   }
 
   private void setPaused(Exchange exchange, boolean paused, Stamp stamp) {
-    triggers.setPaused(exchange.subject(), paused, stamp, answer(exchange));
+    exchange.tenant().triggers().setPaused(exchange.subject(), paused, stamp, answer(exchange));
   }
 
   private static Consumer<Outcome<Json>> answer(Exchange exchange) {

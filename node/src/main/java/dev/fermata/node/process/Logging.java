@@ -1,5 +1,7 @@
 package dev.fermata.node.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -12,6 +14,7 @@ import ch.qos.logback.core.FileAppender;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import dev.fermata.core.tuple.Namespace;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -58,19 +61,37 @@ public final class Logging extends ContextAwareBase implements Configurator {
   }
 
   private static Encoder<ILoggingEvent> text() {
-    var encoder = new PatternLayoutEncoder();
+    var encoder =
+        new PatternLayoutEncoder() {
+          @Override
+          public byte[] encode(ILoggingEvent event) {
+            return readable(super.encode(event));
+          }
+        };
+    encoder.setCharset(UTF_8);
     encoder.setPattern(LINE);
     return encoder;
   }
 
   /** Returns an encoder that writes the formatted message, and also its template and arguments. */
   private static Encoder<ILoggingEvent> json() {
-    var encoder = new JsonEncoder();
+    var encoder =
+        new JsonEncoder() {
+          @Override
+          public byte[] encode(ILoggingEvent event) {
+            return readable(super.encode(event));
+          }
+        };
     encoder.setWithFormattedMessage(true);
     encoder.setWithSequenceNumber(false);
     encoder.setWithNanoseconds(false);
     encoder.setWithContext(false);
     return encoder;
+  }
+
+  /** Writes each stored name as {@code NAMESPACE/NAME}, so that no logger has to think of it. */
+  private static byte[] readable(byte[] line) {
+    return Namespace.DEFAULT.readable(new String(line, UTF_8)).getBytes(UTF_8);
   }
 
   private static boolean isOverridden() {

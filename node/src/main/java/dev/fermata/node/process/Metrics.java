@@ -14,6 +14,7 @@ import dev.fermata.core.port.NodeEvent;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.Slowness.Indicator;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.security.Security;
 import dev.fermata.node.storage.Storage;
@@ -295,7 +296,7 @@ final class Metrics implements Monitor {
   public void paused(String type, String reason) {
     Counter.builder("fermata.workflows.paused")
         .description("Times that a workflow was set aside until a person acts")
-        .tags("type", type, "reason", reason)
+        .tags("type", Namespace.DEFAULT.label(type), "reason", reason)
         .register(registry)
         .increment();
   }
@@ -309,7 +310,7 @@ final class Metrics implements Monitor {
   public void startedOutdated(String type) {
     Counter.builder("fermata.workflows.started.outdated")
         .description("Starts after a commit whose input the latest deploy refuses")
-        .tag("type", type)
+        .tag("type", Namespace.DEFAULT.label(type))
         .register(registry)
         .increment();
   }
@@ -328,7 +329,7 @@ final class Metrics implements Monitor {
     Counter.builder("fermata.messages")
         .description(
             "Clients' messages that were recorded, answered, or turned away for lack of room")
-        .tag("type", type)
+        .tag("type", Namespace.DEFAULT.label(type))
         .tag("event", event.name().toLowerCase(Locale.ROOT))
         .register(registry)
         .increment();
@@ -428,23 +429,23 @@ final class Metrics implements Monitor {
     var started =
         Counter.builder("fermata.workflows.started").description("Workflows made durable");
     return new Counters(
-        started.tag("type", type).register(registry),
+        started.tag("type", Namespace.DEFAULT.label(type)).register(registry),
         ended(type, "committed"),
         ended(type, "aborted"),
         Counter.builder("fermata.branches.failed")
             .description("Branches that threw while no join was there to get the exception")
-            .tag("type", type)
+            .tag("type", Namespace.DEFAULT.label(type))
             .register(registry),
         Counter.builder("fermata.starving.rewinds")
             .description("Rewinds of workflows that keep being rewound, and get no further")
-            .tag("type", type)
+            .tag("type", Namespace.DEFAULT.label(type))
             .register(registry));
   }
 
   private Counter ended(String type, String state) {
     return Counter.builder("fermata.workflows.ended")
         .description("Workflows that have ended")
-        .tags("type", type, "state", state)
+        .tags("type", Namespace.DEFAULT.label(type), "state", state)
         .register(registry);
   }
 

@@ -3,6 +3,7 @@ package dev.fermata.node.process;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.ServiceCensus;
+import dev.fermata.core.tuple.Namespace;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -40,7 +41,11 @@ final class ServiceMetrics {
   void prepareEnded(String service, boolean confirmed) {
     Counter.builder("fermata.prepares.ended")
         .description("Prepares at outside services whose ending has been decided")
-        .tags("service", labelOf(service), "ending", confirmed ? "confirmed" : "released")
+        .tags(
+            "service",
+            Namespace.DEFAULT.label(labelOf(service)),
+            "ending",
+            confirmed ? "confirmed" : "released")
         .register(registry)
         .increment();
   }
@@ -65,14 +70,18 @@ final class ServiceMetrics {
     calls(label, "failed", ServiceCensus::getFailed);
     Gauge.builder("fermata.service.backing.off", () -> sum(label, it -> it.getBackingOff() ? 1 : 0))
         .description("Shards that hold this service's calls back, since it keeps failing")
-        .tag("service", label)
+        .tag("service", Namespace.DEFAULT.label(label))
         .register(registry);
     return Stream.of(Monitor.Attempted.values())
         .map(
             outcome ->
                 Counter.builder("fermata.service.attempts")
                     .description("Attempts at outside calls that have ended")
-                    .tags("service", label, "outcome", outcome.name().toLowerCase(Locale.ROOT))
+                    .tags(
+                        "service",
+                        Namespace.DEFAULT.label(label),
+                        "outcome",
+                        outcome.name().toLowerCase(Locale.ROOT))
                     .register(registry))
         .toList();
   }
@@ -81,7 +90,7 @@ final class ServiceMetrics {
     Gauge.builder("fermata.service.calls", () -> sum(label, count))
         .description(
             "Calls being sent, those that branches wait for, and undelivered after-commit ones")
-        .tags("service", label, "state", state)
+        .tags("service", Namespace.DEFAULT.label(label), "state", state)
         .register(registry);
   }
 

@@ -5,10 +5,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /**
- * A node's two audit logs. They are apart because anyone can cause refusals, and must not be able
- * to push an administrator's actions out of the files with them.
+ * A node's audit logs. They are apart so that nobody can push out of the files what somebody with
+ * more rights has done.
+ *
+ * @param actions those of the cluster's admins
+ * @param teams those of all other tokens
  */
-public record AuditLogs(AuditLog actions, AuditLog refusals) {
+public record AuditLogs(AuditLog actions, AuditLog teams, AuditLog refusals) {
   private static final long MAX_FILE_BYTES = 16 << 20;
   private static final int MAX_QUEUED_ACTIONS = 10_000;
   private static final int MAX_QUEUED_REFUSALS = 32;
@@ -22,6 +25,7 @@ public record AuditLogs(AuditLog actions, AuditLog refusals) {
     }
     return new AuditLogs(
         new AuditLog(folder.resolve("actions.jsonl"), MAX_QUEUED_ACTIONS, MAX_FILE_BYTES).start(),
+        new AuditLog(folder.resolve("teams.jsonl"), MAX_QUEUED_ACTIONS, MAX_FILE_BYTES).start(),
         new AuditLog(folder.resolve("refusals.jsonl"), MAX_QUEUED_REFUSALS, MAX_FILE_BYTES)
             .start());
   }
@@ -29,6 +33,7 @@ public record AuditLogs(AuditLog actions, AuditLog refusals) {
   /** Writes the queued records. Called when the node stops. */
   public void flush() {
     actions.flush();
+    teams.flush();
     refusals.flush();
   }
 }

@@ -1,5 +1,6 @@
 package dev.fermata.node.security;
 
+import dev.fermata.core.tuple.Namespace;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,7 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** One cluster's certificate authority and token-signing key, in a folder that no node needs. */
 public final class Authority {
@@ -64,13 +66,18 @@ public final class Authority {
   }
 
   public String token(Role role, String holder, Duration lifetime) {
+    return token(role, holder, lifetime, null);
+  }
+
+  /** With a namespace, the token is confined to that. */
+  public String token(Role role, String holder, Duration lifetime, @Nullable Namespace namespace) {
     if (folder.revocations().holders().contains(holder)) {
       throw new IllegalArgumentException(
           "The holder '%s' is revoked, and so would this token be. Choose another name."
               .formatted(holder));
     }
     return new Tokens(folder.tokensKey(), Set.of())
-        .issue(role, holder, Instant.now().plus(lifetime));
+        .issue(role, holder, Instant.now().plus(lifetime), namespace);
   }
 
   public void revokeHolder(String holder) {

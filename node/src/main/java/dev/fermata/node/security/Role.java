@@ -10,15 +10,20 @@ public enum Role {
   READ,
   /** Starts and cancels workflows, and runs transactions. */
   SUBMIT,
-  /** Deploys code, and so can do anything. */
+  /** Deploys code and repairs workflows. It cannot say where services are. */
+  DEPLOY,
+  /**
+   * Sets services, triggers and grants. Unless its token names a namespace, it rules the cluster.
+   */
   ADMIN;
 
   public static Role parse(String text) {
     return switch (text) {
       case "read" -> READ;
       case "submit" -> SUBMIT;
+      case "deploy" -> DEPLOY;
       case "admin" -> ADMIN;
-      default -> throw new IllegalArgumentException("A role is read, submit or admin.");
+      default -> throw new IllegalArgumentException("A role is read, submit, deploy or admin.");
     };
   }
 

@@ -2,6 +2,7 @@ package dev.fermata.node.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fermata.core.tuple.Namespace;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Instant;
@@ -14,11 +15,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Issues and checks tokens of the form {@code ROLE.HOLDER.EXPIRY.MAC}. The last part is an HMAC of
  * the others, so a new token needs no change on any node. Thread-safe.
+ *
+ * <p>A token of one namespace has that before its MAC, and is signed with a derived key. A release
+ * that knows no namespaces would otherwise ignore the field, and admit it to the default one.
  */
 public final class Tokens {
   /** The result of checking a token. */
   public sealed interface Verdict {
-    record Valid(Role role) implements Verdict {}
+    /**
+     * @param namespace the one that it is confined to, if it names one
+     */
+    record Valid(Role role, String holder, @Nullable Namespace namespace) implements Verdict {}
 
     /** The reason never repeats the token. */
     record Invalid(String why) implements Verdict {}
@@ -27,10 +34,12 @@ public final class Tokens {
   static final int KEY_BYTES = 32;
   static final String HOLDER = "[A-Za-z0-9_-]{1,64}";
 
+  private static final int FIELDS_WITH_NAMESPACE = 4;
   private static final String HMAC = "HmacSHA256";
   private static final Base64.Encoder TEXT = Base64.getUrlEncoder().withoutPadding();
 
   private final ThreadLocal<Mac> macs;
+  private final ThreadLocal<Mac> macsOfNamespaces;
   private final Set<String> revoked;
 
   /** Creates tokens with this key, and refuses those of the revoked holders. */
@@ -40,26 +49,39 @@ public final class Tokens {
     }
     var secret = new SecretKeySpec(key, HMAC);
     this.macs = ThreadLocal.withInitial(() -> macOf(secret));
+    var derived = new SecretKeySpec(macOf(secret).doFinal("namespaces".getBytes(UTF_8)), HMAC);
+    this.macsOfNamespaces = ThreadLocal.withInitial(() -> macOf(derived));
     this.revoked = Set.copyOf(revoked);
   }
 
-  private Tokens(ThreadLocal<Mac> macs, Set<String> revoked) {
-    this.macs = macs;
+  private Tokens(Tokens keys, Set<String> revoked) {
+    this.macs = keys.macs;
+    this.macsOfNamespaces = keys.macsOfNamespaces;
     this.revoked = revoked;
   }
 
   /** Returns a copy with the same key and this set of revoked holders. */
   Tokens revoking(Set<String> holders) {
-    return new Tokens(macs, holders);
+    return new Tokens(this, holders);
   }
 
   public String issue(Role role, String holder, Instant expiry) {
+    return issue(role, holder, expiry, null);
+  }
+
+  public String issue(Role role, String holder, Instant expiry, @Nullable Namespace namespace) {
     if (role == Role.ANYONE || !holder.matches(HOLDER)) {
       throw new IllegalArgumentException(
           "A token needs a role, and a holder's name of 1 to 64 letters, digits, _ and -.");
     }
-    var claims = role + "." + holder + "." + expiry.getEpochSecond();
-    return claims + "." + TEXT.encodeToString(sign(claims));
+    var claims =
+        role
+            + "."
+            + holder
+            + "."
+            + expiry.getEpochSecond()
+            + (namespace == null ? "" : "." + namespace.name());
+    return claims + "." + TEXT.encodeToString(sign(claims, namespace != null));
   }
 
   public Verdict check(String token, Instant now) {
@@ -73,7 +95,8 @@ public final class Tokens {
     if (now.getEpochSecond() >= Long.parseLong(parts[2])) {
       return new Verdict.Invalid("The token has expired. Make another with 'fermata token'.");
     }
-    return new Verdict.Valid(Role.parse(parts[0]));
+    var namespace = parts.length == FIELDS_WITH_NAMESPACE ? Namespace.named(parts[3]) : null;
+    return new Verdict.Valid(Role.parse(parts[0]), parts[1], namespace);
   }
 
   /** Returns the holder, even of an expired or revoked token. Null if it is not of this cluster. */
@@ -83,17 +106,20 @@ public final class Tokens {
   }
 
   /**
-   * Returns the token's fields, or null if its HMAC is wrong. The HMAC is checked before parsing.
+   * Returns the token's fields, or null if its HMAC is wrong. No field is read before that is
+   * checked.
    */
   private String @Nullable [] claimsOf(String token) {
     int dot = token.lastIndexOf('.');
     var claims = token.substring(0, Math.max(0, dot));
     var seal = token.substring(dot + 1).getBytes(UTF_8);
-    return MessageDigest.isEqual(TEXT.encode(sign(claims)), seal) ? claims.split("\\.", -1) : null;
+    var fields = claims.split("\\.", FIELDS_WITH_NAMESPACE);
+    var expected = sign(claims, fields.length == FIELDS_WITH_NAMESPACE);
+    return MessageDigest.isEqual(TEXT.encode(expected), seal) ? fields : null;
   }
 
-  private byte[] sign(String claims) {
-    return macs.get().doFinal(claims.getBytes(UTF_8));
+  private byte[] sign(String claims, boolean hasNamespace) {
+    return (hasNamespace ? macsOfNamespaces : macs).get().doFinal(claims.getBytes(UTF_8));
   }
 
   private static Mac macOf(SecretKeySpec key) {

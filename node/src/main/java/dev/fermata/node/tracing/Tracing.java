@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.tuple.Namespace;
+import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
@@ -79,12 +81,12 @@ public final class Tracing {
     long now = ended.wallMillis();
     var builder =
         tracer
-            .spanBuilder("workflow " + start.getType())
+            .spanBuilder("workflow " + Namespace.localName(start.getType()))
             .setParent(context.parent())
             .setSpanKind(SpanKind.CONSUMER)
             .setStartTimestamp(Math.min(now, start.getWallMillis()), MILLISECONDS)
-            .setAttribute("fermata.workflow.id", start.getWorkflow())
-            .setAttribute("fermata.workflow.type", start.getType())
+            .setAllAttributes(naming(start.getWorkflow()))
+            .setAttribute("fermata.workflow.type", Namespace.localName(start.getType()))
             .setAttribute("fermata.workflow.state", ending.getCommitted() ? "committed" : "aborted")
             .setAttribute("fermata.workflow.rewinds", status.getRewinds());
     var span = ScopedValue.where(GIVEN_IDS, context.own()).call(builder::startSpan);
@@ -94,7 +96,7 @@ public final class Tracing {
           .spanBuilder("commit")
           .setParent(context.asParent())
           .setStartTimestamp(since == 0 ? now : Math.min(now, since), MILLISECONDS)
-          .setAttribute("fermata.workflow.id", start.getWorkflow())
+          .setAllAttributes(naming(start.getWorkflow()))
           .startSpan()
           .end(now, MILLISECONDS);
     } else {
@@ -103,6 +105,13 @@ public final class Tracing {
           StatusCode.ERROR, reason.substring(0, Math.min(reason.length(), MAX_ATTRIBUTE_CHARS)));
     }
     span.end(now, MILLISECONDS);
+  }
+
+  private static Attributes naming(String workflow) {
+    return Attributes.builder()
+        .put("fermata.workflow.id", Namespace.localName(workflow))
+        .put("fermata.namespace", Namespace.of(workflow).name())
+        .build();
   }
 
   /** Gives each attempt at a call a span, which the service is told as its parent. */
@@ -133,12 +142,12 @@ public final class Tracing {
       return Span.getInvalid();
     }
     return tracer
-        .spanBuilder("call " + post.service() + "/" + post.operation())
+        .spanBuilder("call " + Namespace.localName(post.service()) + "/" + post.operation())
         .setParent(context.asParent())
         .setSpanKind(SpanKind.CLIENT)
-        .setAttribute("fermata.workflow.id", post.workflow())
+        .setAllAttributes(naming(post.workflow()))
         .setAttribute("fermata.call.repeat", repeat)
-        .setAttribute("service.peer.name", post.service())
+        .setAttribute("service.peer.name", Namespace.localName(post.service()))
         .setAttribute("http.request.method", post.method())
         .startSpan();
   }

@@ -3,7 +3,7 @@
 // A page is a function of its address's parameters. It returns its element, and a `refresh` that
 // fills the element in and says after how many milliseconds it would like to be called again.
 
-import { Silence, Unauthorized, hasToken, useToken } from './api.js';
+import { Silence, Unauthorized, get, hasToken, useNamespace, useToken } from './api.js';
 import { callsPage } from './calls.js';
 import { clusterPage } from './cluster.js';
 import { watchCondition } from './condition.js';
@@ -31,6 +31,7 @@ const main = document.querySelector('main');
 const trouble = document.querySelector('#trouble');
 const waiting = document.querySelector('#waiting');
 const signOut = document.querySelector('#sign-out');
+const namespace = document.querySelector('#namespace');
 
 /** The pages of the latest entries of the browser's history, so that Back finds a list as it was left. */
 const visits = new Map();
@@ -80,6 +81,7 @@ async function refresh(showing) {
   waiting.hidden = true;
   trouble.hidden = !failure || failure instanceof Silence; // The condition tells of a silence.
   if (!failure) return millis;
+  if (failure.status === 403 && !location.hash) location.replace('#/workflows'); // A team's first page.
   trouble.textContent = failure.message;
   if (failure instanceof Unauthorized) askForToken();
   return failure.isFinal ? 0 : RETRY_MILLIS;
@@ -87,8 +89,13 @@ async function refresh(showing) {
 
 function signIn(token) {
   useToken(token);
+  showAfresh();
+}
+
+function showAfresh() {
   visits.clear();
   show();
+  get('/v1/namespace').then(({ name }) => (namespace.placeholder = name), () => (namespace.placeholder = ''));
 }
 
 function askForToken() {
@@ -100,10 +107,16 @@ function askForToken() {
 
 history.scrollRestoration = 'manual';
 signOut.onclick = () => signIn('');
+namespace.form.onsubmit = (event) => {
+  event.preventDefault();
+  useNamespace(namespace.value);
+  namespace.value = '';
+  showAfresh();
+};
 addEventListener('hashchange', show);
 addEventListener('reopen', () => {
   visits.delete(history.state);
   show();
 });
-show();
+showAfresh();
 watchCondition(document.querySelector('#condition'));

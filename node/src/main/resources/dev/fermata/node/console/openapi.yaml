@@ -8,15 +8,21 @@ info:
     A 4xx means that the request changed nothing; 429 comes with `Retry-After`. A 5xx or a lost
     connection means that the outcome is **unknown**: send the same request again, to any node.
 
-    A secured cluster answers 401 without a valid token, and 403 if its role is too low: `admin` for
-    `/v1/admin`, `submit` for other changes, and `read` for the rest. Replies, the health probes and
-    the console's files need none. A cluster on loopback needs none at all.
+    A secured cluster answers 401 without a valid token, and 403 if its role is too low. Under `/v1/admin`
+    that is `deploy` for programs and workflows, and `admin` for the rest. Elsewhere it is `submit` for
+    changes, and `read` for the rest. Replies, the health probes and the console's files need none.
+    A cluster on loopback needs none at all.
+
+    Each path has an `x-scope`. With `namespace`, it acts in the token's namespace, or in the one that
+    an admin of the whole cluster names in the header `Fermata-Namespace`. Without security anyone may do that.
+    With `cluster`, it is 403 for a token that names a namespace. With `neutral`, it is the same for all.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 
 security: [{}, { token: [] }]
 
 paths:
   /v1/workflows/{id}:
+    x-scope: namespace
     parameters:
       - $ref: '#/components/parameters/Id'
     put:
@@ -61,6 +67,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/workflows/{id}/mailboxes/{mailbox}/{messageId}:
+    x-scope: namespace
     put:
       operationId: sendMessage
       summary: Send a running workflow a message
@@ -100,10 +107,11 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/transactions/{id}:
+    x-scope: namespace
     put:
       operationId: transact
       summary: Take and put tuples, all or nothing
-      description: It never waits for tuples, but aborts with the reason `no-match`, or `reserved` if workflows have reserved what it takes.
+      description: It never waits for tuples, but aborts with the reason `no-match`, or `reserved` if workflows have reserved what it takes, or `forbidden` if a grant is revoked while it runs.
       parameters:
         - $ref: '#/components/parameters/Id'
       requestBody:
@@ -147,6 +155,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/reads:
+    x-scope: namespace
     post:
       operationId: read
       summary: Read committed tuples from one snapshot
@@ -165,6 +174,7 @@ paths:
                     required: [channel]
                     properties:
                       channel: { type: string }
+                      namespace: { type: string, description: 'The channel''s, if that is another one. Without a grant the answer is 403.' }
                       key: { type: [string, 'null'], description: Every key if left out. }
                       match: { $ref: '#/components/schemas/Match' }
                 limit: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
@@ -208,6 +218,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/changes:
+    x-scope: namespace
     get:
       operationId: changes
       summary: Read a channel's committed changes, in the serial order
@@ -231,6 +242,7 @@ paths:
           in: query
           description: How long to wait while there is no change, such as `30s`. At most 60 s.
           schema: { type: string }
+        - { name: namespace, in: query, description: 'The channel''s, if that is another one. Without a grant the answer is 403.', schema: { type: string } }
       responses:
         '200':
           description: One page. It may be shorter than the limit although more follows.
@@ -247,7 +259,7 @@ paths:
                       required: [position, workflow, key, tuple, count]
                       properties:
                         position: { type: string }
-                        workflow: { type: string, description: The id of the workflow or transaction. }
+                        workflow: { type: string, description: 'The id of the workflow or transaction, or empty if that is of another namespace.' }
                         key: { type: string }
                         tuple: { type: object, additionalProperties: true }
                         count: { type: integer, description: Negative for a take. }
@@ -255,6 +267,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/replies/{token}:
+    x-scope: neutral
     post:
       operationId: reply
       summary: Answer a call that a service accepted with 202
@@ -291,6 +304,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/placement:
+    x-scope: namespace
     get:
       operationId: place
       summary: Find the shard of a key, or the home of a workflow
@@ -310,6 +324,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/workflows:
+    x-scope: namespace
     get:
       operationId: listWorkflows
       summary: List workflows
@@ -350,6 +365,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/inspections/{id}:
+    x-scope: namespace
     get:
       operationId: inspectWorkflow
       summary: See a workflow's branches, staged effects and journal
@@ -365,6 +381,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/calls:
+    x-scope: namespace
     get:
       operationId: listCalls
       summary: List the after-commit calls, confirms, releases and notices that are not delivered
@@ -389,6 +406,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/reservations:
+    x-scope: namespace
     get:
       operationId: listReservations
       summary: List the reservations in force on one channel
@@ -414,6 +432,7 @@ paths:
                       required: [workflow, millisLeft, tuples]
                       properties:
                         workflow: { type: string }
+                        namespace: { type: string, description: 'The workflow''s, if that is another one.' }
                         millisLeft: { type: integer, minimum: 0 }
                         tuples:
                           type: array
@@ -427,6 +446,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/calls/{id}:
+    x-scope: namespace
     parameters:
       - $ref: '#/components/parameters/Id'
       - name: key
@@ -451,6 +471,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/triggers:
+    x-scope: namespace
     get:
       operationId: triggers
       summary: All schedules, standing consumers and expiries, with their progress
@@ -467,6 +488,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/triggers/{name}:
+    x-scope: namespace
     parameters:
       - { name: name, in: path, required: true, schema: { type: string, pattern: '^[A-Za-z0-9._-]{1,100}$' } }
     put:
@@ -498,6 +520,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/trigger-pauses/{name}:
+    x-scope: namespace
     parameters:
       - { name: name, in: path, required: true, schema: { type: string } }
     put:
@@ -515,7 +538,68 @@ paths:
         '200': { $ref: '#/components/responses/Trigger' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/namespace:
+    x-scope: namespace
+    get:
+      operationId: namespace
+      summary: The namespace that this request acts in
+      responses:
+        '200':
+          description: Its name, and the workflow types that this node knows in it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, types]
+                properties:
+                  name: { type: string }
+                  types: { type: array, items: { type: string } }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/grants:
+    x-scope: namespace
+    get:
+      operationId: listGrants
+      summary: List the grants that this namespace has given or got
+      description: An admin of the whole cluster gets all.
+      responses:
+        '200':
+          description: The grants in force.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [grants]
+                properties:
+                  grants: { type: array, items: { $ref: '#/components/schemas/Grant' } }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/admin/grants:
+    x-scope: namespace
+    parameters:
+      - { name: channel, in: query, required: true, description: The name of a channel of this namespace., schema: { type: string } }
+      - { name: to, in: query, required: true, description: The other namespace., schema: { type: string } }
+      - name: right
+        in: query
+        required: true
+        description: To take includes reading and reserving.
+        schema: { type: array, minItems: 1, items: { type: string, enum: [read, put, take] } }
+      - $ref: '#/components/parameters/Stamp'
+    put:
+      operationId: grant
+      summary: Give another namespace rights on a channel, beside those that it has
+      responses:
+        '200': { $ref: '#/components/responses/Grant' }
+        default: { $ref: '#/components/responses/Problem' }
+    delete:
+      operationId: revokeGrant
+      summary: Take such rights away
+      responses:
+        '200': { $ref: '#/components/responses/Grant' }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/activity:
+    x-scope: cluster
     get:
       operationId: activity
       summary: Rates, latency and the hottest channels
@@ -528,6 +612,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/cluster:
+    x-scope: cluster
     get:
       operationId: cluster
       summary: Nodes, shards and leaders
@@ -540,6 +625,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/map:
+    x-scope: neutral
     get:
       operationId: map
       summary: Where to send requests
@@ -571,6 +657,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/stamps:
+    x-scope: neutral
     post:
       operationId: newStamp
       summary: Get a stamp for one operator's request, before its first try
@@ -587,6 +674,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/founding:
+    x-scope: cluster
     post:
       operationId: found
       summary: Found a cluster of blank nodes
@@ -622,6 +710,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/programs:
+    x-scope: namespace
     post:
       operationId: deploy
       summary: Deploy a JAR of up to 32 MiB
@@ -666,6 +755,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/journals/{id}:
+    x-scope: namespace
     get:
       operationId: exportJournal
       summary: Export a workflow's journal and program
@@ -680,6 +770,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/pauses/{id}:
+    x-scope: namespace
     parameters:
       - $ref: '#/components/parameters/Id'
     put:
@@ -705,6 +796,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/retries/{id}:
+    x-scope: namespace
     post:
       operationId: retryCall
       summary: Resume a paused workflow from a keyed call that has used up its attempts
@@ -725,6 +817,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/migrations:
+    x-scope: namespace
     post:
       operationId: migrateWorkflows
       summary: Move running or paused workflows to the latest deploy of their type
@@ -765,6 +858,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/answers/{id}:
+    x-scope: namespace
     post:
       operationId: answerByHand
       summary: Answer a workflow's open call in place of its service
@@ -793,6 +887,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/backups:
+    x-scope: cluster
     post:
       operationId: backupStep
       summary: Take one step of a backup or of a restore
@@ -810,6 +905,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/shards:
+    x-scope: cluster
     put:
       operationId: reshard
       summary: Begin to raise the number of shards, or leave it to the cluster
@@ -841,6 +937,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/preferred-zones:
+    x-scope: cluster
     put:
       operationId: preferZones
       summary: Keep leaders and workflows in some zones
@@ -860,6 +957,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/drains/{node}:
+    x-scope: cluster
     parameters:
       - { name: node, in: path, required: true, schema: { type: string } }
     get:
@@ -887,6 +985,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/archive:
+    x-scope: cluster
     get:
       operationId: getArchive
       summary: Show how the continuous archive stands
@@ -931,6 +1030,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/read-only:
+    x-scope: cluster
     put:
       operationId: makeReadOnly
       summary: Stop all writes, and wait for the last commit
@@ -950,6 +1050,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/vouch:
+    x-scope: cluster
     post:
       operationId: vouch
       summary: Declare that the disk of the node that is asked has all that it ever acknowledged
@@ -967,6 +1068,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/admin/vouch/{node}:
+    x-scope: cluster
     parameters:
       - { name: node, in: path, required: true, schema: { type: string } }
     post:
@@ -986,6 +1088,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /health/live:
+    x-scope: neutral
     get:
       operationId: live
       summary: Whether the process answers
@@ -993,6 +1096,7 @@ paths:
         '200': { $ref: '#/components/responses/Healthy' }
 
   /health/ready:
+    x-scope: neutral
     get:
       operationId: ready
       summary: Whether the node has caught up; a 503 says what it waits for
@@ -1001,6 +1105,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /metrics:
+    x-scope: cluster
     get:
       operationId: metrics
       summary: This node's metrics
@@ -1012,6 +1117,7 @@ paths:
         default: { $ref: '#/components/responses/Problem' }
 
   /openapi.yaml:
+    x-scope: neutral
     get:
       operationId: describe
       summary: This file
@@ -1054,6 +1160,11 @@ components:
       schema: { type: string, minLength: 1 }
 
   responses:
+    Grant:
+      description: The rights that are now in force. Every node that is up obeys them.
+      content:
+        application/json:
+          schema: { $ref: '#/components/schemas/Grant' }
     Trigger:
       description: The trigger, without its progress.
       content:
@@ -1127,6 +1238,15 @@ components:
               detail: { type: string }
 
   schemas:
+    Grant:
+      type: object
+      required: [namespace, channel, to, rights]
+      properties:
+        namespace: { type: string, description: The one that owns the channel. }
+        channel: { type: string }
+        to: { type: string }
+        rights: { type: array, items: { type: string, enum: [read, put, take] } }
+
     Selection:
       allOf:
         - $ref: '#/components/schemas/Operation'
@@ -1146,6 +1266,7 @@ components:
         missed: { type: string, enum: [latest, none, all], description: 'Schedule: which times are started over a minute late.' }
         timeField: { type: string, description: 'Schedule: the field of the input that is given the scheduled time.' }
         channel: { type: string, description: 'Consumer, expiry: the channel''s name.' }
+        namespace: { type: string, description: 'Consumer, expiry: the channel''s, if that is another one. It needs a grant to take.' }
         key: { type: string, description: 'Consumer, expiry: one key. Every key if left out.' }
         match: { $ref: '#/components/schemas/Match' }
         limit: { type: integer, minimum: 1, maximum: 256, description: 'Consumer: how many run at once. 16 if left out.' }
@@ -1186,6 +1307,7 @@ components:
       required: [channel, key]
       properties:
         channel: { type: string }
+        namespace: { type: string, description: 'The channel''s, if that is another one. Without a grant the answer is 403.' }
         key: { type: string }
         count: { type: integer, minimum: 1, maximum: 9007199254740992, default: 1 }
 

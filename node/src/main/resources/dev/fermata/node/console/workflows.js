@@ -57,7 +57,7 @@ export function workflowsPage(filter) {
       if (rows.length > 0 && results.hasChildNodes()) return 0; // The reader has come back to it.
       [rows.length, after] = [0, ''];
       silent.clear();
-      fill(types, options([...(await get('/v1/cluster')).types, 'transaction'], filter.type));
+      fill(types, options([...(await get('/v1/namespace')).types, 'transaction'], filter.type));
       await more();
       return silent.size > 0 ? RETRY_MILLIS : 0;
     },

@@ -11,6 +11,7 @@ import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.core.service.DeclaredCharsets;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.vertx.core.Vertx;
@@ -448,6 +449,42 @@ class HttpCallTransportTest {
       System.clearProperty("javax.net.ssl.trustStore");
       System.clearProperty("javax.net.ssl.trustStorePassword");
     }
+  }
+
+  @Test
+  void aNamespaceGetsOnlyTheCredentialsThatNameIt(@TempDir Path dir) throws IOException {
+    var root = url("h2c").replace("/base/", "");
+    var lines =
+        List.of(
+            root + " Old-Key: old",
+            url("h2c") + " Api-Key: secret",
+            url("h2c") + " namespaces buying");
+    var guarded =
+        new HttpCallTransport(
+            loop, ServiceCredentials.read(Files.write(dir.resolve("headers"), lines)), MAX_SOCKETS);
+    for (var name : List.of("default", "buying", "rival")) {
+      var namespace = Namespace.named(name);
+      var post =
+          new Post(
+              namespace.stored("bank"),
+              url("h2c"),
+              "echo",
+              namespace.stored("po"),
+              "key",
+              "token",
+              "",
+              BODY,
+              0);
+      var result = new CompletableFuture<Result>();
+      loop.execute(() -> guarded.send(post, result::complete));
+      assertThat(result.join()).isEqualTo(ECHO);
+    }
+    assertThat(seen)
+        .extracting(each -> each.getHeader("old-key"))
+        .containsExactly("old", null, null);
+    assertThat(seen)
+        .extracting(each -> each.getHeader("api-key"))
+        .containsExactly(null, "secret", null);
   }
 
   @Test

@@ -18,7 +18,12 @@ class BodyAggregatorTest {
   private static final int MEBIBYTE = 1 << 20;
   private static final int HANDLED = 404;
   private static final Route ROUTE =
-      new Route(Role.ADMIN, HttpMethod.POST, "/", it -> it.refuse(new Problem(HANDLED, "")));
+      new Route(
+          Scope.CLUSTER,
+          Role.ADMIN,
+          HttpMethod.POST,
+          "/",
+          it -> it.refuse(new Problem(HANDLED, "")));
 
   /** Open requests have 7.7 MiB, so bodies may borrow three. */
   private final MemoryBudget budget = new MemoryBudget(110 * MEBIBYTE);
@@ -52,7 +57,7 @@ class BodyAggregatorTest {
   void stalledBodiesGiveWayToOpenRequests() {
     stall(200);
     var waiting = new ArrayList<Exchange>();
-    var slow = new Route(Role.READ, HttpMethod.POST, "/", waiting::add);
+    var slow = new Route(Scope.CLUSTER, Role.READ, HttpMethod.POST, "/", waiting::add);
     Stream.generate(() -> new Upload(slow)).limit(5_000).forEach(Upload::end);
 
     assertThat(waiting.size() * 2_049L).isGreaterThan(budget.share(MemoryBudget.Use.OPEN_REQUESTS));
@@ -71,7 +76,7 @@ class BodyAggregatorTest {
   @Test
   void wholeRequestsAreLimitedByTheirBytesUntilTheyAreAnswered() {
     var waiting = new ArrayList<Exchange>();
-    var slow = new Route(Role.READ, HttpMethod.POST, "/", waiting::add);
+    var slow = new Route(Scope.CLUSTER, Role.READ, HttpMethod.POST, "/", waiting::add);
     var statuses = Stream.generate(() -> new Upload(slow).add(MEBIBYTE).end()).limit(20).toList();
     assertThat(waiting).hasSize(8);
     assertThat(statuses.getLast()).isEqualTo(429);

@@ -1,14 +1,19 @@
 package dev.fermata.node.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.security.Tokens.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Set;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,8 +25,34 @@ class TokensTest {
 
   @Test
   void aTokenHasItsRoleUntilItExpires() {
-    assertThat(tokens.check(token, NOW)).isEqualTo(new Verdict.Valid(Role.READ));
+    assertThat(tokens.check(token, NOW)).isEqualTo(new Verdict.Valid(Role.READ, "ann", null));
     assertThat(tokens.check(token, NOW.plusSeconds(60))).isInstanceOf(Verdict.Invalid.class);
+  }
+
+  @Test
+  void aTokenCannotLeaveItsNamespace() {
+    var buying = Namespace.named("buying");
+    var confined = tokens.issue(Role.ADMIN, "ann", NOW.plusSeconds(60), buying);
+    assertThat(tokens.check(confined, NOW)).isEqualTo(new Verdict.Valid(Role.ADMIN, "ann", buying));
+    assertThat(tokens.check(confined.replace(".buying.", ".selling."), NOW))
+        .isInstanceOf(Verdict.Invalid.class);
+    assertThat(tokens.check(confined.replace(".buying.", "."), NOW))
+        .isInstanceOf(Verdict.Invalid.class);
+  }
+
+  @Test
+  void aReleaseWithoutNamespacesTakesOnlyTokensWithoutOne() throws Exception {
+    assertThat(isSignedAsOfOld(token)).isTrue();
+    assertThat(isSignedAsOfOld(tokens.issue(Role.READ, "ann", NOW, Namespace.named("buying"))))
+        .isFalse();
+  }
+
+  /** Such a release checks the MAC of all that is before it, and then reads three fields. */
+  private static boolean isSignedAsOfOld(String token) throws Exception {
+    var mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec(new byte[Tokens.KEY_BYTES], "HmacSHA256"));
+    var seal = mac.doFinal(token.substring(0, token.lastIndexOf('.')).getBytes(UTF_8));
+    return token.endsWith(Base64.getUrlEncoder().withoutPadding().encodeToString(seal));
   }
 
   @Test
@@ -45,7 +76,7 @@ class TokensTest {
     var day = Duration.ofDays(1);
 
     assertThat(node.check(authority.token(Role.SUBMIT, "ann", day), Instant.now()))
-        .isEqualTo(new Verdict.Valid(Role.SUBMIT));
+        .isEqualTo(new Verdict.Valid(Role.SUBMIT, "ann", null));
     assertThat(node.check(authority.token(Role.SUBMIT, "bob", day), Instant.now()))
         .isEqualTo(new Verdict.Invalid("The token has been revoked."));
     assertThat(node.check(token, NOW)).isInstanceOf(Verdict.Invalid.class);

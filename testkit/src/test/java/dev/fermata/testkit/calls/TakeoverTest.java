@@ -7,6 +7,7 @@ import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.calls.payroll.Payroll;
@@ -55,7 +56,10 @@ class TakeoverTest {
   private Outcome<Admin.Deployed> deploy(ByteString jar, String... replaced) {
     var outcomes = new ArrayList<Outcome<Admin.Deployed>>();
     var services = ServiceSettings.of(Map.of());
-    cluster.lane().admin().deploy(jar, services, Set.of(replaced), Stamps.NONE, outcomes::add);
+    cluster
+        .lane()
+        .admin()
+        .deploy(Namespace.DEFAULT, jar, services, Set.of(replaced), Stamps.NONE, outcomes::add);
     cluster.pass(Duration.ofSeconds(10));
     return outcomes.getFirst();
   }

@@ -13,6 +13,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.SoloCluster;
 import java.util.ArrayList;
@@ -275,7 +276,10 @@ class LateRequestsTest {
 
   private Outcome<Admin.Deployed> deploy(ByteString jar, Stamp stamp) {
     return cluster.await(
-        then -> admin().deploy(jar, ServiceSettings.of(Map.of()), Set.of(), stamp, then));
+        then ->
+            admin()
+                .deploy(
+                    Namespace.DEFAULT, jar, ServiceSettings.of(Map.of()), Set.of(), stamp, then));
   }
 
   private Outcome<Boolean> setReadOnly(boolean readOnly, Stamp stamp) {

@@ -17,6 +17,7 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.ShardCut;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.ServiceLimits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -185,7 +186,8 @@ class ArchiveTest {
         new ServiceSettings(
             Map.of(), Map.of(), Map.of("bank", ServiceLimits.parseRate("1/s")), Set.of());
     old.<Admin.Deployed>done(
-        then -> old.admin().deploy(Region.JAR, rate, Set.of(), Stamps.NONE, then));
+        then ->
+            old.admin().deploy(Namespace.DEFAULT, Region.JAR, rate, Set.of(), Stamps.NONE, then));
     old.store.setConditions(20, 1);
     List.of(ids(10)).forEach(id -> old.start(id, 600));
     old.fleet.scheduler.runFor(30_000);

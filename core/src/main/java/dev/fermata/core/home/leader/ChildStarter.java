@@ -16,6 +16,7 @@ import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -138,7 +139,9 @@ final class ChildStarter implements LeaderTask {
   static PauseWorkflow pauseOf(Start child) {
     var detail =
         "'%s' has started it as '%s', but another request has that id. Resume it to run it under this one, or cancel it."
-            .formatted(child.getStarter().getParent(), child.getTakenId());
+            .formatted(
+                Namespace.localName(child.getStarter().getParent()),
+                Namespace.localName(child.getTakenId()));
     var paused = Paused.newBuilder().setReason(Phase.ID_TAKEN).setDetail(detail);
     return PauseWorkflow.newBuilder().setPaused(paused).build();
   }

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.OpenCall;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.Encoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ record CallMigration(CallTable table, long time) {
         calls.add(
             OpenCall.newBuilder()
                 .setCall(entry.call)
-                .setName(report.getService() + "/" + report.getOperation())
+                .setName(Namespace.localName(report.getService()) + "/" + report.getOperation())
                 .setTerms(entry.delivery.terms())
                 .setAccepted(entry.delivery.stage() == Stage.ACCEPTED)
                 .build());

@@ -1,5 +1,7 @@
 package dev.fermata.core.home.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
@@ -7,6 +9,7 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.tuple.Namespace;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -137,14 +140,31 @@ public final class CallQueue {
     scan(section, prefix.and(fromDue).bytes(), prefix.end(), visitor);
   }
 
-  /** Visits the calls whose keys follow the given one: of one service, or of all if it is empty. */
+  /**
+   * Visits a namespace's calls whose keys follow the given one.
+   *
+   * @param service a local name, or empty for all
+   */
   public void scanAfter(
-      Section section, String service, ByteString after, Predicate<Item> visitor) {
-    var prefix = service.isEmpty() ? prefix(section) : prefix(section).and(service);
+      Section section,
+      Namespace namespace,
+      String service,
+      ByteString after,
+      Predicate<Item> visitor) {
+    var prefix =
+        service.isEmpty()
+            ? prefix(section).andRaw(namespace.stored("").getBytes(UTF_8))
+            : prefix(section).and(namespace.searchKey(service));
+    var first = service.isEmpty() ? prefix(section).and(namespace.searchKey("")) : prefix;
     var next = Arrays.copyOf(after.toByteArray(), after.size() + 1);
-    var from = Arrays.compareUnsigned(next, prefix.bytes()) > 0 ? next : prefix.bytes();
+    var from = Arrays.compareUnsigned(next, first.bytes()) > 0 ? next : first.bytes();
     if (Arrays.compareUnsigned(from, prefix.end()) < 0) {
-      scan(section, from, prefix.end(), visitor);
+      // All namespaces end their tickets through one service.
+      scan(
+          section,
+          from,
+          prefix.end(),
+          item -> !namespace.owns(item.workflow) || visitor.test(item));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
+import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
@@ -105,10 +106,12 @@ public final class CallRetries {
   }
 
   private static boolean goesBy(CallReport call, String name) {
-    return List.of("", call.getService(), nameOf(call), call.getIdempotencyKey()).contains(name);
+    return List.of(
+            "", Namespace.localName(call.getService()), nameOf(call), call.getIdempotencyKey())
+        .contains(name);
   }
 
   private static String nameOf(CallReport call) {
-    return call.getService() + "/" + call.getOperation();
+    return Namespace.localName(call.getService()) + "/" + call.getOperation();
   }
 }

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.JsonWriter;
 import dev.fermata.core.tuple.Labels;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.List;
 
@@ -23,7 +24,7 @@ final class EndNotice {
     return Intent.newBuilder()
         .setCall(Notices.keyFor(start.getSecret().concat(body)))
         .setKind(Intent.Kind.KEYED)
-        .setService(target[0])
+        .setService(Namespace.of(start.getWorkflow()).stored(target[0]))
         .setOperation(target[1])
         .setRequest(body)
         .setTellsEnd(true)
@@ -35,8 +36,8 @@ final class EndNotice {
     var position = ending.hasPosition() ? SerialOrder.text(ending.getPosition()) : "";
     var json = new JsonWriter();
     json.beginObject();
-    write(json.name("id"), status.getWorkflowBytes());
-    write(json.name("type"), status.getTypeBytes());
+    json.name("id").text(Namespace.localName(status.getWorkflow()));
+    json.name("type").text(Namespace.localName(status.getType()));
     json.name("state").text(ending.getCommitted() ? "committed" : "aborted");
     write(json.name("position"), ByteString.copyFromUtf8(position));
     write(json.name("reason"), ending.getReasonBytes());

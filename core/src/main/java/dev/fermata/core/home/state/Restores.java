@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Promotions;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.service.Prepares;
+import dev.fermata.core.tuple.Namespace;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,7 +123,7 @@ public final class Restores {
     var detail =
         ("It comes from a backup, and the cluster that was backed up may have made its next deed,"
                 + " %s/%s. Resume it to make that deed and all later ones, or cancel it.")
-            .formatted(deed.getService(), deed.getOperation());
+            .formatted(Namespace.localName(deed.getService()), deed.getOperation());
     return Paused.newBuilder().setReason(REASON).setDetail(detail).build();
   }
 }

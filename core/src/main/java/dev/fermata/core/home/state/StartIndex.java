@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Label;
 import dev.fermata.core.schema.ListEntry;
 import dev.fermata.core.schema.StatusOrBuilder;
 import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.tuple.Namespace;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * An index of a home's workflows by state, and within a state newest first. Each workflow has one
  * entry, which holds the fields that lists filter by. So a few paused workflows are found without
  * scanning all the others. The entry is written with the workflow's record, and only if it has
- * changed. A copy of it is under each of the workflow's labels.
+ * changed. A copy of it is under each of the workflow's labels. Each namespace has lists of its
+ * own.
  */
 public final class StartIndex {
   /** The order is part of the keys, so add only at the end. */
@@ -60,11 +62,13 @@ public final class StartIndex {
     }
 
     byte[] key() {
-      return StartIndex.key(prefix(ENTRIES, section), startedMillis, workflow);
+      return StartIndex.key(
+          prefix(listOf(Namespace.of(workflow)), section), startedMillis, workflow);
     }
 
     byte[] keyUnder(Label label) {
-      return StartIndex.key(prefix(listOf(label), section), startedMillis, workflow);
+      return StartIndex.key(
+          prefix(listOf(Namespace.of(workflow), label), section), startedMillis, workflow);
     }
   }
 
@@ -161,7 +165,7 @@ public final class StartIndex {
       return;
     }
     var section = (locator & 1) == 1 ? Section.COMMITTED : Section.ABORTED;
-    store.delete(key(prefix(ENTRIES, section), locator >>> 1, workflow));
+    store.delete(key(prefix(listOf(Namespace.of(workflow)), section), locator >>> 1, workflow));
   }
 
   /** The stored entry of the workflow that has this stored status. */
@@ -180,13 +184,17 @@ public final class StartIndex {
    * @return if the scan gave up because too few had them all, the last entry that it ruled out
    */
   @Nullable Entry scan(
+      Namespace namespace,
       Section section,
       List<Label> labels,
       long fromMillis,
       String fromId,
       long sinceMillis,
       Predicate<Entry> visitor) {
-    var lists = labels.isEmpty() ? Stream.of(ENTRIES) : labels.stream().map(StartIndex::listOf);
+    var lists =
+        labels.isEmpty()
+            ? Stream.of(listOf(namespace))
+            : labels.stream().map(it -> listOf(namespace, it));
     var prefixes = lists.map(list -> prefix(list, section)).toList();
     var first = prefixes.getFirst();
     BiFunction<byte[], byte[], Entry> read =
@@ -207,8 +215,15 @@ public final class StartIndex {
     return ruledOut == null ? null : read.apply(ruledOut, new byte[0]);
   }
 
-  private static Key listOf(Label label) {
-    return LABELLED.and(label.getName()).and(label.getValue());
+  /** No label has an empty name, so the lists of another namespace are under such a one. */
+  private static Key listOf(Namespace namespace) {
+    return namespace.isDefault() ? ENTRIES : LABELLED.and("").and(namespace.name());
+  }
+
+  private static Key listOf(Namespace namespace, Label label) {
+    return namespace.isDefault()
+        ? LABELLED.and(label.getName()).and(label.getValue())
+        : LABELLED.and("").and(namespace.name() + " " + label.getName() + "=" + label.getValue());
   }
 
   private void count(Entry entry, int change) {

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListedCalls;
 import dev.fermata.core.schema.ResolveCalls;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,8 @@ public final class UndeliveredCalls {
   public static ListedCalls page(
       WorkflowTable workflows, ListCalls asked, UnaryOperator<CallReport> explain) {
     int limit = Math.clamp(asked.getLimit(), 1, MAX_ROWS);
+    var namespace =
+        asked.hasNamespace() ? Namespace.named(asked.getNamespace()) : Namespace.DEFAULT;
     var items = new ArrayList<CallQueue.Item>();
     for (var section : SECTIONS) {
       boolean wanted = section == Section.DETACHED_FAILED ? asked.getFailed() : asked.getPending();
@@ -36,6 +39,7 @@ public final class UndeliveredCalls {
             .callQueue()
             .scanAfter(
                 section,
+                namespace,
                 asked.getService(),
                 asked.getAfter(),
                 item -> items.add(item) && items.size() <= limit);

@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Labels;
+import dev.fermata.core.tuple.Namespace;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -47,6 +48,7 @@ public final class WorkflowListing {
   private final Store store;
   private final StartIndex index;
   private final Browse browse;
+  private final Namespace namespace;
   private final int limit;
 
   /** The matching entries, by their places. */
@@ -64,6 +66,7 @@ public final class WorkflowListing {
     this.store = store;
     this.index = index;
     this.browse = browse;
+    namespace = browse.hasNamespace() ? Namespace.named(browse.getNamespace()) : Namespace.DEFAULT;
     limit = Math.clamp(browse.getLimit(), 1, MAX_RECORDS);
   }
 
@@ -92,6 +95,9 @@ public final class WorkflowListing {
       workflowListing.scanRecords();
     }
     for (var workflow : unsaved) {
+      if (!workflowListing.namespace.owns(workflow.id())) {
+        continue; // It may have the place of one that is listed.
+      }
       var entry = workflow.indexEntry();
       workflowListing.found.remove(workflowListing.placeOf(entry));
       if (workflowListing.consider(entry)) {
@@ -112,10 +118,11 @@ public final class WorkflowListing {
     if (Math.min(from, cursor) >= since) {
       var ruledOut =
           index.scan(
+              namespace,
               section,
               browse.getLabelsList(),
               Math.min(from, cursor),
-              fromId,
+              namespace.searchKey(fromId),
               since,
               entry -> examine(entry, MAX_ENTRIES_IN_A_SECTION));
       if (ruledOut != null) {
@@ -133,11 +140,11 @@ public final class WorkflowListing {
     var table = unfinished ? Table.AGENDAS : Table.RECORDS;
     boolean resumed = ID_ORDER.compare(browse.getAfter(), browse.getPrefix()) >= 0;
     store.scan(
-        table.key(resumed ? browse.getAfter() + '\0' : browse.getPrefix()),
+        table.key(namespace.searchKey(resumed ? browse.getAfter() + '\0' : browse.getPrefix())),
         table.end(),
         (key, value) -> {
           var id = Table.workflowOf(key);
-          if (!id.startsWith(browse.getPrefix())) {
+          if (!isWanted(id)) {
             return false;
           }
           var status = read(id, unfinished ? store.get(Table.RECORDS.key(id)) : value);
@@ -220,10 +227,11 @@ public final class WorkflowListing {
     var value = entry.value();
     return wants(entry.section())
         && Labels.haveAll(entry.labels(), browse.getLabelsList())
-        && entry.workflow().startsWith(browse.getPrefix())
+        && isWanted(entry.workflow())
         && entry.startedMillis() >= browse.getSinceWallMillis()
         && (!browse.hasUntilWallMillis() || entry.startedMillis() < browse.getUntilWallMillis())
-        && (browse.getType().isEmpty() || browse.getType().equals(value.getType()))
+        && (browse.getType().isEmpty()
+            || browse.getType().equals(Namespace.localName(value.getType())))
         && (browse.getReason().isEmpty() || browse.getReason().equals(value.getReason()))
         && (browse.getProgram().isEmpty()
             || HexFormat.of()
@@ -231,11 +239,16 @@ public final class WorkflowListing {
                 .startsWith(browse.getProgram()));
   }
 
+  private boolean isWanted(String id) {
+    return namespace.owns(id) && Namespace.localName(id).startsWith(browse.getPrefix());
+  }
+
   private String placeOf(Entry entry) {
     return place(entry.startedMillis(), entry.workflow(), browse);
   }
 
-  private static String place(long startedMillis, String id, Browse browse) {
+  private static String place(long startedMillis, String storedId, Browse browse) {
+    var id = Namespace.localName(storedId);
     return browse.getNewestFirst()
         ? HexFormat.of().toHexDigits(Long.MAX_VALUE - startedMillis) + id
         : id;

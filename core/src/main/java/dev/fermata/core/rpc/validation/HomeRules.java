@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.HistoryCursor;
 import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.Part;
@@ -16,6 +17,7 @@ import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.schema.journal.Events;
+import dev.fermata.core.tuple.Namespace;
 import java.util.List;
 
 /** Validates the messages between a home, its workers and the client services. */
@@ -46,7 +48,17 @@ final class HomeRules {
     }
   }
 
-  static void check(Extract extract) {
+  static void check(InspectRequest request) {
+    check(request.getExtract());
+    if (request.getBrowse().hasNamespace()) {
+      var _ = Namespace.named(request.getBrowse().getNamespace());
+    }
+    if (request.getCalls().hasNamespace()) {
+      var _ = Namespace.named(request.getCalls().getNamespace());
+    }
+  }
+
+  private static void check(Extract extract) {
     require(extract.getMostEvents() >= 0, "it extracts less than nothing");
     check(extract.getCursor());
   }

@@ -78,7 +78,7 @@ public final class PacketValidator {
     switch (request.getKindCase()) {
       case SPACE -> SpaceRules.check(request.getSpace(), shards);
       case HOME -> HomeRules.check(request.getHome(), shards);
-      case INSPECT -> HomeRules.check(request.getInspect().getExtract());
+      case INSPECT -> HomeRules.check(request.getInspect());
       case CONTROL -> ControlRules.check(request.getControl(), shards);
       default -> {}
     }

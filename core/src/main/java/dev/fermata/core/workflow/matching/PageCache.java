@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -383,7 +384,7 @@ public final class PageCache {
       if (!holdsEarlierPages) {
         throw new IllegalArgumentException(
             "A match on %s covers more tuples than a workflow can hold. Use a narrower pattern."
-                .formatted(find.getPattern().getChannel().getName()));
+                .formatted(Namespace.localName(find.getPattern().getChannel().getName())));
       }
       forget(); // The limit is for one match, so this one begins again with all the room.
     }

@@ -1,0 +1,75 @@
+package dev.fermata.triggers;
+
+import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Finds the triggers of all namespaces. Each keeps its own in its own channels, so a trigger has no
+ * more rights than a client of that namespace. The directory lists where to look.
+ *
+ * <p>Invariant: a namespace other than the default one is listed before it has a trigger.
+ */
+final class Directory {
+  private static final ChannelId CHANNEL = Limits.channel(Definition.CHANNEL + ".namespaces", "");
+
+  /** Definitions that race can pass the limit together. */
+  private static final int MAX_FOUND = 2 * Triggers.MAX_TRIGGERS;
+
+  record Entry(Namespace namespace, Definition definition) {}
+
+  private Directory() {}
+
+  /** Lists the session's namespace, unless it is listed. */
+  static void enter(Session session, Runnable then) {
+    if (session.namespace().isDefault()) {
+      then.run();
+      return;
+    }
+    var entry = new JsonObject().with("namespace", session.namespace().name());
+    var body = new TransactionBody().requireAbsent(CHANNEL, entry).put(CHANNEL, entry.json(), 1);
+    session.in(Namespace.INTERNAL).transact(body, _ -> then.run());
+  }
+
+  static void findAll(Session session, Consumer<List<Entry>> then) {
+    var namespaces = new ArrayDeque<>(List.of(Namespace.DEFAULT));
+    session
+        .in(Namespace.INTERNAL)
+        .scan(
+            List.of(Query.newBuilder().setPattern(Patterns.any(CHANNEL)).build()),
+            Triggers.MAX_TRIGGERS,
+            row ->
+                namespaces.add(
+                    Namespace.named(JsonObject.of(Json.parse(row.getTuple())).text("namespace"))),
+            () -> findIn(namespaces, session, new ArrayList<>(), then));
+  }
+
+  private static void findIn(
+      Queue<Namespace> namespaces, Session session, List<Entry> found, Consumer<List<Entry>> then) {
+    var namespace = namespaces.poll();
+    if (namespace == null) {
+      then.accept(found);
+      return;
+    }
+    session
+        .in(namespace)
+        .scan(
+            List.of(Definition.queryAll()),
+            Triggers.MAX_TRIGGERS,
+            row -> {
+              Definition.parse(row.getTuple())
+                  .filter(it -> Triggers.isName(it.name()))
+                  .ifPresent(it -> found.add(new Entry(namespace, it)));
+              return found.size() < MAX_FOUND;
+            },
+            () -> findIn(namespaces, session, found, then));
+  }
+}
