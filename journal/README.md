@@ -142,6 +142,7 @@ that was busy with other work; the pages say which.
 | [Lanes, windows and the log](lanes-and-the-log.md) | Always pipeline, a short window, a core left free, fewer copies; and what a third of the cost would still take |
 | [A mass approval](mass-approval.md) | A workflow gathers its answers; the crowd waits with its senders; timeouts wait for answers |
 | [Admission](admission.md) | The home measures and the door obeys; tenants; how early a refusal may be |
+| [A fair share](fair-share.md) | Queues, rests and short turns for namespaces, and what a batch still costs its neighbour |
 | [Collecting JARs](collecting-jars.md) | Close, survey twice, remove; the fence is at the home, so no sender changed |
 | [Large shards](large-shards.md) | Open files, long merges, 10 million parked workflows, waits without room, and restores |
 | [Splitting by itself](splitting-by-itself.md) | Doubling by the median size and by lanes; the new shard's image; the map for clients; 300 nodes |

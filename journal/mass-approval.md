@@ -55,3 +55,24 @@ Each is one run, on a host of its own. So overdue resumes, which helped at a six
 - A long-parked bystander's posted answer now waits in one line with a crowd's. Its resume is still queued by its item.
 - 50,000 commits take 6 s, so with 8,192 approvals in flight the mean wait cannot be under 1 s. Other purchases of the popular items wait with the crowd.
 - In the small runs the collector took a third of the CPU, probably for copying cached workflows. Keeping them as bytes is the next thing to try.
+
+## The second attempt
+
+**It failed: the slowest ack still takes over 6 s.** The scenario now also reports the approvals' receipts, and the poor buyer apart from the others.
+
+At full size the median approval had its receipt after 0.25 s, and its ack after 2.6. So the backpressure on senders was not working, and the guess was that a sixteenth of the share still lets answers in faster than workflows resume.
+`experiments/admission/answers-by-credit.patch` makes it strict: while resumes pile up, each sleeper's answer needs two resumes to have started.
+
+| By service, 18 + 6 quiet cores | CPU s | All, s | Approvals, s | Their receipts, p50 / slowest | Acks, p50 / slowest | The poor buyer's p50 | Others refused |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, on another host | 276 | 17.0 | 6.7 | 0.25 / 4.7 | 2.6 / 6.4 | 4.0 | 457 |
+| With the patch | 306 | 18.7 | 7.7 | 0.38 / 4.6 | 2.5 / 6.6 | 2.9 | 1,976 |
+| Again | 337 | 21.4 | 7.4 | 0.43 / 6.2 | 2.2 / 6.8 | 2.8 | 1,140 |
+
+It gains nothing, and was left out. The buyer who runs dry is not the cause either: the others' slowest ack took 6.0 s.
+
+**The bottleneck is the rate of commits.** Over the rush the nodes use 16 of their 18 cores, and 50,000 loads, replays and commits take 6.7 s. The slowest ack waits for nearly all of that time.
+With perfect backpressure and order, 8,192 in flight would wait 1.1 s each. One node with two lanes does behave so: of 20,000 approvals, the median had its receipt after 2.7 s and its ack after 2.9.
+
+On three nodes, about 2 s pass between the two, whatever bounds the queue of resumes. We have not measured where. The suspect is the queue of prepares at the popular items' shards:
+a home's lane that waits for those is on time, so its limit grows, and its permits lapse after 250 ms. The next thing to try is to let slow resumes keep the limit from growing, as slow reads do.

@@ -129,10 +129,10 @@ final class FairQueue {
     refusableBytes += task.refused == null ? 0 : task.bytes + TASK_BYTES;
   }
 
-  /** Takes the next task of a flow that has less than {@code share} in progress. */
-  @Nullable Task start(double share, boolean resumesPileUp) {
+  /** Takes the next task of a flow that has less than its share in progress. */
+  @Nullable Task start() {
     for (var flow = ready.poll(); flow != null; flow = ready.poll()) {
-      if (flow.inProgress >= share * Flows.shares(flow.key, resumesPileUp)) {
+      if (flow.inProgress >= tenant.roomOf(priority, flow.key)) {
         flow.isAtShare = true;
         atShare.add(flow);
         continue;

@@ -34,18 +34,6 @@ public final class Flows {
 
   private Flows() {}
 
-  /**
-   * How many flows' shares this one has. The sleepers' come to half of a lane's limit. They shrink
-   * while resumes pile up, so that a crowd waits with its senders, and not between receipt and ack.
-   */
-  static double shares(int flow, boolean resumesPileUp) {
-    return switch (flow) {
-      case CLIENTS -> Double.POSITIVE_INFINITY;
-      case SLEEPERS -> resumesPileUp ? 1 / 4.0 : 4;
-      default -> 1;
-    };
-  }
-
   /** How many ordinary tasks a request of this size counts as. */
   public static int cost(int bytes) {
     return 1 + bytes / BYTES_OF_ONE_TASK;

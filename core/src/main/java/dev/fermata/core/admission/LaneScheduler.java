@@ -169,9 +169,33 @@ public final class LaneScheduler {
       return true;
     }
 
-    /** Whether more resumes wait than may be in progress. */
-    private boolean resumesPileUp() {
-      return queue(Priority.RESUME).size() > Priority.RESUME.laneShare * limit.value();
+    /**
+     * The sleepers' shares come to half of the limit. They shrink while more resumes wait than may
+     * be in progress, so that a crowd waits with its senders, and not between receipt and ack.
+     */
+    private double sharesOfSleepers() {
+      boolean resumesPileUp =
+          queue(Priority.RESUME).size() > Priority.RESUME.laneShare * limit.forFlows();
+      return resumesPileUp ? 1 / 4.0 : 4;
+    }
+
+    /** How much one flow may have in progress. The lowest limit lets in one large request. */
+    double roomOf(Priority priority, int flow) {
+      return priority.flowShare
+          * switch (flow) {
+            case Flows.CLIENTS -> Double.POSITIVE_INFINITY;
+            case Flows.LARGE -> limit.value();
+            case Flows.SLEEPERS -> limit.forFlows() * sharesOfSleepers();
+            default -> limit.forFlows();
+          };
+    }
+
+    private void started(Priority priority) {
+      served();
+      hasTurn &= !priority.mayRest();
+      if (team != null && (priority.isNewWork() || priority == Priority.RESUME)) {
+        shares.noteUse(share); // A backlog uses the lane long after it has arrived.
+      }
     }
 
     private boolean isBacklogged(long now) {
@@ -491,11 +515,7 @@ public final class LaneScheduler {
       }
       return false;
     }
-    tenant.served();
-    if (tenant.team != null && (queue.priority.isNewWork() || queue.priority == Priority.RESUME)) {
-      shares.noteUse(tenant.share); // A backlog uses the lane long after it has arrived.
-    }
-    tenant.hasTurn &= !queue.priority.mayRest();
+    tenant.started(queue.priority);
     try {
       tenant.share.charge(() -> task.run(task.cost > 1 ? largePermit(task) : permit(task, now)));
     } catch (DamagedStoreException damage) {
@@ -524,7 +544,7 @@ public final class LaneScheduler {
         queue.priority == Priority.RESUME
             ? queue.startOverdue(now - timings.overdueMillis, share)
             : null;
-    return overdue != null ? overdue : queue.start(share, queue.tenant.resumesPileUp());
+    return overdue != null ? overdue : queue.start();
   }
 
   private Permit permit(Task task, long now) {
@@ -538,7 +558,6 @@ public final class LaneScheduler {
   private Permit largePermit(Task task) {
     return new LargePermit(
         loop,
-        task.flow.queue.tenant.share,
         () -> {
           task.flow.finished(task.cost);
           serveSoon();

@@ -5,8 +5,7 @@ import dev.fermata.core.port.timing.AdmissionTimings;
 
 /**
  * The permit of a large request. It measures for how long the event loop is blocked while it is
- * held, and keeps its place for as long again after its release. Most of its steps pass no queue,
- * so its namespace is charged that time too.
+ * held, and keeps its place for as long again after its release.
  *
  * <p>The steps of a large request cannot be interrupted, so a small request would wait for one of
  * them before each of its own steps. The pause lets it take many steps in a row. A request that is
@@ -16,7 +15,6 @@ final class LargePermit implements Permit {
 
   private final Loop loop;
   private final AdmissionTimings timings;
-  private final Share share;
   private final Runnable finished;
   private final long lapsesAt;
   private Loop.Timer probe;
@@ -24,8 +22,7 @@ final class LargePermit implements Permit {
   private long blockedMillis;
   private boolean released;
 
-  LargePermit(Loop loop, Share share, Runnable finished) {
-    this.share = share;
+  LargePermit(Loop loop, Runnable finished) {
     this.loop = loop;
     this.timings = loop.timings().admission();
     this.finished = finished;
@@ -49,7 +46,6 @@ final class LargePermit implements Permit {
       return;
     }
     blockedMillis += lateness();
-    share.chargeLast(lateness());
     probeDueAt = loop.millis() + timings.largeProbeMillis;
     probe = loop.after(timings.largeProbeMillis, this::onProbe);
   }

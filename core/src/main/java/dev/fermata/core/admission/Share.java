@@ -44,17 +44,9 @@ public final class Share {
     } finally {
       all.isCharging = false;
     }
-    chargeLast(loop.micros() - began);
-  }
-
-  /** Charges it for so much of the time that has just passed. */
-  void chargeLast(long micros) {
-    if (!all.areSeveralInUse()) {
-      return;
-    }
     long now = loop.micros();
-    long from = Math.max(earnedAtMicros, now - micros - timings.shareCreditMicros);
-    earnedAtMicros = Math.min(from + all.parts() * micros, now + timings.maxRestMicros);
+    long from = Math.max(earnedAtMicros, began - timings.shareCreditMicros);
+    earnedAtMicros = Math.min(from + all.parts() * (now - began), now + timings.maxRestMicros);
   }
 
   public boolean isResting() {

@@ -3,6 +3,7 @@ package dev.fermata.core.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.space.leader.VirtualLoop;
 import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
@@ -34,6 +35,17 @@ class DoorTest {
     loop.runFor(200);
     assertThat(home.memory().used(MemoryBudget.Use.WAITING_STARTS)).isZero();
     assertThat(acceptedAfter.size() + refusedAfter.size()).isEqualTo(42_000);
+  }
+
+  @Test
+  void anotherNamespacesStartPassesABatchAtTheDoorAndAtTheHome() {
+    loop.setLagMillis(30);
+    IntStream.range(0, 5_000).forEach(_ -> start(0));
+    loop.runFor(1_000);
+    acceptedAfter.clear();
+    start(Namespace.named("shop"), 0);
+    loop.runFor(100);
+    assertThat(acceptedAfter).contains(100L);
   }
 
   @Test
@@ -88,15 +100,20 @@ class DoorTest {
     }
   }
 
-  /** Shard 0 takes 100 ms for a start, and no other ever answers. */
   private void start(int shard) {
+    start(Namespace.DEFAULT, shard);
+  }
+
+  /** Shard 0 takes 100 ms for a start, and no other ever answers. */
+  private void start(Namespace namespace, int shard) {
+    var tenant = home.tenant(namespace, Party.CLIENTS);
     long since = loop.millis();
-    var window = door.to(Namespace.DEFAULT, shard);
+    var window = door.to(namespace, shard);
     Consumer<Permit> answer =
         permit -> {
           permit.release();
           acceptedAfter.add(loop.millis() - since);
-          window.answered(home.common().hasEnoughStarts());
+          window.answered(tenant.hasEnoughStarts());
         };
     window.enter(
         Door.bytesOf(100),
@@ -105,9 +122,10 @@ class DoorTest {
           public void letIn() {
             window.sent(false);
             if (shard == 0) {
-              home.submit(
+              tenant.submit(
                   Priority.START,
                   Flows.CLIENTS,
+                  0,
                   permit -> loop.after(100, () -> answer.accept(permit)));
             }
           }
