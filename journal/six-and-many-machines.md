@@ -83,3 +83,37 @@ The shares of the load began 4 s apart in two runs, which is why their windows a
 | Why is the tail tens of seconds beyond 30,000 a second? Do half as many machines of twice the size, with thicker batches and fewer stragglers, reach 50,000? | 37 machines of 8 cores, and 16 for the load. Each rate has a history of its own, so that each can be checked |
 | On that cluster at full load, what does the loss of the hottest leader cost, and that of a zone? Is one item's lane still the limit if it has a whole core? | The same |
 | Do six machines keep the peak for five minutes? Are the promises kept when one loses power at the peak, which the third set left without a verdict? | Those six, and three of 8 cores |
+
+## 37 machines of 8 cores
+
+a8f493be, with 4 lanes each and 148 shards. All seven runs went through the checker: 7.75 million commits, and every promise held. [`tails.py`](experiments/scale/tails.py) says what the slowest hundredth has in common.
+
+| A second | 75 of 4 cores: committed; p50, p99 in ms | 37 of 8 cores |
+| --- | --- | --- |
+| 20,000 | 20,000; 45, 114 | 20,000; 24, 59 |
+| 40,000 | 34,900; 206, 39,000 | 40,300; 64, 195 |
+| 50,000 | 39,100; 356, 26,000 | 49,400; 95, 1,771 |
+| 30,000 for one item | 26,000; 3,100, 5,600 | 30,200; 97, 346 |
+
+These are two sets of machines on two days, and this time every stub listened before the load began. So the layout is not the only cause of the gain.
+At 50,000 a node's process used about 2.8 of its 8 cores, which is 2.1 ms a purchase, as on three nodes. The tunnels used 1.5 more.
+
+**The tail is a lane that leads two shards.** At 50,000, three homes had half or more of the slowest hundredth, while items and buyers had their usual shares. A machine that loses much of its time to its host is set aside,
+and each of its shards goes to a lane that has one already. That lane was 60% busy, and cannot take twice as much. Its starts then wait at the doors, past the second after which their approval is due.
+We sampled every lane each second in a further run. One took a second shard at 850 s, went from 58 to 79% of a core, and had 99% of the slowest hundredth ten seconds later.
+
+**Two wrong guesses.**
+
+- That the concurrency limit collapses when the host takes the CPU, since lanes refused starts while they were 0 ms late. On that lane it stood at 227 to 438, from 128 at rest.
+- That moves of replicas made the tail. Each new set of hot items changed the weights, and 55 replicas were copied in three runs. With [replicas placed by count alone](experiments/scale/replicas-by-count.patch) none moved for load,
+  and the p99 was 16 s. But we had lost a machine by then, so four lanes led two shards from the start. That shows no gain and no loss, and the patch is not in the product.
+  The lost machine's 12 replicas were rebuilt by themselves.
+
+Not tried: two or three shards a lane, so that one more is half or a third as much again. It would thin the batches.
+
+**One item.** The busiest lane had 82% of a core. In the last four seconds, half a minute into the rush, the wait fell to 46 and 148 ms. We think that the shard's weight had taken effect by then, but did not check.
+
+**Faults at 30,000 a second,** in one run. The hottest item's leader was killed and started again: the p99 of those three seconds was 368 ms, and the longest wait 859 ms. Ten seconds later three homes on one node waited up to 3.7 s, while it copied a replica.
+Then a zone of 12 was killed for 20 s: the p99 by three seconds was 0.8 to 7.9 s, the longest wait 23 s, and 1,721 starts were refused. Again it was the lanes with two shards.
+
+It took 390 core-hours. About half of that was wasted: our script hung for seven minutes when it started stubs twice in a row, and the cluster stood idle between runs.
