@@ -5,6 +5,7 @@ usage: peak.py [RATE [OPTION OF 'fermata archive'...]], from the root of a build
 
 Two fresh clusters of three nodes get the same load in turn. The second has an archive in SeaweedFS, and a standby.
 It is killed under load, and the standby is promoted. SeaweedFS comes from conda-forge unless `weed` is on the PATH.
+With STANDBY=no the nodes get its cores, and so have room for the peak. Use that for the CPU and the delays.
 """
 import contextlib
 import glob
@@ -24,7 +25,9 @@ OLD, STANDBY, STUBS, S3 = 15100, 15200, 15300, 15400
 ARCHIVE = f"s3://bucket/archive?region=us-east-1&endpoint=http://127.0.0.1:{S3}"
 os.environ.update(AWS_ACCESS_KEY_ID="fermata", AWS_SECRET_ACCESS_KEY="only-for-tests", AWS_EC2_METADATA_DISABLED="true")
 CPUS = sorted(os.sched_getaffinity(0))
-SHARES = {"nodes": (0, 15), "load": (15, 24), "standby": (24, 30), "store": (30, 32)}
+HAS_STANDBY = os.environ.get("STANDBY") != "no"
+SHARES = {"nodes": (0, 15), "load": (15, 24), "standby": (24, 30)} if HAS_STANDBY else {"nodes": (0, 21), "load": (21, 30)}
+SHARES["store"] = 30, 32
 
 
 def pinned(role, *command):
@@ -162,7 +165,7 @@ def measure(site, rate, archived):
     used = [(name, now - before.get(path, ("", 0))[1]) for path, (name, now) in ticks(nodes).items()]
     lost_at = time.time()
     site.kill("old")
-    position, serving = site.promote() if archived else ("", 0)
+    position, serving = site.promote() if archived and HAS_STANDBY else ("", 0)
     print(site.said("load")[:1200])
 
     seen = events(f"{site.folder}/load.history", '{"Submission"', '{"Outcome"', '{"Refusal"')
@@ -176,15 +179,15 @@ def measure(site, rate, archived):
         f"the store's threads {cpu(lambda it: it.startswith('objects')):.0f}",
         "submission to deed " + spread(it["arrivedAt"] - seen["Submission"][it["workflow"]]["beganAt"] for it in during("Call", "arrivedAt")),
         "answer to ack " + spread(it["seenAt"] - seen["Reply"][it["workflow"]]["sentAt"] for it in acks if it["workflow"] in seen["Reply"])]
-    if archived:
+    if position:
         lost = [it["seenAt"] / 1e6 for it in acks if it["position"] > position]
         for ack in sorted((it for it in acks if it["position"] < position), key=lambda it: it["position"])[-300:]:
             status = json.loads(until("a status", lambda: ask(f"{urls(STANDBY)[0]}/v1/workflows/{ack['workflow']}")))
             assert status.get("position") == ack["position"], f"{ack} is below {position}, and is now {status}"
         lines += [
-            f"lost {len(lost)} acks, of the last {lost_at - min(lost, default=lost_at):.2f} s; the worst lag by the metric was {lag:.2f} s",
+            f"lost {len(lost)} acks, of the last {lost_at - min(lost, default=lost_at):.2f} s",
             f"promote to first commit {serving:.1f} s; the last 300 acks below its position are there"]
-    return "\n  ".join(["with an archive:" if archived else "without:", *lines])
+    return "\n  ".join([f"with an archive, whose worst lag by the metric was {lag:.2f} s:" if archived else "without:", *lines])
 
 
 def main(rate=5000, *options):
@@ -195,7 +198,8 @@ def main(rate=5000, *options):
             without = measure(first, rate, False)
         second.up("--shards", 9)
         second.archive(*options)
-        second.standby()
+        if HAS_STANDBY:
+            second.standby()
         print(without, measure(second, rate, True), sep="\n")
 
 

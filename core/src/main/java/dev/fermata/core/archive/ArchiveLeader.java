@@ -75,7 +75,7 @@ public final class ArchiveLeader {
     this.loop = loop;
     this.access = new ArchiveAccess(stores, () -> router.view().getCluster());
     this.fenceWatch = new FenceWatch(router, loop, access);
-    this.gate = new DeedGate(host, loop);
+    this.gate = new DeedGate(host, loop, () -> router.view().getArchive().getCutMillis());
     this.cutter = shard == 0 ? new Cutter(router, loop, positions, access, host::confirm) : null;
     this.abandoned = shard == 0 ? new AbandonedArchives(router, loop, access) : null;
   }

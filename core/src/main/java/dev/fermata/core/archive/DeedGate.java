@@ -1,5 +1,6 @@
 package dev.fermata.core.archive;
 
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.AwaitCut;
@@ -7,6 +8,7 @@ import dev.fermata.core.schema.Intent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Tells senders which calls of a grant are still theirs: those of deeds, once the archive has that
@@ -20,22 +22,26 @@ final class DeedGate {
   private record Waiter(
       AwaitCut request, long ticket, long cameAtMillis, Consumer<ArchiveResponse> reply) {}
 
+  private record Answer(Waiter waiter, boolean archived, long waitedMillis) {}
+
   private final ArchiveLeader.Host host;
   private final Loop loop;
+  private final LongSupplier cutMillis;
   private final long firstTicket;
 
   /** Their calls count as in flight, so the home's limits on those bound this list. */
   private final List<Waiter> waiters = new ArrayList<>();
 
   /** The answers that will share the next read index check. */
-  private List<Runnable> answers = new ArrayList<>();
+  private List<Answer> answers = new ArrayList<>();
 
   private long nextTicket;
   private long writtenTicket;
 
-  DeedGate(ArchiveLeader.Host host, Loop loop) {
+  DeedGate(ArchiveLeader.Host host, Loop loop, LongSupplier cutMillis) {
     this.host = host;
     this.loop = loop;
+    this.cutMillis = cutMillis;
     this.firstTicket = loop.random().nextLong(1, Long.MAX_VALUE / 2);
     this.nextTicket = firstTicket;
   }
@@ -90,23 +96,41 @@ final class DeedGate {
     if (answers.isEmpty()) {
       loop.soon(this::confirmAnswers);
     }
-    var answer =
-        ArchiveResponse.newBuilder()
-            .setTicket(waiter.ticket)
-            .setArchived(archived)
-            .setWaitedMillis(loop.millis() - waiter.cameAtMillis);
-    answers.add(
-        () -> {
-          callsOf(waiter).forEach(intent -> answer.addCalls(intent.getCall()));
-          waiter.reply.accept(answer.build());
-        });
+    answers.add(new Answer(waiter, archived, loop.millis() - waiter.cameAtMillis));
   }
 
   /** A later leader may have ended their calls, or have given them to other senders. */
   private void confirmAnswers() {
     var confirmed = answers;
     answers = new ArrayList<>();
-    host.confirm(() -> confirmed.forEach(Runnable::run));
+    host.confirm(() -> send(confirmed));
+  }
+
+  /**
+   * The deeds of one cut leave one workflow after the other, since all at once they would hold up
+   * the lane's commits. To a sender that is a slow network, so it must leave their answers fresh.
+   */
+  private void send(List<Answer> confirmed) {
+    long spreadMillis =
+        Math.min(
+            confirmed.size() * ShardTimings.BETWEEN_DEEDS_MILLIS,
+            Math.min(cutMillis.getAsLong(), loop.timings().workflow().freshGrantMillis / 2));
+    for (int i = 0; i < confirmed.size(); i++) {
+      var answer = confirmed.get(i);
+      var waiter = answer.waiter;
+      var response =
+          ArchiveResponse.newBuilder()
+              .setTicket(waiter.ticket)
+              .setArchived(answer.archived)
+              .setWaitedMillis(answer.waitedMillis);
+      callsOf(waiter).forEach(intent -> response.addCalls(intent.getCall()));
+      long delayMillis = waiter.request.getNeedsNoCut() ? 0 : i * spreadMillis / confirmed.size();
+      if (delayMillis == 0) {
+        waiter.reply.accept(response.build());
+      } else {
+        loop.after(delayMillis, () -> waiter.reply.accept(response.build()));
+      }
+    }
   }
 
   private List<Intent> callsOf(Waiter waiter) {

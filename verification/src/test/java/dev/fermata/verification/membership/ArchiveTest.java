@@ -1,5 +1,6 @@
 package dev.fermata.verification.membership;
 
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -140,6 +141,24 @@ class ArchiveTest {
     old.finish("deed");
     assertThat(outside.keysOf("deed", "once")).hasSize(1);
     assertThat(outside.keysOf("prepare", "hold")).hasSize(1);
+  }
+
+  @Test
+  void theDeedsOfOneCutLeaveOneWorkflowAfterTheOther() {
+    var old = Region.archived(1, outside, _ -> {});
+    old.store.setConditions(20, 1);
+    for (var id : ids(100)) {
+      old.submit(id, "hold", 0, _ -> {});
+    }
+    old.fleet.scheduler.runFor(2_000);
+    var sendsByMillis = new TreeMap<Long, Integer>();
+    old.fleet.services = loop -> (_, _) -> sendsByMillis.merge(loop.millis(), 1, Integer::sum);
+
+    old.store.setConditions(20, 0);
+    old.awaitCuts();
+
+    assertThat(sendsByMillis.values().stream().mapToInt(it -> it).sum()).isEqualTo(100);
+    assertThat(sendsByMillis.values()).allMatch(sends -> sends < 10);
   }
 
   /** A check at another shard needs a second try, which takes longer than a cut. */

@@ -98,6 +98,9 @@ public final class ShardTimings extends TimingGroup {
   /** How long the long poll of deeds that wait for the archive is held. */
   public final long awaitCutMillis = vary(3_000);
 
+  /** The pause after one workflow's deeds, when a cut lets many go. It is less if time is short. */
+  public static final long BETWEEN_DEEDS_MILLIS = 2;
+
   /** The pause before a piece of an image is written again. */
   public final long archiveRetryMillis = vary(500);
 
