@@ -94,7 +94,7 @@ master waits for volume servers. The SDK's retries are off, since a hidden retry
 
 ## The window, the time to serve, and the cost
 
-All on three cores of a crowded machine, with little data. None of it was measured at Tidewell's peak, or with a store that is far away.
+The first runs were on three cores of a crowded machine, with little data. Nothing was measured with a store that is far away.
 
 `RegionLossIT` with `-Dlosses=6`, and 100 clients. The first archive is encrypted in SeaweedFS, and the others are folders.
 
@@ -114,10 +114,62 @@ All on three cores of a crowded machine, with little data. None of it was measur
 So the store's threads take 4 to 5%, and the total does not rise. Our guess is that deeds which leave together share their writes, and so pay for the rest. The cores
 were nearly full, so a purchase cost over twice what it does on a quiet machine. This does not show that the cost is under a tenth there.
 
+### At the peak
+
+[`peak.py`](experiments/archive/peak.py) at 42f6c63f, twice, on a quiet machine of 32 vCPUs. The nodes had 15, and were offered 5,000 purchases a second with 50,000 live.
+
+| | Without | With an archive and a standby |
+| --- | --- | --- |
+| Commits a second | 4,996; 4,982 | **4,426; 3,197** |
+| CPU for each commit, in ms | 2.83; 2.86 | 3.20; 4.34, of which the store's threads 0.05; 0.08 |
+| From start to deed, p50 and p99 in ms | 69, 1,566; 62, 940 | 2,102, 5,606; 1,484, 5,746 |
+| From answer to ack | 57, 197; 55, 152 | 136, 657; 126, 651 |
+| Acks lost, in s | | 0.73; 1.02 |
+| From `promote` to a commit, in s | | 6.7; 8.1 |
+
+The window and the promotion meet their targets of 5 and 30 s even in overload. We had expected 2.2 ms a purchase, as with approvals after one second, and so gave the nodes too few cores:
+they were 95% busy without the archive. So the CPU figures include the work of an overload, and of sharing cores' threads with the standby.
+
+### A cut's deeds, all at once
+
+Long before that overload, at 2,200 a second, the p99 was 60 to 72 ms. Half a second of calls left in one turn of each lane, and their answers came back together.
+One warm node on two cores, one shard, a folder, 550 purchases a second, in alternating turns of 6 s:
+
+| | Answer to ack, p99 in ms | Start to deed, p50 | p99 | CPU a purchase, in ms |
+| --- | --- | --- | --- | --- |
+| No archive | 19, 54, 34 | 2 | 15 to 42 | 1.79, 1.56, 1.49 |
+| All at once | 75, 71, 40 | 321 | 535 to 580 | 1.66, 1.72, 1.54 |
+| **2 ms apart, and all before the next cut** | 39, 42, 27 | 528 | 571 to 591 | 1.56, 1.61, 1.73 |
+
+The turns are noisy, but each pair went the same way. The ack is what Tidewell waits for, so the later median deed is the better price. A quiet shard hardly pays it.
+Only the home's answer is delayed, which a network may do too, so no rule changes. Five times as many cuts would do as well, for five times the requests to the store. That was not run.
+
+### Large data
+
+[`large.py`](experiments/large-shards/large.py) with its step `promote`, once each: a standby of one node committed 2.2 s after `promote` with 30,000 parked workflows, and 1.8 s after it with 2 million in 5.2 GB.
+That holds for a standby that has caught up. Loading the image took 70 s, and its folder had 15 GB just afterwards, probably mostly obsolete files. A first image holds deeds up for as long as it takes, here 24 s.
+
+### A long outage of the store
+
+`ArchiveUpkeepTest` pushes the logs past their bound in virtual time, and then promotes from the image that bridges the gap.
+[`outage.py 140`](experiments/archive/outage.py) froze SeaweedFS under three real nodes with heaps of 768 MiB, while 100 purchases a second piled up and large requests filled the log:
+
+| Seconds | 20 | 60 | 100 | 120 | 140 |
+| --- | --- | --- | --- | --- | --- |
+| MiB of requests | 313 | 1,394 | 2,442 | 2,955 | 3,491 |
+| MiB of log files, which are compressed | 15 | 41 | 67 | 80 | 81 |
+| MiB of the largest process | 675 | 904 | 986 | 1,019 | 1,024 |
+
+Both level off only in the last sample, so this is weak evidence. No cut came in the 85 s after the thaw. A second run kept the logs: SeaweedFS itself had crashed as it woke. So the script now restarts it.
+That run shared its three cores with a simulation. Its large requests slowed to a tenth after a minute, and at its end no node reported leading the shard. The cause of neither was sought.
+A gap has not been bridged on real nodes.
+
+### Upgrades
+
+No release has an archive yet, so `ArchiveUpkeepTest` plays both kinds in virtual time. One node at a time needs no new image. After a stop of all, each shard writes one, and the standby loads it.
+
 ## What is left
 
-- **A shard that a resharding adds needs an image before the next cut,** so deeds wait and the window grows for as long as that takes. It could inherit its parent's image and log up to the
-  split. But the replay would have to change its ownership midway, and the retention would have to spare the parent's objects.
 - An image begins again if its shard's leader changes.
 - A retry of a keyed deed waits for a cut of its own, though the archive has its intent. A deed that waits also holds a place under its service's limit, takes two permits of its rate, and
   counts as the service's failure if it times out.

@@ -18,7 +18,7 @@ All figures are from single runs on three cores of a shared machine, with the fi
   `BackgroundPace` adds threads only then, so a usual load still has one. A pool for the bottom level would miss the long merges above it.
   Levels would bound each merge, but the filler, which uses them, made obsolete files faster than 96 MB a second for 55 MB of new data, even with ascending keys.
 - **Obsolete files had no bound.** They are deleted at 96 MB a second, and the ratio that was to lift that counts them in its own total. A moved replica of 4.7 GB took 8.6. They may now take a quarter of the free room.
-  The filler showed that the ratio works, from 11 GB of them to none. No test covers it.
+  The filler showed that the ratio works, from 11 GB of them to none. `BackgroundPaceTest` covers it.
 
 **What partitioned filters cost.** An absent key, with four runs and a cold CPU cache:
 
@@ -87,5 +87,6 @@ These ran on real nodes at ddeeee6f.
 | A restore of 46 MB from a file was killed three times, and a node once. | The fourth run had all 2,182 up to the backup's position, and five that had been running then. |
 | One node, a shard of 726 MiB, 1,025 MiB free on a tmpfs, `reshard --shards 2` | The copy took more than the size and a quarter that it had asked for. It stopped with 84 MiB left, and waited for room. Nothing was lost, but 600 MiB of the copy stayed. |
 | The same with `--auto` | It waited at 1,562 MiB, and split at 1,966. At its peak it took 1,561, or 2.2 times the shard. So 2.5 is no more than is needed. |
+| Later, with every split asking for 2.5 times: a shard of 1,109 MiB, `reshard --shards 2` | With 2.3 times free it waited, and copied nothing. With 2.7 it split at the first try, took 1.7 times at its peak, and gave all of that back. |
 
 Two faults of watches are bugs [610](bugs/610-watches-outlive-their-waits.md) and [611](bugs/611-costly-wait-never-wakes.md).

@@ -14,7 +14,7 @@ import time
 import urllib.error
 import uuid
 
-from peak import ARCHIVE, OLD, Site, ask, fermata, metric, until, urls
+from peak import ARCHIVE, OLD, Site, ask, fermata, metric, urls
 
 logged, frozen = 0, True
 
@@ -30,11 +30,15 @@ def fill_the_log():
             time.sleep(0.5)
 
 
+def lag():
+    """Only a leader reports it."""
+    return max(metric(OLD, "fermata_shard_archive_lag_seconds"), default=float("inf"))
+
+
 def tell(label, node):
     megabytes = lambda part: subprocess.run(["du", "-sm", f"{node['data']}/{part}"], capture_output=True, text=True).stdout.split()[0]
     memory = max(int(re.search(r"RssAnon:\s+(\d+)", open(f"/proc/{it['pid']}/status").read())[1]) >> 10 for it in site.nodes("old"))
-    lag = max(metric(OLD, "fermata_shard_archive_lag_seconds"))
-    print(f"{label}: {logged >> 20} MiB sent, log {megabytes('log')}, state {megabytes('state')}, largest process {memory}; lag {lag:.0f} s;",
+    print(f"{label}: {logged >> 20} MiB sent, log {megabytes('log')}, state {megabytes('state')}, largest process {memory}; lag {lag():.0f} s;",
           site.said("load").splitlines()[-1], flush=True)
 
 
@@ -53,8 +57,12 @@ with Site() as site:
         time.sleep(20)
         tell(f"{seconds} s", node)
     frozen, began = False, time.time()
-    store.send_signal(signal.SIGCONT)
-    until("a cut", lambda: max(metric(OLD, "fermata_shard_archive_lag_seconds")) < 5)
+    store.kill()  # SeaweedFS crashes if it is thawed after minutes.
+    store.wait()
+    site.store()
+    while lag() > 5:
+        time.sleep(5)
+        tell(f"back for {time.time() - began:.0f} s", node)
     print(f"Cuts go on after {time.time() - began:.0f} s.", *(line for it in site.nodes("old") for line in open(it["log"]) if "new image" in line))
     time.sleep(20)
     tell("20 s later", node)
