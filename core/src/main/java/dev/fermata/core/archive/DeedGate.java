@@ -1,7 +1,7 @@
 package dev.fermata.core.archive;
 
-import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.AwaitCut;
 import dev.fermata.core.schema.Intent;
