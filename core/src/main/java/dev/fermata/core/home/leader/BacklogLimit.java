@@ -14,11 +14,6 @@ import java.util.stream.IntStream;
  * is refused only if it would join the backlog.
  */
 record BacklogLimit(WorkflowScheduler scheduler, Router router) {
-  private static final String FULL =
-      "Too many of the type '%s' wait for their turn. Send the same request again shortly.";
-  private static final String STUCK =
-      "Too many of the type '%s' wait while %s has no majority. Send the same request again later.";
-
   /** What the client is told, if this start must be refused. */
   Optional<String> refusalOf(Start start) {
     var type = start.getType();
@@ -26,13 +21,19 @@ record BacklogLimit(WorkflowScheduler scheduler, Router router) {
       return Optional.empty();
     }
     if (Outages.shardGroups(router).findAny().isEmpty()) {
-      return Optional.of(FULL.formatted(type));
+      return Optional.of(tooMany(type, "for their turn"));
     }
     var down =
         type.equals(Program.TRANSACTION)
             ? groupsOf(start).filter(group -> Outages.mayBeDown(router, group))
             : Outages.shardGroups(router);
-    return down.mapToObj(group -> STUCK.formatted(type, Groups.name(group))).findFirst();
+    return down.mapToObj(group -> tooMany(type, "while " + Groups.name(group) + " has no majority"))
+        .findFirst();
+  }
+
+  private static String tooMany(String type, String why) {
+    return "Too many of the type '%s' wait %s. Send the same request again later."
+        .formatted(type, why);
   }
 
   /** Every commit also needs a position from the control group. */
