@@ -86,7 +86,7 @@ that was busy with other work; the pages say which.
 | --- | --- |
 | [The baseline](baseline.md) | The first version that worked |
 | [Making a purchase cheap](speed.md) | Each step, and what is left |
-| [What a purchase costs](cost-of-a-purchase.md) | Two forms of the store, half the disk traffic, and CPU that did not fall |
+| [What a purchase costs](cost-of-a-purchase.md) | Two forms of the store, half the disk traffic, and CPU that did not fall; how far each layer is from the roofline |
 | [Fewer hops](fewer-hops.md) | Guessed takes, and a position that is fetched while preparing |
 | [Fewer steps](fewer-steps.md) | Three log entries fewer for a purchase, which helps a light load and not the peak |
 | [HTTP beneath the framework](http.md) | Fifteen exchanges a purchase, the interpreter's garbage, and a driver that keeps up |
@@ -95,7 +95,7 @@ that was busy with other work; the pages say which.
 | [The light load](light-load.md) | Where 29 ms a purchase go at 25 a second, six small steps, and a target that was missed |
 | [Waking less](waking-less.md) | Resting under load, and what held up the syncs |
 | [Shorter tails](shorter-tails.md) | What the slowest purchases wait for: a core, the end of a turn, a save, the collector |
-| [The JVM](jvm.md) | Collectors and huge pages, which gained nothing; cold starts, and the prelude |
+| [The JVM](jvm.md) | Collectors and huge pages, which gained nothing; cold starts, compiler threads, the AOT cache, and the prelude |
 | [Peers](peers.md) | Restate and DBOS under our own driver |
 | [Earlier runs of the benchmark](earlier-performance-runs.md) | The peers, the baseline, TLS and other traffic, before the scheduler and the present storage |
 | [Growing on real machines](growing.md) | Homes by a declared key, which gained nothing; the ceiling; mistakes of the rig |

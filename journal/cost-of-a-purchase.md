@@ -155,3 +155,29 @@ or compare with the baseline again. The runs beside the peers and [for ten minut
   follows the live data is the next thing to try.
 - **A purchase that waits is written twice**, once while it waits and once when it ends. By the profile the first write is about 8% of the CPU.
 - A put still looks up its tuple (1.3%), and an input is parsed three times (2%).
+
+## In closing: the new hot path
+
+The aim was three times the rate of c80dc072 for 0.35 of its CPU, and 100 KB. **It is missed.** At 4,800 a second on 12 cores a purchase costs 2.1 ms for 2.4, and 430 to 470 KB for 780.
+Its p99 is 33 to 54 ms, for 156 to 222. The roofline is a skeleton with only the unavoidable work: 0.46 ms at 12,000 a second, and 1.05 ms at 4,500.
+So we are **twice the skeleton at an equal rate, and 4.5 times at its best**.
+
+| Layer | The attempt | Its gain | What is left, and its floor |
+| --- | --- | --- | --- |
+| [A running workflow](running-workflow.md) | One sealed `Phase` for home and worker, and a leaner stored form. One shared object could not be had | 64 to 40 KB. No time shown | About 215 µs of cache misses. The floor is 14 KB, and by a guess 40 µs |
+| [Commands and messages](lanes-and-the-log.md) | Entries encoded into the log's buffer, a short window, pipelining | About 50 KB, and half of the median wait | Frames, envelopes and entries take 83 KB to send 33. No command or message was removed |
+| [The interpreter](interpreter-garbage.md) and [JSON](json.md) | No notes, facts built once, binding from tokens | 317 to 39 KB, and 54 to 20 | 150 kinds of small object. The floors are 14 and 7 KB |
+| [The commit](cost-of-a-commit.md) | Arrays for maps, and no packet within a lane | 39 to 29 KB | About 200 µs, for an aim of 120, and two replicated writes |
+| [HTTP](cost-of-a-call.md) | One buffer for a turn's frames | 152 to 83 µs, and 21 to 11 KB | Netty's codec has 22 KB. Of 260 µs with the gateway, 60 are the kernel's |
+| [Admission](admission.md) | One at the door and one at the home | In overload, about 7,000 commits a second for 5,300 | About 50 µs, for an aim of 30 |
+| The special cases | Each switched off | None: three pay, and the fourth is one line | |
+| MicroRaft | Profiled | Not replaced | 20 to 34 µs |
+| [The JVM](jvm.md) | Collectors, huge pages, compact headers, the AOT cache, compiler threads | A cold start of 11 to 12 s, for 15 | C1 alone takes 10 s. ZGC's wide pointers are a fifth of the garbage |
+
+The last profile, of three nodes on four crowded cores at 700 a second, had 419 KB. Its largest row, the frames that are read, is 8% of that, and only four rows pass 10 KB.
+We removed two rows: 5 KB of empty protobuf maps, made each time that a service's limit was looked up, and 5 KB for a second copy of each diff. The total was not measured again, and
+by those rows **400 KB is missed too**, by 20 to 60.
+
+**The bottleneck is the breadth of the path**: nine commands, a dozen packets and three lookups in RocksDB for each purchase, through code and data that have gone cold in between.
+Apart from those that write to disks and sockets, no method of ours has over 3% of the CPU. The two large steps that are left are to make the log the store of young workflows, which is worth at most 3%,
+and to commit in one write, which shortens the wait but saves little CPU. Neither closes the gap.

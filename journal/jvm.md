@@ -81,6 +81,9 @@ optimizing compiler can zero the first four bytes of an array that is copied fro
 Such damage happens before any checksum is taken, so all replicas would agree on it. We could not provoke it with 14 small programs, and no check has
 ever shown it. We turned the flag off all the same. By the rows above that costs between nothing and 9% of the CPU.
 
+Later we did provoke it, with the pattern that the JDK's own test describes. [CopyOfAClone.java](experiments/jvm/CopyOfAClone.java) cuts a string that it has just made from bytes. On Temurin 25.0.3 with `-Xbatch` and the flag,
+146,173 of its million strings are damaged, under G1 and ZGC alike. With `-XX:-ReduceBulkZeroing` as well, none is. One program cannot show that this closes every way to the bug, so the flag stays off.
+
 ## Shards
 
 Leads go to nodes in turn and shards to lanes in turn, so on three nodes of four lanes, 12 shards give each lane one to lead.
@@ -108,6 +111,33 @@ Answer-to-ack p99 in a new cluster's first ten seconds. The driver is cold too.
 - **`-XX:CICompilerCount=2` is the one to take next.** Warm, at 2,000 a second, it had 3.28 ms of CPU and a p99 of 22 ms, against
   3.25 and 3.21, and 18 and 15. It has not run at the highest rate, nor on a node that returns under load.
 - At 4,200 a second, "both" and "no pruning" cost 2.11 and 2.16 ms against 1.97, with a p99 of 67 and 82 against 48.
+
+### Cold starts, second by second
+
+[cold-starts](experiments/jvm/cold-starts) offers 1,000 purchases a second as soon as a new cluster is stocked, 5 to 7 s after its launch, from a driver that has run for 6 s. A cluster is *steady* from the end of its last second with a p99 over 50 ms.
+Two runs each, in turn, on a quiet machine, with 17 s of load. Nothing was refused, and every result was right.
+
+| | Steady, seconds after the launch | The worst second's p99, ms |
+| --- | --- | --- |
+| Four compiler threads, as it was | 14.9, 14.8 | 1,550, 669 |
+| **Two** | **12.4, 10.8** | **312, 273** |
+| No warm-up | 14.8, 11.2 | 911, 1,137 |
+| C1 at a third of its thresholds | 13.7, 12.9 | 553, 443 |
+| A cheaper C2: shallow inlining, few loop optimizations | 13.7, 17.6 | 593, 877 |
+| That, with two threads and no feedback from C2's queue | 13.2, 16.2 | 498, 603 |
+| C1 alone, as a bound | 10.0, 9.7 | 100, 210 |
+
+**The compilers now get half of a node's cores**, from two threads to four. That meets 15 s and misses 10, which even C1 alone barely reaches. Only 3 s of the gain are the change's: the 25 s that we had quoted were
+merely when a second window had been measured. An earlier C1 looks good too, but was not timed together with two threads.
+
+In a node's first 14 s, C2 took 10.8 s of CPU, the lanes 9.3, the warm-up 8.4 and C1 4.6. Loading and linking classes was under 2 s in all.
+We feared that one C2 thread would prolong an overload. One cold node on three crowded cores, offered 1,000 a second, caught up after 13 and 13 s, against 13 and 11 with two.
+
+**The AOT cache lost again.** Trained on real purchases under ZGC, it held no method profiles and no linked classes, even with `-XX:+AOTClassLinking` when it was made. Under G1 it held 18,408 profiles.
+In one crowded run each, one node's worst second had 613 ms with the first cache and 230 with the second, against 1,337 and 1,716 under ZGC with none. So it probably gains. But its profiles cost us ZGC, and on this JDK a cache
+can cost more than time: it runs stale code ([JDK-8377932](https://github.com/corretto/corretto-25/pull/48)), and [can crash](https://github.com/adoptium/adoptium-support/issues/1507) on another CPU than the one that built the image.
+Both can be worked around, with a name made from the JARs' hashes and `-XX:-AOTAdapterCaching`. We did not think the 2 s that are left worth that and a training run in each build.
+Leaving branches out of C1's profiles was much worse: 3,308 ms.
 
 ## Fresh memory
 

@@ -60,6 +60,42 @@ The driver's stacks show connections that close with many unsent bodies, and the
 So the lasting collapse is the driver's, probably since nothing bounds the requests that it writes ahead of its ping. We first guessed that a periodic timer made up for pauses with a burst of ticks, but a timer that cannot changed nothing.
 The Java client got all of 80,000 reads, begun at once, from such a node in 13 s.
 
+**That guess was wrong, or not the root.** The driver repeated each refused read every second, for ever, so a load that was too high kept rising. Half of its CPU went into collecting that backlog.
+`fermata bench` now counts a refused read, as it does a refused purchase. The scenarios and fault tests keep their repeats. With one cold node on one core, `--rate 900 --reads 10`, one run each:
+
+| | Commits a second | Answer-to-ack p99 | The driver's cores, of 2 | |
+| --- | --- | --- | --- | --- |
+| Repeating | 12.5 | 18 s | 1.9 | Cut off after 62 s, before its check had ended |
+| Counting | 179 | 0.5 s | 1.0 | Ended, and every promise held |
+
+The reads that this node did accept waited 4.4 s at the median.
+
+## Quotes of 4 KB, again
+
+A purchase with 41 KB of quotes allocates 1,005 KB, where a plain one takes 419. In a profile of three nodes:
+
+| Copy | KB | |
+| --- | --- | --- |
+| Frames that followers read: the log and the diff, twice each | 170 | |
+| An append for each follower | 89 | A rope of the commands would save these. For small commands we reckoned it no better than the copy. Not built |
+| The entry; the one parse; the HTTP client | 54; 54; 36 | |
+| The sealed diff; the link's buffer for it | 43; 45 | |
+| The diff again, in its envelope | 42 | **Removed** |
+
+**Wrong guess: that copies are the cost.** Their rows have about 3% of the CPU. The log's writes and syncs have 12%, and RocksDB's flushes and compactions 6%.
+
+The second guess was G1, which nodes of two cores get, and which paused for 8 to 57 ms about once a second on crowded cores. [small-nodes](experiments/jvm/small-nodes) ran 1,000 a second on 6 quiet cores, once each, before that copy was removed:
+
+| | p50 / p99 ms | CPU ms |
+| --- | --- | --- |
+| **G1 and one lane, the default** | 10 / 42 | 4.13 |
+| ZGC | 11 / 45 | 4.23 |
+| G1 and two lanes | 7 / 30 | 4.63 |
+| ZGC and two lanes | 25 / 129 | 5.52 |
+
+So the 318 ms did not come back, and we cannot say which change since then, or which difference between hosts, is the cause. One node alone on two crowded cores had a p99 of 72 ms with G1, and 35 and 37 with ZGC.
+These runs disagree and are few, so the defaults stay.
+
 ## What each change gains
 
 | Change | Gain by itself |
@@ -87,7 +123,7 @@ The answer to a start or a cancel cannot be refused, so a crowd of large ones ca
 
 ## What is left
 
-- **Quotes of 4 KB still miss a p99 of 50 ms.** With 82 KB of quotes, three nodes sent 363 KB and wrote 587 for a purchase. An answer goes to each follower twice and to each disk twice: in the log, and in the state.
+- **Quotes of 4 KB have little margin to a p99 of 50 ms.** With 82 KB of quotes, three nodes sent 363 KB and wrote 587 for a purchase. An answer goes to each follower twice and to each disk twice: in the log, and in the state.
   Half of that is the floor, and needs histories that point into the log.
 - The feed reads each change about twice, since each shard is asked for twice its share.
 - A put costs 18 µs of CPU, mostly in the store.
