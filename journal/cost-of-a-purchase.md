@@ -172,7 +172,7 @@ So we are **twice the skeleton at an equal rate, and 4.5 times at its best**.
 | [Admission](admission.md) | One at the door and one at the home | In overload, about 7,000 commits a second for 5,300 | About 50 µs, for an aim of 30 |
 | The special cases | Each switched off | None: three pay, and the fourth is one line | |
 | MicroRaft | Profiled | Not replaced | 20 to 34 µs |
-| [The JVM](jvm.md) | Collectors, huge pages, compact headers, the AOT cache, compiler threads | A cold start of 11 to 12 s, for 15 | C1 alone takes 10 s. ZGC's wide pointers are a fifth of the garbage |
+| [The JVM](jvm.md) | Collectors, huge pages, compact headers, the AOT cache, compiler threads | Only huge pages for code and a larger heap were kept | A cold start takes 15 to 16 s, and 10 with C1 alone. ZGC's wide pointers are a fifth of the garbage |
 
 The last profile, of three nodes on four crowded cores at 700 a second, had 419 KB. Its largest row, the frames that are read, is 8% of that, and only four rows pass 10 KB.
 We removed two rows: 5 KB of empty protobuf maps, made each time that a service's limit was looked up, and 5 KB for a second copy of each diff. The total was not measured again, and

@@ -119,16 +119,24 @@ Two runs each, in turn, on a quiet machine, with 17 s of load. Nothing was refus
 
 | | Steady, seconds after the launch | The worst second's p99, ms |
 | --- | --- | --- |
-| Four compiler threads, as it was | 14.9, 14.8 | 1,550, 669 |
-| **Two** | **12.4, 10.8** | **312, 273** |
+| Four compiler threads, the default | 14.9, 14.8 | 1,550, 669 |
+| Two | 12.4, 10.8 | 312, 273 |
 | No warm-up | 14.8, 11.2 | 911, 1,137 |
 | C1 at a third of its thresholds | 13.7, 12.9 | 553, 443 |
 | A cheaper C2: shallow inlining, few loop optimizations | 13.7, 17.6 | 593, 877 |
 | That, with two threads and no feedback from C2's queue | 13.2, 16.2 | 498, 603 |
 | C1 alone, as a bound | 10.0, 9.7 | 100, 210 |
 
-**The compilers now get half of a node's cores**, from two threads to four. That meets 15 s and misses 10, which even C1 alone barely reaches. Only 3 s of the gain are the change's: the 25 s that we had quoted were
-merely when a second window had been measured. An earlier C1 looks good too, but was not timed together with two threads.
+We made two threads the default, and then timed it once more, with a window at 4,800 a second after each cold start (`THEN=4800`). The order was two, four, four, two.
+
+| | Steady, s | The worst second's p99, ms | Then at 4,800: p99 ms | CPU ms |
+| --- | --- | --- | --- | --- |
+| **Four threads** | 16.0, 16.0 | 1,463, 1,357 | 54, 47 | 2.20, 2.15 |
+| Two | 16.0, 14.5 | 1,521, 495 | 87, 66 | 2.24, 2.16 |
+
+**So we took it back.** Over all four runs it gains 2 s of the start, and in both runs it had the longer tail at the peak, perhaps because its one C2 thread had not finished.
+A cold start takes 15 to 16 s, so 15 is just missed, and 10 is what C1 alone takes. The 25 s that we had quoted were merely when a second window had been measured.
+An earlier C1 is the one to try next. It has not been timed at the peak.
 
 In a node's first 14 s, C2 took 10.8 s of CPU, the lanes 9.3, the warm-up 8.4 and C1 4.6. Loading and linking classes was under 2 s in all.
 We feared that one C2 thread would prolong an overload. One cold node on three crowded cores, offered 1,000 a second, caught up after 13 and 13 s, against 13 and 11 with two.
@@ -136,7 +144,7 @@ We feared that one C2 thread would prolong an overload. One cold node on three c
 **The AOT cache lost again.** Trained on real purchases under ZGC, it held no method profiles and no linked classes, even with `-XX:+AOTClassLinking` when it was made. Under G1 it held 18,408 profiles.
 In one crowded run each, one node's worst second had 613 ms with the first cache and 230 with the second, against 1,337 and 1,716 under ZGC with none. So it probably gains. But its profiles cost us ZGC, and on this JDK a cache
 can cost more than time: it runs stale code ([JDK-8377932](https://github.com/corretto/corretto-25/pull/48)), and [can crash](https://github.com/adoptium/adoptium-support/issues/1507) on another CPU than the one that built the image.
-Both can be worked around, with a name made from the JARs' hashes and `-XX:-AOTAdapterCaching`. We did not think the 2 s that are left worth that and a training run in each build.
+Both can be worked around, with a name made from the JARs' hashes and `-XX:-AOTAdapterCaching`. We did not think a gain that single runs suggest worth that and a training run in each build.
 Leaving branches out of C1's profiles was much worse: 3,308 ms.
 
 ## Fresh memory

@@ -42,8 +42,7 @@ public final class JvmFlags {
             List.of(
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:MaxRAMPercentage=" + percentOfMemory,
-                // More than half of the cores would starve the lanes just while their code is slow.
-                "-XX:CICompilerCount=" + Math.clamp(cores / nodes / 2, 2, 4),
+                "-XX:CICompilerCount=" + Math.clamp(cores / nodes, 2, 4),
                 "-XX:ParallelGCThreads=" + Math.min(cores, 4),
                 // With compact headers, JDK 25's optimizer can corrupt a copied array: JDK-8380060.
                 // They would save between nothing and 9% of the CPU. Turn them on only with a JDK
