@@ -1,5 +1,8 @@
 # 63. A workflow that holds a `StringJoiner` is replayed from its start
 
+Fixed, but for a stated limit. `ResumingTest.aLongHistoryIsNotReplayedFromItsStartWhateverTheWorkflowHolds` and `…HoweverMuchTheWorkflowHolds` show the fix.
+`ResumingTest.anyWorkflowWithoutCheckpointsIsPausedAndGoesOnWhenItIsResumed` shows the limit: a workflow that cannot be saved is paused, and loses nothing.
+
 ## How it showed
 
 The first independent check found it.
