@@ -2,10 +2,12 @@ package dev.fermata.testkit.messages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.api.Copies;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Sent;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.messages.Switchboard.End;
 import dev.fermata.testkit.messages.Switchboard.Line;
 import dev.fermata.testkit.messages.Switchboard.Script;
 import dev.fermata.testkit.messages.Switchboard.Step;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -74,6 +77,17 @@ class RandomListenersTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void severalRewindsAmongMigrationsPauseNothing(int seed) {
+    var script = script(seed, false);
+    var trial = new Trial(seed, script, tick -> tick % 3 == seed % 3, true);
+
+    assertThat(trial.takings())
+        .as("%s", script)
+        .noneMatch(it -> anyFollows(trial.callsBefore.get(it.message()), it.step()));
+  }
+
   /** Whether one of these calls is a later step of the same line. */
   private static boolean anyFollows(List<Text> calls, String step) {
     return calls.stream()
@@ -106,20 +120,31 @@ class RandomListenersTest {
     final Map<String, List<Text>> callsBefore = new HashMap<>();
 
     private final Script script;
+    private final TestCluster cluster;
+    private final Stub<Text, Text> books;
+    private final Stub<End, End> office;
     private final Stub<Text, Text> bank;
     private final Map<String, Sent<Text>> sent = new HashMap<>();
     private final Map<String, String> replies = new HashMap<>();
+    private Text price = new Text("old");
+    private int migrations;
 
     Trial(int seed, Script script, int newPriceAt) {
+      this(seed, script, tick -> tick == newPriceAt, false);
+    }
+
+    Trial(int seed, Script script, IntPredicate hasANewPrice, boolean migrates) {
       this.script = script;
-      var cluster =
+      cluster =
           seed % 2 == 0
               ? TestCluster.of(Switchboard.class)
               : TestCluster.resumingAtEveryWait(Switchboard.class);
       var mail = cluster.stub(Switchboard.MAIL, Text.class).answer(it -> it);
       var gate = cluster.stub(Switchboard.GATE, Text.class);
       bank = cluster.stub(Switchboard.HOLD, Text.class).answer(it -> it);
-      cluster.put(Switchboard.PRICES, new Text("old"));
+      books = cluster.stub(Switchboard.POST, Text.class).answer(it -> it);
+      office = cluster.stub(Switchboard.ENDED, End.class).answer(it -> it);
+      cluster.put(Switchboard.PRICES, price);
       run = cluster.start("follow", script);
       var random = new SplittableRandom(~seed);
       int passed = 0;
@@ -142,10 +167,16 @@ class RandomListenersTest {
           gate.next().answer(new Text(""));
         } else if (event == 3) {
           cluster.failOver();
+        } else if (event > 3 && migrates) {
+          cluster.redeploy(
+              Switchboard.class, migrations++ % 2 == 0 ? Listeners.class : Switchboard.class);
+          run.migrate();
         }
-        if (tick == newPriceAt) {
-          cluster.put(Switchboard.PRICES, new Text("new"));
-          cluster.take(Switchboard.PRICES, new Text("old"), 1);
+        if (hasANewPrice.test(tick)) {
+          var old = price;
+          price = new Text(old.text().equals("old") ? "new" : old.text() + "er");
+          cluster.put(Switchboard.PRICES, price);
+          cluster.take(Switchboard.PRICES, old, 1);
         }
       }
       sent.values().removeIf(it -> !it.isAnswered());
@@ -167,6 +198,12 @@ class RandomListenersTest {
       assertThat(takings).extracting(Taking::message).containsAll(replies.keySet());
       assertThat(takings)
           .allMatch(it -> replies.getOrDefault(it.message(), it.step()).equals(it.step()));
+      assertThat(books.confirmed()).containsExactly(price);
+      assertThat(books.prepared()).isEmpty();
+      assertThat(office.requests())
+          .containsExactly(new End("committed", Map.of("price", List.of(price.text()))));
+      cluster.find("filing").committed();
+      assertThat(cluster.readAll(Switchboard.FILED)).containsExactly(new Copies<>(price, 1));
       return takings;
     }
   }

@@ -12,6 +12,7 @@ import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Reads a price, and then follows a script in each of its branches. */
@@ -41,6 +42,8 @@ final class Switchboard {
 
   record Taking(String step, String message) {}
 
+  record End(String state, Map<String, List<String>> labels) {}
+
   record Takings(List<Taking> all) {}
 
   static final Mailbox<Text, Text> LEFT = Mailbox.of("left", Text.class, Text.class);
@@ -50,17 +53,28 @@ final class Switchboard {
   static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class);
   static final Operation<Text, Text> GATE = Operation.of("gate", "pass", Text.class);
   static final Operation<Text, Text> HOLD = Operation.of("bank", "hold", Text.class).prepares();
+  static final Operation<Text, Text> POST = Operation.of("books", "post", Text.class).prepares();
+  static final Operation<End, End> ENDED = Operation.of("office", "ended", End.class);
+  static final Channel<Text> FILED = Channels.named("filed", Text.class).at("");
 
   private Switchboard() {}
 
   @Workflow
+  static void file(Flow flow, Text price) {
+    flow.put(FILED, price);
+  }
+
+  @Workflow(onEnd = "office/ended")
   static Takings follow(Flow flow, Script script) {
     var price = flow.read(PRICES).text();
+    flow.atCommit(POST, new Text(price));
+    flow.startAfterCommit("filing", "file", new Text(price));
     var all = new ArrayList<Taking>();
     flow.forkEach(script.lines(), (branch, line) -> walk(branch, line, price, script.replies()))
         .join()
         .forEach(all::addAll);
     flow.receive(BELL);
+    flow.label("price", price);
     return new Takings(all);
   }
 
