@@ -154,12 +154,7 @@ public final class Supervisor {
       return ifNotRun;
     }
     try {
-      return isolation
-          .guard()
-          .call(
-              new Usage(start.getWorkflow()),
-              new Guard.Limits(cpuLimit(type), isolation.maxBytes()),
-              check);
+      return onTheLane(start, type, check);
     } catch (Overrun overrun) {
       LOG.warn(
           "{}: its {} is not checked on the lane. {}.",
@@ -172,6 +167,12 @@ public final class Supervisor {
       LOG.error("{}: the check of its {} failed", start.getWorkflow(), what, bug);
       return Optional.of("A bug in Fermata stopped the check of this " + what + ": " + bug);
     }
+  }
+
+  /** Runs a program's code within the limits that the subject's strikes have left it. */
+  private <T> T onTheLane(StartOrBuilder start, String subject, Supplier<T> code) {
+    var limits = new Guard.Limits(cpuLimit(subject), isolation.maxBytes());
+    return isolation.guard().call(new Usage(start.getWorkflow()), limits, code);
   }
 
   /** The largest checkpoint that this node has room to pass between a sandbox and a home. */
@@ -213,12 +214,7 @@ public final class Supervisor {
     // The new program's strikes are counted apart, so that they do not slow unmigrated workflows.
     var subject = "migration of " + start.getType();
     try {
-      return isolation
-          .guard()
-          .call(
-              new Usage(start.getWorkflow()),
-              new Guard.Limits(cpuLimit(subject), isolation.maxBytes()),
-              () -> MigrationCheck.of(program, question));
+      return onTheLane(start, subject, () -> MigrationCheck.of(program, question));
     } catch (Overrun _) {
       addStrike(subject);
       return null;

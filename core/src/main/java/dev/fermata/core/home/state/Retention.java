@@ -18,6 +18,9 @@ import java.util.function.Predicate;
  * {@link Pins pinned} when its outcome is due is listed again, in the newest batch.
  */
 public final class Retention {
+  /** About the bytes of an outcome's key, digest and entry in a batch of finished workflows. */
+  private static final int OUTCOME_OVERHEAD_BYTES = 64;
+
   /**
    * A batch is closed at this size, at {@link #BATCH_WORKFLOWS}, or when its second of shard time
    * ends.
@@ -57,14 +60,17 @@ public final class Retention {
   }
 
   public void finished(WorkflowState workflow, long time) {
-    workflow.noteFinished(time);
+    if (workflow.calls().hasDetached()) {
+      workflow.filing.deliveredAt = time;
+    }
     makeRoom(time / 1000);
     list(workflow, workflows.archive(workflow, retained.getOpen()), time);
   }
 
   private void list(WorkflowState workflow, long journalBytes, long time) {
     makeRoom(time / 1000);
-    long outcomeBytes = workflow.outcomeBytes();
+    long outcomeBytes =
+        OUTCOME_OVERHEAD_BYTES + workflow.status().getSerializedSize() + workflow.receipts.bytes();
     if (workflow.filing.archived) {
       open.addArchived(workflow.id()).addLocators(StartIndex.locatorOf(workflow.status()));
     } else {

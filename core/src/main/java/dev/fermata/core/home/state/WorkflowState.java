@@ -43,11 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkflowState {
 
-  /**
-   * The approximate bytes of an outcome's key, digest and entry in a batch of finished workflows.
-   */
-  private static final int OUTCOME_OVERHEAD_BYTES = 64;
-
   private final String id;
   private final Journal journal;
   private final CallTable calls;
@@ -509,12 +504,6 @@ public final class WorkflowState {
     return true;
   }
 
-  void noteFinished(long time) {
-    if (calls.hasDetached()) {
-      filing.deliveredAt = time;
-    }
-  }
-
   public Receipt receiptAfterPurge(Answer answer) {
     return receipts.has(answer) ? Receipt.REPEATED : Receipt.TOO_LATE;
   }
@@ -529,11 +518,6 @@ public final class WorkflowState {
 
   StartIndex.Entry indexEntry() {
     return StartIndex.Entry.of(status(), start.getProgram());
-  }
-
-  /** The approximate bytes that remain once the journal is purged. */
-  long outcomeBytes() {
-    return OUTCOME_OVERHEAD_BYTES + status().getSerializedSize() + receipts.bytes();
   }
 
   /** The approximate bytes in the store besides the record that was last written. */
