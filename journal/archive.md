@@ -162,7 +162,7 @@ That holds for a standby that has caught up. Loading the image took 70 s, and it
 
 Both level off only in the last sample, so this is weak evidence. No cut came in the 85 s after the thaw. A second run kept the logs: SeaweedFS itself had crashed as it woke. So the script now restarts it.
 That run shared its three cores with a simulation. Its large requests slowed to a tenth after a minute, and at its end no node reported leading the shard. The cause of neither was sought.
-A gap has not been bridged on real nodes.
+After a freeze of 20 s, cuts went on 21 s after that restart, the backlog drained, and the archive verified. A gap has not been bridged on real nodes.
 
 ### Upgrades
 
