@@ -144,6 +144,15 @@ One warm node on two cores, one shard, a folder, 550 purchases a second, in alte
 The turns are noisy, but each pair went the same way. The ack is what Tidewell waits for, so the later median deed is the better price. A quiet shard hardly pays it.
 Only the home's answer is delayed, which a network may do too, so no rule changes. Five times as many cuts would do as well, for five times the requests to the store. That was not run.
 
+At the peak, with `STANDBY=no peak.py` and so 21 vCPUs, once each. The second run had a noisy host. In brackets is the same run's cluster without an archive.
+
+| | CPU a purchase, in ms | Answer to ack, p99 | Start to deed, p50 and p99 | Refused in 20 s |
+| --- | --- | --- | --- | --- |
+| All at once | 3.58 (3.38): 6% more | 489 (84) | 1,240, 5,458 (43, 349) | 3,296 (0) |
+| **One after the other** | 3.61 (3.32): 9% more | 259 (103) | 1,230, 4,606 (56, 686) | 1,437 (0) |
+
+So the CPU is just within its tenth. But at the peak the archive still slows acks, and some starts wait for seconds or are refused, with 3 vCPUs idle. That cause is not known.
+
 ### Large data
 
 [`large.py`](experiments/large-shards/large.py) with its step `promote`, once each: a standby of one node committed 2.2 s after `promote` with 30,000 parked workflows, and 1.8 s after it with 2 million in 5.2 GB.
