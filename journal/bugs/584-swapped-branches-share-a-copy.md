@@ -42,7 +42,8 @@ Only requests that are really sent count now. Giving up is journalled as a read,
 
 ## Test
 
-`SwappedReservationsTest`, `ReservationsTest.aRewoundRunThatFirstTakesMore…`, and `RandomReservationsTest`, which judges only by what the program was told.
+`SwappedReservationsTest`, `ReservationsTest.aRewoundRunThatFirstTakesMore…`, and `RandomReservationsTest`, which judges only by what the program was told. On the old code 29 of its 60 seeds fail.
+The simulation's `TicketWatch` had repeated the shard's formula, and so was blind. It now judges in the same way, and the old code fails at seed 2.
 
 ## Cost
 

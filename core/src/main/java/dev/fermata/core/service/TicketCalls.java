@@ -10,6 +10,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Namespace;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -56,7 +57,7 @@ public final class TicketCalls {
   }
 
   private static Intent.Builder call(
-      String operation, ChannelId channel, List<Row> rows, TreeMap<String, Json> request) {
+      String operation, ChannelId channel, List<Row> rows, SortedMap<String, Json> request) {
     var tuples = new TreeMap<String, Json>();
     rows.forEach(row -> tuples.put(row.getTuple().toStringUtf8(), number(row.getCount())));
     request.put("channel", new Json.Text(Namespace.localName(channel.getName())));

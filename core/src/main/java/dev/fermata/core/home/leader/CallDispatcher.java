@@ -186,11 +186,7 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   @Override
   public void removed(String name, ByteString call) {
     var service = service(name);
-    service.refund(call);
-    service.mostRetried.remove(call);
-    if (!service.offers.isEmpty()) {
-      service.offers.remove(call);
-    }
+    service.removed(call);
     dispatchSoon(service);
   }
 

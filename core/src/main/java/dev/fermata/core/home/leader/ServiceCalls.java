@@ -73,7 +73,7 @@ final class ServiceCalls {
 
   final ServiceHealth health;
   final MostRetried mostRetried = new MostRetried();
-  final Map<ByteString, Offer> offers = new HashMap<>();
+  private final Map<ByteString, Offer> offers = new HashMap<>();
 
   /** The sizes of the large requests that are being sent. */
   private final Map<ByteString, Integer> charged = new HashMap<>();
@@ -163,7 +163,11 @@ final class ServiceCalls {
     }
   }
 
-  void refund(ByteString call) {
+  void removed(ByteString call) {
+    mostRetried.remove(call);
+    if (!offers.isEmpty()) {
+      offers.remove(call);
+    }
     var bytes = charged.isEmpty() ? null : charged.remove(call);
     if (bytes != null) {
       memory.add(-bytes);
