@@ -146,6 +146,7 @@ that was busy with other work; the pages say which.
 | [Collecting JARs](collecting-jars.md) | Close, survey twice, remove; the fence is at the home, so no sender changed |
 | [Large shards](large-shards.md) | Open files, long merges, 10 million parked workflows, waits without room, and restores |
 | [Splitting by itself](splitting-by-itself.md) | Doubling by the median size and by lanes; the new shard's image; the map for clients; 300 nodes |
+| [Namespaces](namespaces.md) | A prefix on stored names, and grants outside the interpreter |
 | [Backup](backup.md) | A cut at one position |
 | [The archive](archive.md) | A backup that goes on, a standby, and deeds that wait for a cut |
 | [Rehearsals](rehearsals.md) | The README, the runbook and the alerts, followed to the letter |
