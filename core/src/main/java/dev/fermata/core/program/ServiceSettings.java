@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -85,7 +85,7 @@ public record ServiceSettings(
     return named().stream().allMatch(Namespace.DEFAULT::owns);
   }
 
-  private SortedSet<String> named() {
+  private NavigableSet<String> named() {
     var names = new TreeSet<>(addresses.keySet());
     names.addAll(limits.keySet());
     names.addAll(rates.keySet());
@@ -107,7 +107,7 @@ public record ServiceSettings(
   }
 
   /** The types that use a service. A service that predates these lists may be used by any type. */
-  private static SortedSet<String> usersOf(View view, String name) {
+  private static NavigableSet<String> usersOf(View view, String name) {
     var users = view.getServiceUsersMap().get(name);
     if (users != null) {
       return new TreeSet<>(users.getTypesList());
