@@ -95,3 +95,8 @@ while its warm-up, which needs 10 s of a core that it did not have, ran into its
 ## The door's sweep
 
 Serving the triggers' reads first left `ColdStartTest` 20 more waiting requests. Sweeping the door every 125 ms, and not every 25, took it from 203 to 147, with a few unrelated changes between the two runs.
+
+## A trigger's read waited for itself
+
+Seed 389 always had one task queued at its end. A trigger's reads and their scans are both served as resumes, and were one flow. If one lane had both, and reads filled that flow's share,
+the scan waited until its own read's permit lapsed. The seed's limit of 16 makes that share one task. A read now has another flow than its scans, which `ReadQueueTest` shows.

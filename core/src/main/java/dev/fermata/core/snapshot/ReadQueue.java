@@ -75,7 +75,8 @@ final class ReadQueue {
     var tenant = scheduler.tenantOfRequest(request.reader(), party);
     tenant.submit(
         priority,
-        queries.isEmpty() ? Flows.NONE : ChannelHashes.of(queries.getFirst()),
+        // Not the flow of its scans. A trigger's are in the same class, and would wait for it.
+        queries.isEmpty() ? Flows.NONE : ~ChannelHashes.of(queries.getFirst()),
         Math.max(1, deadline - loop.millis()),
         queries.stream().mapToInt(Query::getSerializedSize).sum(),
         permit -> {
