@@ -101,7 +101,8 @@ that was busy with other work; the pages say which.
 | [Growing on real machines](growing.md) | Homes by a declared key, which gained nothing; the ceiling; mistakes of the rig |
 | [The first runs with resharding](first-runs-with-resharding.md) | 3 to 300 machines, before the second attempts |
 | [The benchmark at `e4285b24`](earlier-performance-e4285b24.md) | The peers, ten minutes, and the bytes of a purchase, before the work on the light load |
-| [The last comparisons](final-comparisons.md) | Against `d5e6845` and the baseline, and what triggers, a feed reader and tracing cost |
+| [The last comparisons](final-comparisons.md) | Every run behind the manual's figures, against `c80dc072`, the baseline and our targets |
+| [The figures at `ffe18162`](earlier-figures-ffe18162.md) | The peers and all scenarios; against `d5e6845` and the baseline, and what triggers, a feed reader and tracing cost |
 | [The manual's figures](figures-and-their-builds.md) | Which build each is of, and how they compare with earlier ones |
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |

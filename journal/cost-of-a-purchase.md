@@ -2,7 +2,7 @@
 
 **Problem.** At d5e6845 a purchase cost 1.7 to 1.9 ms of CPU at the sustained rate, and wrote 60 KB to keep 2. We aimed at 1 ms and 20 KB.
 **The disk traffic fell as planned. The CPU did not fall at all**: the features added since then cost more than the steps below gained.
-[docs/performance.md](../docs/performance.md#what-a-purchase-costs) has each target with its result.
+[The earlier figures](earlier-figures-ffe18162.md#what-a-purchase-costs) have each target with its result.
 
 Times are for three nodes with 12 shards on 12 cores of a 32-vCPU AMD EPYC virtual machine that ran nothing else. Such machines
 differ from each other by 10 to 15%, so only figures within one table compare. Profiles (async-profiler) and the tables marked "busy" are

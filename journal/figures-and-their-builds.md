@@ -1,13 +1,13 @@
 # The manual's figures, and their builds
 
-The manual gives each figure once, with no commit and no comparison. This page keeps which build each is of, and the comparisons that were cut.
+This is about [the figures that the manual once had](earlier-figures-ffe18162.md); [the last comparisons](final-comparisons.md) have today's. It keeps which build each was of, and the comparisons that were cut.
 Nothing was measured again after `ffe18162`. [The fixes up to `9fa85229`](cost-of-the-fixes.md) added about 5% of CPU, 1 to 3 ms of latency and 39% of
 disk writes, and later changes were not measured at all.
 
 | Figures | Build | The whole record |
 | --- | --- | --- |
 | `performance.md`, `scenarios.md`, `slow-nodes.md` | `ffe18162` | [Commands and output](experiments/scenarios/ffe18162.txt); [the choice of method](peers.md) |
-| What options cost | See the records | [TLS](earlier-performance-runs.md#with-tls); [triggers and tracing](final-comparisons.md); [a backup](backup.md#what-it-costs-the-purchases) |
+| What options cost | See the records | [TLS](earlier-performance-runs.md#with-tls); [triggers and tracing](earlier-figures-ffe18162.md#comparisons); [a backup](backup.md#what-it-costs-the-purchases) |
 | Very large commits; the largest shard, and tuples on disk | See the records | [Costly requests](costly-requests.md); [large shards](large-shards.md#three-replicas-on-machines-with-less-memory-than-data) |
 | In `steps.csv`: peak, ceiling | `4ab5ebf7` | [Many nodes](many-nodes.md) |
 | In `steps.csv`: scaling-warm-up, scaling | `d129c86f` | [Many nodes](many-nodes.md) |
@@ -16,16 +16,16 @@ The passages below stood in those pages, as they are here.
 
 ## From `performance.md`
 
-**At a high load this is slower than `d5e6845`.** Run in turn on one machine at 4,500 a second, it took [24% more CPU](final-comparisons.md), and had a longer tail.
+**At a high load this is slower than `d5e6845`.** Run in turn on one machine at 4,500 a second, it took [24% more CPU](earlier-figures-ffe18162.md#comparisons), and had a longer tail.
 
 All figures on this page are of commit `ffe18162`.
 
-At 4,500 a second, run 2 had a p99 of 49.9 ms there, and five of six [other runs](final-comparisons.md) at that rate, after a cold start, had over 50.
+At 4,500 a second, run 2 had a p99 of 49.9 ms there, and five of six [other runs](earlier-figures-ffe18162.md#comparisons) at that rate, after a cold start, had over 50.
 
 The peers did better in some [earlier runs](earlier-performance-runs.md). Against Restate's 378 a second and 29.2 ms, the ratios are 9.0 and 11.1.
 Against DBOS's 256 a second, 42.3 ms and median of 15.0 ms, they are 13.3, 16.1 and 3.4.
 
-- [The last comparisons](final-comparisons.md) are with `d5e6845`, with the baseline `0c13fd8`, and with triggers, a feed reader and tracing switched on.
+- [The last comparisons](earlier-figures-ffe18162.md#comparisons) are with `d5e6845`, with the baseline `0c13fd8`, and with triggers, a feed reader and tracing switched on.
 - [The runs at `e4285b24`](earlier-performance-e4285b24.md) have ten minutes on 12 cores, the bytes kept for a finished purchase, and two settings that trade one cost for another. None of these was repeated.
 - [Earlier runs](earlier-performance-runs.md) have TLS, many reads and larger purchases. They were not repeated either.
 

@@ -1,44 +1,50 @@
 # The last comparisons
 
-Each table has all its runs, made in turn on one machine. Every result was checked, none was wrong, and nothing was refused. Waits are from answer to ack.
+These are all runs behind the manual's figures, the worse ones too. They replace [those of `ffe18162`](earlier-figures-ffe18162.md). Each table is from 32-vCPU AMD EPYC virtual machines that ran nothing else.
+Every result was checked, and none was wrong. Waits are from answer to ack, in ms. Missed targets are in bold.
 
-## Against `d5e6845`
+## The scenarios
 
-**The new code takes 24% more CPU at 4,500 a second.** Three nodes with 12 shards had 12 cores of a quiet 32-vCPU machine, 28 s of warm-up and a window of 6 s.
-The host made the first run of `ffe18162` wait 27 s, and the others at most 5.
+Each ran once, so a difference under a fifth says nothing. To fit the time, two ran at once, each on half of the machine, and they shared its disk. [The manual](../docs/scenarios.md) has the options.
+`c80dc072` had 12 shards for its four lanes a node, where the new builds had 9. Only `b781c416` has namespaces. It also had half as many compiler threads, which [was undone](jvm.md).
 
-| 4,500 a second | CPU ms | p50 ms | p99 ms |
-| --- | --- | --- | --- |
-| `d5e6845` | 1.86, 1.74, 1.77 | 24, 22, 21 | 38, 35, 49 |
-| `ffe18162` | 2.28, 2.14, 2.25 | 67, 25, 28 | 169, 70, 56 |
-
-`d5e6845` has no `--then`, so the two could not be compared at light loads on a warm cluster. They ran from a cold start, with 6 shards on 6 cores of an 8-core machine,
-and 35 s of warm-up at the same rate. There the new code took 14% more at both rates. At 25 a second the compilers were still at work.
-
-| | 1,000 a second: CPU ms | p99 ms | 25 a second: CPU ms | p50 ms |
+| Scenario | Figure, and target | `c80dc072` | New | Build |
 | --- | --- | --- | --- | --- |
-| `d5e6845` | 2.67, 2.38, 2.49 | 57, 32, 41 | 37.9, 35.4, 38.1 | 7.2, 7.2, 7.1 |
-| `ffe18162` | 2.93, 2.82, 2.85 | 70, 54, 60 | 40.9, 44.2, 41.7 | 8.7, 9.6, 8.7 |
+| `death-at-peak`, `reset` | p99 just after, 500; of bystanders, calm + 50; worst of those not talking to it, 1,000 | **1,458; 272; 1,544** | **1,126; 192; 1,695** | `a8f493be` |
+| | p99 until all are led, 2,000; longest, 5,000 | 1,312; 1,841 | 1,026; 1,695 | |
+| `silent` | As above | **1,858; 194; 2,546** | **1,385; 115; 1,452** | `a8f493be` |
+| | | 1,810; 2,546 | 1,285; 1,574 | |
+| `hot-item`: enough, scarce, crossed, HTTP/1.1 | Settled, 1 s | 0.73, **1.07**, 0.90, 0.52 | 0.91, 1.00, **1.07**, 0.62 | `a8f493be` |
+| | Others' p99, 100 (250 for the last) | 89, **145, 115**, 133 | **108, 120, 133**, 110 | |
+| `work-queue` | Jobs a second; CPU ms a job | 6,969; 0.95 | 5,757; 0.98 | `a8f493be` |
+| `lost-coordinator`, and its successor | Outcomes, holds gone, 3 s | 1.64, 2.31; 1.93, 2.59 | 1.59, 2.25; 1.66, 2.54 | `a8f493be` |
+| `overload`, both builds at once on 9 cores each; the CPUs waited 71 s for the host | Sustained; committed in the flood | 1,935; 2,796 | 2,475; 3,683 | `b781c416` |
+| | From a sent approval: p50, p99, longest | 158, 353, 18,645 | 100, 169, 265 | |
+| | Recovery, 10 s | **16** | **13** | |
+| `mass-approval` | All answered, 45 s; slowest ack, 3 s | | 17.0; **6.4** | `cd86d90c` |
+| `reservations`, eight sales | The last within 1 s | | 3.75, 1.02, 1.06, 0.82, 0.71, 0.72, 0.62, 0.51 | `42f6c63f` |
+| `hot-counter` | Most rewinds, 3 | | 2, in 24.3 s | `42f6c63f` |
+| `cold-cluster` | p99, three times the calm 8 | | **258** | `cd86d90c` |
+| `drain` | Leads gone, 2 s | | 0.15 | `cd86d90c` |
+| `sick-node`, `delay`: shard and control leader | p99 in the first 5 s; then, 33 | | 222, 206; 14.4, 13.1 | `b781c416` |
+| `throttled` | The same, 30 | | 266, 276; 12.9, 12.7 | `b781c416` |
+| `zones` | Round trips, 3.5 | | 3.13 | `b781c416` |
+| `regions` | Round trips, 4.5; worst in the outage, 3,000 | | 3.67; 1,039 | `b781c416` |
 
-`4ab5ebf7`, a few fixes before `ffe18162`, ran alone on 12 cores with `--rate 4500 --then 1000,25`. `d5e6845` had taken 6.1 to 6.3 ms and 19 to 25 ms at the light loads, [on another machine](cost-of-a-purchase.md#the-result).
+**The work queue and three of four crowds were about a fifth slower than before.** Both fill every lane for a moment, and a node now has three where it had four. That is a guess, from one run.
 
-| Purchases a second | CPU ms | p99 ms | KB written |
+`zones` and `regions` first ran out of our time limit, in five tries with 10,000 keys, and looked like a stall. The driver fills and reads back all accounts in 480 requests, one after the other,
+and each crosses the slow links several times. With `--keys 500` both finished.
+
+Not run again: lost packets and slow disks, pauses, stalls, long histories, suppliers, outages, migration, resharding, sleepers, the soak, and the cost of triggers, tracing and a backup. The manual no longer gives figures for them.
+
+## Options
+
+`b781c416` at 2,000 a second, two at once as above.
+
+| | p50, p99 | CPU ms | KB allocated |
 | --- | --- | --- | --- |
-| 4,500 | 2.12, 2.06, 2.17 | 66, 49, 113 | 17, 16, 18 |
-| 1,000 | 4.68, 5.03, 5.35 | 6.3, 7.1, 7.9 | 34, 34, 34 |
-| 25 | 14.3, 20.4, 19.9 | 4.7, 7.1, 6.4 | 71, 73, 77 |
-
-## Against the baseline, and with the optional features in use
-
-At 1,000 a second, with 8 shards on 12 cores, 30 s of warm-up and a window of 8 s. The baseline's driver was given ZGC, as today's has.
-
-| | CPU ms | p50 ms | p99 ms |
-| --- | --- | --- | --- |
-| The [baseline](baseline.md), `0c13fd8` | 5.38, 5.05, 5.44 | 9.2, 9.1, 10.4 | 42, 42, 109 |
-| `4ab5ebf7` | 4.94, 5.10, 4.71 | 3.6, 3.8, 3.4 | 8.4, 8.3, 7.7 |
-| With a schedule, a consumer, an expiry and a reader of the change feed | 5.69, 5.79, 5.78 | 3.9, 4.3, 4.1 | 8.3, 9.7, 8.8 |
-| And with every workflow traced | 5.80, 6.20, 5.98 | 4.2, 5.3, 4.5 | 9.2, 11.4, 11.1 |
-
-Each trigger fired about once a second, and the reader followed all orders. **In use, these features cost a purchase 17% more CPU, and 22% with tracing.** The median wait
-rose by 0.5 and 1.1 ms. We did not measure them apart, and those runs also deployed a second program at their start. What they cost when unused was measured
-only for [the feed](change-feed.md#what-it-costs), since their commits are interleaved with others.
+| Plain | 7.9, 25 | 4.00 | 446 |
+| `--tls` | 9.4, 33 | 4.29 | 530 |
+| `--calls http` | 8.1, 69 | 4.06 | 446 |
+| `--lines 3` | 9.4, 31 | 4.16 | 506 |

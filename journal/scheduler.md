@@ -69,7 +69,7 @@ Three changes went in together, and we did not measure them apart:
 - **A read waits for 5 s in place of 2.** Waiting costs no processor time, and a backlog of N reads now causes N/6 refusals a second in place of N/3.
 
 The same machines then caught up 24 s after a cold start, and 6 s after a freeze. With 10,000 keys, where few reads are equal, and 1,300 purchases a second, it took 24 and 8 s.
-[docs/scenarios.md](../docs/scenarios.md#stalls) has the scenario itself.
+[The earlier figures](earlier-figures-ffe18162.md#stalls) have the scenario itself.
 
 We did not change the heap's soft limit, since the collectors then took under a third of a core on the node that we watched. We also left out backpressure through HTTP/2's stream limit, which would hold up
 the purchases and answers on the same connection. The driver still repeats a read after exactly a second. The Java client now adds jitter to `Retry-After`.
@@ -120,4 +120,4 @@ its heap beforehand showed no such gap. So [fresh memory](jvm.md#fresh-memory) i
 
 `bench stall --variant given --rate 2500 --reads 4 --keys 20 --shards 12 --loops 4` ran once at `9f71a4b2`, on 12 quiet cores, and met every target.
 It recovered 18 s after its cold start, with 14,674 refusals meanwhile, and within 2 s of each freeze. The p99 was then 39, 35 and 33 ms, and memory grew 1.11 times.
-At half the rate on 6 slower cores it [had not recovered](../docs/scenarios.md#stalls) from its cold start in time.
+At half the rate on 6 slower cores it [had not recovered](earlier-figures-ffe18162.md#stalls) from its cold start in time.
