@@ -31,6 +31,8 @@ Each figure is one run of 5 s. The tokens' namespaces did not exist yet, so a pa
 | Small and small | 2,228 and 2,480 | 2,553 and 2,565 | 5,006 |
 | Heavy and small | 176 and **656** | 109 and 2,170; 107 and 1,597 | 199 and 5,006 |
 
+One last run of the first three kinds had no patch, but two namespaces with real tokens. The medians rose from 3.1 to 5.7 ms, from 2.7 to 4.8, and from 2.5 to 4.8.
+
 So the first target is about reached for three kinds, and **missed for two**, where a batch adds 8 ms. Half a lane cannot do much better than doubling: that is 1 / (1 − ρ).
 What is left is work that passes no queue, and so is charged to nobody: applying a large commit, reading parents, replication, and the collector's pauses. During the large transactions the lane was 66% busy, and each of the collector's threads 17%.
 Small starts beside heavy steps get only 32 to 43% of their rate, probably since those steps keep the limit low.
