@@ -782,6 +782,9 @@ The new thief is as strict: no check changed, and a blank node worked out a shar
 | --- | --- | --- |
 | `TicketsTest.theTicketsOfOneWorkflowOverlapAsFarAs…` and `aTicketThatReplacesTheFirstOfTwoDoesNotOverlap…` sent a count with each ticket | `…OverlapUntilTheyAreAddedUp` and `…AddsUpWithTheSecond` send the same totals as requests of their own | The field is gone. The verdicts on each total, and the reserved counts, are the same |
 | `SwappedReservationsTest`, a known bug | The same, in the test kit's module, without the mark | No line of it changed |
+
+**Second reader, by reading:** as strict. Each old pair of a count and its *besides* is a total in the new tests (5 refused, 4 and 2 granted), and every reserved count stands. `SwappedReservationsTest` differs only in its package and its mark.
+
 ## Three of five lose power
 
 | Old | New | Why it is as strict |
@@ -797,6 +800,9 @@ The new thief is as strict: no check changed, and a blank node worked out a shar
 | --- | --- | --- |
 | `TicketWatch` worked out a workflow's share with the shard's formula | A workflow keeps what its program has said it was granted, and at least each live ticket's own copies | A single ticket is judged as before. Parties never held two tickets for one tuple, except a cancelled one, which overlapped. Several tickets are now judged without the formula |
 | `ReleasesTest.alsoBehindMany…`, a known bug | Without the mark. Both cases also restart the shard, and take all its stock | Only assertions were added |
+
+**Second reader, by reading:** `ReleasesTest` is stricter. `TicketWatch` judges one ticket as before, and several long ones more strictly, since it no longer shares the shard's formula. It would not add up several short tickets for one tuple. `TicketsTest` covers their sum.
+
 ## Namespaces
 
 | Old | New | Why it is as strict |
