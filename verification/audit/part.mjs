@@ -17,7 +17,7 @@ import { playScenes, SCENES } from './scenes/parts.mjs';
 const RUSH_PER_SECOND = 60;
 
 const [name, dir, seed, deadline] = process.argv.slice(2);
-const cluster = new Cluster(`${dir}/${name}`, ['upgrade', 'parked', 'old-backup'].includes(name) ? process.env.OLD_FERMATA_HOME : undefined);
+const cluster = new Cluster(`${dir}/${name}`, ['upgrade', 'parked', 'parked-read-only', 'old-backup'].includes(name) ? process.env.OLD_FERMATA_HOME : undefined);
 
 async function underFaults(nodes, replicas, perSecond = 0, options = {}) {
   await cluster.up(nodes, replicas);

@@ -7,6 +7,7 @@ import { Dice, now, sleep, until } from '../rig/basics.mjs';
 import { fermata } from '../rig/cluster.mjs';
 import { exchange } from '../rig/http.mjs';
 import { fitClock, fitDisk, losePower, setClock } from '../rig/machines.mjs';
+import { run } from '../rig/remote.mjs';
 import { KINDS, lineOf, RoughLoad } from './load.mjs';
 
 const PATIENCE_MILLIS = 60_000;
@@ -192,7 +193,9 @@ const PARTS = {
     return trial.end(['rough-calls', 'rough-effects', 'rough-order', 'rough-failures', 'rough-ends']);
   },
 
-  async parked(trial) {
+  'parked-read-only': (trial) => PARTS.parked(trial, { byTheManual: true }),
+
+  async parked(trial, { byTheManual } = {}) {
     const { cluster, load } = trial;
     await cluster.up(3, 3);
     await trial.begin();
@@ -201,12 +204,28 @@ const PARTS = {
     const [first] = cluster.nodes;
     const before = (await cluster.layout(first)).format;
     const upgrade = { kind: 'fault', name: 'stop all for an upgrade' };
+    const target = ['--cluster', trial.urls()];
+    const backup = `${cluster.dir}/before.backup`;
+    const step = async (command, ...words) => {
+      const complaint = await run(command, words).then(() => '', ({ stdout, stderr }) => `: ${(stdout + stderr).slice(-2000)}`);
+      trial.expect(`the step '${words[0]}' succeeds${complaint}`, !complaint);
+    };
+    if (byTheManual) {
+      await step(cluster.command, 'backup', backup, ...target);
+      // It lists those that may be paused, and then exits 1. The judge still wants all of them to go on.
+      const { code = 0, stdout, stderr } = await run(cluster.newCommand, ['upgrade', '--check', backup]).catch((failure) => failure);
+      const [verdict, going, running] = /(\d+) of (\d+) running workflows would go on/.exec(stdout + stderr) ?? [];
+      trial.expect('the check exits with 1 if it lists a workflow, and with 0 otherwise', verdict && code === Number(going !== running));
+      trial.note(verdict);
+    }
     await trial.during(upgrade, async () => {
+      if (byTheManual) await step(cluster.command, 'read-only', ...target).then(() => sleep(2500));
       await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
       upgrade.stopped = now();
       for (const node of cluster.nodes) node.command = cluster.upgraded(node);
       cluster.start(cluster.nodes);
       trial.expect('all are ready after the upgrade', await trial.untilReady());
+      if (byTheManual) await step(cluster.newCommand, 'read-only', '--undo', ...target);
     });
     const isNewest = (layout) => layout?.nodes.every(({ maxFormat }) => maxFormat === layout.format);
     trial.expect('the newest format is switched on', await until(now() + PATIENCE_MILLIS, async () => isNewest(await cluster.layout(first))));

@@ -11,6 +11,7 @@ import { CONFLICTS, PROGRAMS } from './programs.mjs';
 import { CHORES, CLEAN_REBOOTS, EVICTIONS, FULL_DISKS, LASTING_LOSSES } from './recoveries.mjs';
 import { SPRING } from './spring.mjs';
 import { Stage } from './stage.mjs';
+import { TEAMS } from './teams.mjs';
 import { ODDITIES, PEAK, THAWS, TURNS } from './turns.mjs';
 import { LINKS, LONE_VOTERS, LOSSES, MEMBERS, VOTERS, WANDERINGS } from './voters.mjs';
 
@@ -32,6 +33,7 @@ export const SCENES = {
   spring: SPRING,
   turns: TURNS,
   news: NEWS,
+  teams: TEAMS,
   promotion: PROMOTION,
   evictions: EVICTIONS,
   oddities: ODDITIES,

@@ -83,7 +83,7 @@ export class Stage {
     if (this.isOver) await new Promise(() => {});
     const sent = now();
     const response = await exchange(node.http, method, path, body, options);
-    this.write({ kind: 'request', sent, node: node.id, method, path, body: brief(body), status: response.status, answer: brief(response.answer) });
+    this.write({ kind: 'request', sent, node: node.id, namespace: options?.headers?.['fermata-namespace'], method, path, body: brief(body), status: response.status, answer: brief(response.answer) });
     if (response.status === 429) this.expect(response.headers['retry-after'], `R4: ${path} got 429 without Retry-After`);
     this.expect(response.status !== 500, `R15: ${path} got 500 ${brief(response.answer)}`);
     return response;
