@@ -90,8 +90,28 @@ cluster still needs a live one from its operator.
 None of the failures was in two-phase commit or the space, which had been modelled first. Most were where
 failure detection meets ownership or membership, which had not.
 
-A seed costs about 0.15 s of CPU (8,000 in 1,189 s, warm-up included) and covers 16 virtual seconds
+At first a seed cost about 0.15 s of CPU (8,000 in 1,189 s, warm-up included) and covered 16 virtual seconds
 with 67 commits. The profile is flat: no method of ours has more than 4% of it.
+
+## What a seed costs
+
+By `a8f493be` a seed seemed to cost 2 s, and the aim was 0.3 s. **That was missed.** In a warm JVM a seed costs 0.9 s, covers about 40 virtual seconds and allocates 450 MB.
+The rest was the JIT compiler, which took 35% of the first minute and still 24% at the end of the second.
+
+| Seeds -10 to 100 in a new JVM, once each | CPU seconds | A late seed |
+| --- | --- | --- |
+| G1, four threads, under the profiler | 317 | |
+| The parallel collector and huge pages, two threads | 295 | 0.74 s |
+| The same with C1 alone and compact headers, five threads | 254 | 2.1 s (mean of all) |
+| **The second, with less inlining and fewer loop passes** | 198 | 0.75 s |
+
+The last is `suite/virtual-time.flags`, for `simulate` and for the tests in virtual time. All 111 digests stay the same. Over tens of thousands of seeds, full inlining may
+still win; that was not measured.
+
+I expected one culprit, and there is none. Hardly any class is loaded after the first seeds, and the collector takes 2%. The disk in memory takes 8%, the scheduler 4% and the
+final comparison of replicas 2%. The rest is the product, where only checkpoints (7%) stand out. So the harness was left as it is.
+
+Seed 1000160, one of about 550 from 1,000,000, found a shard that stopped for ever with all its nodes up (bug 680).
 
 ## Backups, purges and views
 

@@ -59,3 +59,14 @@ The libraries were already downloaded. The whole suite has not yet run on two co
 ## On two cores
 
 At `7c7bf97b` the whole suite took 88 minutes on two cores. 3,937 tests passed, and [one failed](bugs/early-503-during-elections.md).
+
+## Filling the idle cores
+
+At `a8f493be` a run took 911 s: 111 for the lint, 133 for `ReproductionsIT` with 23 cores idle, 488 for `ChaosIT`, and 179 for what had not fitted beside it.
+
+- `.ci/run` lints a copy beside the tests, so only a plain build comes first.
+- `ReproductionsIT` runs after the other tests against the real clock, and the tests in virtual time (about 2,500 s in all) run beside it, pinned off its nine cores.
+  None of them asks for the number of cores. They no longer take places beside `ChaosIT`.
+- Their JVMs [compile less](simulation.md#what-a-seed-costs).
+
+By arithmetic that is about 740 s. It has not been measured.

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts the JVM of each job, on a network of its own where the machine allows that. */
@@ -53,13 +54,16 @@ final class Forks {
     return outputs.resolve(job.classes().getFirst().name());
   }
 
-  List<Result> run(Job job) throws IOException, InterruptedException {
+  List<Result> run(Job job, int ownedCores) throws IOException, InterruptedException {
     var folder = Files.createDirectories(folderOf(job));
     var results = Files.createFile(folder.resolve("results.tsv"));
     // PostgreSQL runs under another user, who must reach its folder in there.
     var scratch = Files.createTempDirectory("fermata-test");
     Files.setPosixFilePermissions(scratch, PosixFilePermissions.fromString("rwxr-xr-x"));
     var builder = new ProcessBuilder(command(job, scratch, results));
+    if (ownedCores > 0) {
+      builder.command().addAll(0, List.of("taskset", "-c", coresAfter(ownedCores)));
+    }
     if (job.classes().getFirst().isIntegration()) {
       // Tests start hundreds of nodes, most of which live for a few seconds.
       builder.environment().put("FERMATA_JIT_WARMUP", "false");
@@ -78,6 +82,9 @@ final class Forks {
     command.addAll(List.of("nice", "-n", Integer.toString(job.needs().niceness())));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(FOR_ALL);
+    if (job.needs().niceness() > 0) {
+      command.add("@" + root.resolve("suite/virtual-time.flags"));
+    }
     if (job.classes().getFirst().isIntegration()) {
       command.addAll(FOR_PROCESSES);
       command.add("-Dfermata.home=" + root);
@@ -91,6 +98,18 @@ final class Forks {
     command.addAll(List.of(Fork.class.getName(), results.toString()));
     job.classes().forEach(test -> command.add(test.name()));
     return command;
+  }
+
+  /** The cores that this process may use, without the first so many. */
+  private static String coresAfter(int owned) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/status")).stream()
+        .filter(line -> line.startsWith("Cpus_allowed_list:"))
+        .flatMap(line -> Stream.of(line.replaceFirst(".*\\s", "").split(",")))
+        .map(range -> Stream.of(range.split("-")).map(Integer::valueOf).toList())
+        .flatMapToInt(ends -> IntStream.rangeClosed(ends.getFirst(), ends.getLast()))
+        .skip(owned)
+        .mapToObj(Integer::toString)
+        .collect(joining(","));
   }
 
   private static void await(Process fork) throws IOException, InterruptedException {

@@ -19,7 +19,8 @@ record Job(List<TestClass> classes, Needs needs, int seconds) {
   }
 
   /**
-   * Puts each class into exactly one job. Those that run alone come first, and then the longest.
+   * Puts each class into exactly one job, the longest first. Those in virtual time come after all
+   * others, since only they can fill the machine beside a job that owns its cores.
    */
   static List<Job> plan(List<TestClass> classes, Times times) {
     var jobs = new ArrayList<Job>();
@@ -45,7 +46,9 @@ record Job(List<TestClass> classes, Needs needs, int seconds) {
       jobs.add(new Job(List.copyOf(batch), needs, seconds));
     }
     jobs.sort(
-        comparing((Job job) -> job.needs().isAlone()).thenComparingInt(Job::seconds).reversed());
+        comparing((Job job) -> job.needs().isInVirtualTime())
+            .thenComparing(job -> job.needs().ownsItsCores())
+            .thenComparing(comparingInt(Job::seconds).reversed()));
     return jobs;
   }
 }

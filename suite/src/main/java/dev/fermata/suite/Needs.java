@@ -6,8 +6,8 @@ import java.util.Set;
 /**
  * What a class needs of the machine.
  *
- * <p>Cores are counted, and never pinned. The rate of the fault tests, the number of seeds and a
- * node's lanes follow the cores that a process sees, so every test must see them all.
+ * <p>Cores are counted, not pinned. The rate of the fault tests, the number of seeds and a node's
+ * lanes follow the cores that a process sees, so those tests must see them all.
  *
  * @param cores how many are set aside while it runs
  * @param niceness as for {@code nice}: tests against the real clock come first
@@ -21,8 +21,8 @@ record Needs(int cores, int niceness, boolean downloads) {
   /** It has a thread for each core, and takes whatever the others leave. */
   private static final Needs SPARE_TIME = new Needs(2, 19, false);
 
-  /** It pins its nodes to a few cores, on which nothing else may run. */
-  private static final Needs ALONE = new Needs(Short.MAX_VALUE, 0, false);
+  /** It pins three clusters to the machine's first cores, on which nothing else may run. */
+  private static final Needs OWN_CORES = new Needs(9, 0, false);
 
   private static final Set<String> IN_REAL_TIME =
       Set.of("http", "node", "client", "cli", "spring-boot-starter", "examples/tidewell-stubs");
@@ -30,7 +30,7 @@ record Needs(int cores, int niceness, boolean downloads) {
   private static final Map<String, Needs> EXCEPTIONS =
       Map.of(
           "cli/ChaosIT", new Needs(18, 0, false),
-          "cli/ReproductionsIT", ALONE,
+          "cli/ReproductionsIT", OWN_CORES,
           "cli/DocumentsIT", new Needs(3, 0, true),
           "replication/SimulationTest", SPARE_TIME,
           "verification/SimulationTest", SPARE_TIME);
@@ -40,8 +40,13 @@ record Needs(int cores, int niceness, boolean downloads) {
     return EXCEPTIONS.getOrDefault(test.id(), test.isIntegration() ? PROCESSES : usual);
   }
 
-  boolean isAlone() {
-    return equals(ALONE);
+  boolean ownsItsCores() {
+    return equals(OWN_CORES);
+  }
+
+  /** Whether it is content with any one core, however slow. */
+  boolean isInVirtualTime() {
+    return equals(VIRTUAL_TIME);
   }
 
   /** Whether other classes with these needs may run before and after it in its JVM. */

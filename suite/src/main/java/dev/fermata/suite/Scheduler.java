@@ -12,7 +12,8 @@ import java.util.concurrent.Executors;
  */
 final class Scheduler {
   interface Runner {
-    void run(Job job) throws Exception;
+    /** Runs a job, and keeps it off so many of the machine's first cores. */
+    void run(Job job, int ownedCores) throws Exception;
   }
 
   private final int cores;
@@ -31,11 +32,12 @@ final class Scheduler {
         while (!fits(job, running)) {
           running.remove(ended.take().get());
         }
+        int owned = ownedCores(running);
         running.add(job);
         var _ =
             ended.submit(
                 () -> {
-                  runner.run(job);
+                  runner.run(job, owned);
                   return job;
                 });
       }
@@ -49,7 +51,17 @@ final class Scheduler {
   private boolean fits(Job job, List<Job> running) {
     int taken = running.stream().mapToInt(it -> it.needs().cores()).sum();
     boolean clashes = sharesTheNetwork(job) && running.stream().anyMatch(this::sharesTheNetwork);
-    return running.isEmpty() || (taken + job.needs().cores() <= cores && !clashes);
+    boolean intrudes =
+        job.needs().ownsItsCores() || (ownedCores(running) > 0 && !job.needs().isInVirtualTime());
+    return running.isEmpty() || (taken + job.needs().cores() <= cores && !clashes && !intrudes);
+  }
+
+  private static int ownedCores(List<Job> running) {
+    return running.stream()
+        .map(Job::needs)
+        .filter(Needs::ownsItsCores)
+        .mapToInt(Needs::cores)
+        .sum();
   }
 
   private boolean sharesTheNetwork(Job job) {

@@ -108,9 +108,9 @@ public final class Suite implements Callable<Integer> {
     new Scheduler(Runtime.getRuntime().availableProcessors(), forks.hasNamespaces())
         .run(
             jobs,
-            job -> {
+            (job, ownedCores) -> {
               Forks.remove(forks.folderOf(job));
-              var results = forks.run(job);
+              var results = forks.run(job, ownedCores);
               job.classes().forEach(test -> report.add(test, results, forks.folderOf(job)));
             });
     return report;

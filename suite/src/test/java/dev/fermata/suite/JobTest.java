@@ -20,6 +20,6 @@ class JobTest {
     assertThat(Job.plan(classes.toList(), times))
         .map(job -> job.classes().stream().map(TestClass::name).toList())
         .containsExactly(
-            List.of("BTest"), List.of("ATest", "CTest"), List.of("DIT"), List.of("EIT"));
+            List.of("DIT"), List.of("EIT"), List.of("BTest"), List.of("ATest", "CTest"));
   }
 }
