@@ -179,3 +179,105 @@ So three of these rules are guarded only by a history that we wrote by hand. The
   `migration-forgets-rewinds` and `candidate-keeps-incarnation` refuse a sound request, and `last-decision-stands` and `grant-ignores-other-claims` trip an invariant. The table does not show that the checker would have caught those too.
 - **A patch that applies may not compile.** `abort-on-unchecked-view` did not after a refactoring, so `run` stopped before it tried any bug. Run it after changing
   code that a patch touches.
+
+## A run of all 107
+
+Six patches fitted only with fuzz, and one of those, `confirm-and-release`, then landed outside any method. `run` now allows no fuzz, and `PlantedBugsTest` demands that
+each hunk fits in exactly one place.
+
+A new JVM spends [minutes of CPU on compiling](simulation.md#what-a-seed-costs), and `run` started one for each bug. Now `Scout` swaps each bug's classes into one warm JVM,
+finds a seed that fails with them and passes without, and a new JVM confirms that one seed. With at most 25 seeds each, all 107 took 15 minutes on five cores.
+
+That was just after `a8f493be`. Any change to a protocol or the load changes what every seed does, so the seeds below say only how soon a bug falls.
+
+| Patch | Caught by | Seed |
+| --- | --- | --- |
+| `abort-leaves-prepares` | `NOTHING_LEFT` | 2 |
+| `abort-on-unchecked-view` | `SERIAL_ORDER` | 1 |
+| `backup-keeps-whole-tail` | `EXACT_BACKUP` | 17 |
+| `call-on-unchecked-view` | `TRUE_VIEW` | 5 |
+| `cancel-ignores-its-labels` | `HONEST_ANSWERS` | 2 |
+| `check-skips-timestamp-cache` | `SERIAL_ORDER` | 1 |
+| `child-with-taken-id-dropped` | `FINISHES` | 2 |
+| `combined-check-of-last-bound` | `HotChannelTest` | |
+| `commit-while-owing` | `ONE_RUN` | 2 |
+| `confirm-and-release` | `ONE_ENDING` | 1 |
+| `confirm-before-decision` | `ONE_ENDING` | 1 |
+| `consumer-takes-nothing` | `HONEST_ANSWERS` | 1 |
+| `counter-restarts-in-old-epoch` | `REAL_TIME` | 14 |
+| `counter-without-write-back` | `REAL_TIME` | 4 |
+| `deeds-in-any-order` | `ONE_RUN` | 4 |
+| `diff-on-later-base` | `INVARIANT` | 1 |
+| `dropped-after-commit-call` | `DELIVERED` | 6 |
+| `ending-told-before-the-decision` | `ONE_KEY` | 2 |
+| `feed-outruns-a-shard` | `CHANGE_FEED` | 1 |
+| `feed-repeats-both-halves` | `CHANGE_FEED` | 8 |
+| `feed-skips-timestamp-cache` | `CHANGE_FEED` | 3 |
+| `forgotten-attempts` | `FINISHES` | 12 |
+| `grant-ignores-other-claims` | `SERIAL_ORDER` | 2 |
+| `ignored-retry-after` | `RETRY_AFTER` | 7 |
+| `label-moves-a-key` | `HONEST_ANSWERS` | 19 |
+| `label-outlives-its-branch` | `FINISHES` | 2 |
+| `labels-outlive-their-outcome` | `INDEX` | 8 |
+| `last-decision-stands` | `INVARIANT` | 12 |
+| `late-message-goes-to-earlier-wait` | `MESSAGES` | 7 |
+| `late-tuple-goes-to-earlier-wait` | `TRUE_RESULT` | 15 |
+| `later-member-gets-no-fences` | `RulesTest` | |
+| `leaver-not-heard` | `RulesTest` | |
+| `lost-watches-not-resent` | `FINISHES` | 1 |
+| `members-end-together` | `SERIAL_ORDER` | 1 |
+| `message-delivered-twice` | `HONEST_ANSWERS` | 13 |
+| `message-skipped` | `MESSAGES` | 2 |
+| `migration-fences-nobody` | `FINISHES` | 19 |
+| `migration-forgets-rewinds` | `ONE_RUN` | 12 |
+| `migration-ignores-open-calls` | `FETCHED_ONCE` | 13 |
+| `new-deed-passes-the-gate` | `ONE_RUN` | 4 |
+| `new-leader-forgets-timers` | `FINISHES` | 1 |
+| `no-relays` | `NOTHING_LEFT` | 16 |
+| `old-holder-keeps-tokens` | `RulesTest` | |
+| `old-leader-answers-inquiry` | `FoundBugsTest` | |
+| `outcome-purged-with-journal` | `HONEST_ANSWERS` | 8 |
+| `past-ignores-matches` | `NEVER_EARLY` | 4 |
+| `past-stops-at-forks` | `NEVER_EARLY` | 4 |
+| `past-stops-at-joins` | `NEVER_EARLY` | 15 |
+| `paused-workflow-runs` | `HONEST_ANSWERS` | 8 |
+| `position-before-prepare` | `SERIAL_ORDER` | 1 |
+| `purged-outcome-stays-cached` | `FINISHES` | 8 |
+| `purged-with-undelivered-calls` | `NOTHING_LEFT` | 16 |
+| `read-sees-later-commits` | `SERIAL_ORDER` | 1 |
+| `read-skips-holds` | `HONEST_ANSWERS` | 1 |
+| `read-skips-timestamp-cache` | `SERIAL_ORDER` | 1 |
+| `released-yes-is-kept` | `ONE_ENDING` | 10 |
+| `reply-before-its-cut` | `EXACT_BACKUP` | -195 |
+| `reply-goes-to-restarted-wait` | `MESSAGES` | 7 |
+| `reply-is-no-deed` | `ONE_RUN` | 2 |
+| `report-forgets-its-snapshot` | `SERIAL_ORDER` | 5 |
+| `report-skips-the-archive` | `EXACT_BACKUP` | 24 |
+| `resent-once-call` | `SENT_ONCE` | 2 |
+| `restored-workflow-goes-on` | `EXACT_BACKUP` | 15 |
+| `resume-does-not-wake` | `FINISHES` | 2 |
+| `retry-keeps-the-failure` | `FINISHES` | 2 |
+| `rewind-loses-reservation` | `TRUE_RESULT` | 2 |
+| `rival-takes-reserved-copies` | `RESERVATIONS` | 3 |
+| `saves-differ` | `ONE_STATE` | 1 |
+| `split-before-last-writes` | `INVARIANT` | 8 |
+| `split-keeps-foreign-tickets` | `NOTHING_LEFT` | 8 |
+| `split-serves-old-map` | `RESERVATIONS` | 19 |
+| `take-trusts-its-ticket` | `RESERVATIONS` | 3 |
+| `ticket-expires-early` | `RESERVATIONS` | 3 |
+| `ticket-ignores-holds` | `RESERVATIONS` | 2 |
+| `ticket-outlives-its-workflow` | `NOTHING_LEFT` | 2 |
+| `timeout-claims-nothing` | `SERIAL_ORDER` | 2 |
+| `timers-by-wall-clock` | `FINISHES` | 8 |
+| `timers-fire-early` | `TRUE_RESULT` | 4 |
+| `token-outlives-incarnation` | `RulesTest` | |
+| `trusted-old-disk` | `ONE_LOG` | 8 |
+| `unanswered-deed-not-owed` | `ONE_RUN` | 16 |
+| `unconfirmed-status` | `HONEST_ANSWERS` | 9 |
+| `unfenced-append` | `HONEST_ANSWERS` | 12 |
+| `unproven-votes-count` | `FINISHES` | 12 |
+| `unused-prepare-confirmed` | `ONE_ENDING` | 1 |
+| `vote-outlasts-rewind` | `FINISHES` | 1 |
+| `waiver-lasts` | `ONE_RUN` | 4 |
+
+These 20 were not caught by their first 25 seeds (`feed-continues-lost-history` had not been applied): `ack-before-fsync`, `backup-seals-early`, `built-on-half-a-backup`, `candidate-keeps-incarnation`, `checkpoint-forgets-pasts`, `commit-skips-timestamp-cache`, `damage-reads-as-missing`, `feed-continues-lost-history`, `log-trimmed-before-flush`, `migration-ignores-revision`, `new-leader-forgets-reads`, `no-inquiries`, `old-machine-counts`, `past-stops-at-channels`, `prepare-after-settlement`, `scrub-is-ignored`, `token-keeps-mark`, `token-not-spent`, `unconfirmed-shard-leader`, `unsent-cancellation-notice`.
