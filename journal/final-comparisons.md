@@ -3,6 +3,31 @@
 These are all runs behind the manual's figures, the worse ones too. They replace [those of `ffe18162`](earlier-figures-ffe18162.md). Each table is from 32-vCPU AMD EPYC virtual machines that ran nothing else.
 Every result was checked, and none was wrong. Waits are from answer to ack, in ms. Missed targets are in bold.
 
+## Against `c80dc072`
+
+`bench --peers --warm-up 28 --duration 8 --trials 4 --from fermata=4000`, in this order. The first two runs of `67ac322a` went on to [the peers](../docs/performance.md#beside-restate-and-dbos); there was no time for a third.
+
+| Build | The CPUs waited for the host, s | Sustained | CPU there | At 2,000: p50, p99, CPU | At 25: the same | The search: rate and p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c80dc072` | 1 | 3,384 | 2.80 | 16.3, 26.9, 3.57 | 3.6, 5.3, 18.9 | 4,000 96; 3,200 47; 3,578 113; 3,384 49 |
+| `67ac322a` | 3 | 4,729 | 2.14 | 5.7, 10.9, 3.50 | 3.9, 5.2, 17.6 | 4,000 38; 5,000 64; 4,472 38; 4,729 47 |
+| `c80dc072` | 1 | 2,530 | 2.99 | 12.1, 22.7, 3.28 | 3.3, 5.3, 15.5 | 4,000 141; 3,200 70; 2,000 20; 2,530 28 |
+| `67ac322a` | 2 | 3,783 | 2.41 | 5.4, 11.1, 3.34 | 3.7, 5.6, 17.1 | 4,000 55; 3,200 21; 3,578 23; 3,783 24 |
+| `c80dc072` | 299 | 1,250 | 5.06 | 65.9, 178, 3.94 | 3.4, 6.4, 18.2 | 4,000 8,090; 3,200 259; 2,000 61; 1,250 12 |
+| `67ac322a` | 15 | 3,384 | 2.75 | 6.6, 15.7, 3.69 | 3.6, 11.4, 19.6 | 4,000 76; 3,200 35; 3,578 52; 3,384 37 |
+
+The host starved the old build's third run, so that pair gives no ratio. Its second search ended with a gap of 26%, which flatters us.
+
+| | Stage 1's target | Stage 2's | Measured |
+| --- | --- | --- | --- |
+| Highest rate within 50 ms | 1.6 times | 3 times | **1.40, 1.50** |
+| CPU a purchase there | 0.65 times | 0.35 times | **0.76, 0.81** |
+| p99 at 2,000 a second | 12 | 8 | 10.9, 11.1, **15.7** |
+| Allocated for a purchase | 400 KB | 100 KB | **446** |
+| From a cold start to 1,000 a second within 50 ms | 15 s | 10 s | 14.9, 14.8, **16.0, 16.0**, in [the compilers' trials](jvm.md), before namespaces and not beside the old build |
+
+**Every target of stage 2 is missed, and most of stage 1.** At 2,000 a second both builds take the same CPU, and at 4,000 the new one a tenth less. What was gained is the wait, which is halved, and so the rate that fits within 50 ms.
+
 ## The scenarios
 
 Each ran once, so a difference under a fifth says nothing. To fit the time, two ran at once, each on half of the machine, and they shared its disk. [The manual](../docs/scenarios.md) has the options.
