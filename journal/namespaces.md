@@ -25,7 +25,7 @@ Users' data is never searched for prefixes. Only problem documents and log lines
 - **Triggers keep their tuples in their own namespace.** In one shared channel they would need transactions that cross walls, and that channel would have to be closed to old tokens.
   The price is a `Directory`: one more read a second, and one for each namespace that has ever had a trigger.
 - **A namespace may have an admin**, who sets addresses. The reason against it was that credentials go by URL, so the file of credentials now names its namespaces.
-- **No scan for old names that look like a prefix.** A namespace needs no creating, so there is no moment for one. It is an upgrade step.
+- **Nodes do not scan for old names that look like a prefix.** `upgrade --check` [does](bugs/old-keys-read-as-namespaces.md).
 - **Teams have an audit file of their own**, or a flood of cancels would rotate the admins' records away.
 - **A node allows by its view only while it has the view's lease.** Fetching only before a refusal would let a node that was cut off obey a revoked grant.
 

@@ -12,9 +12,13 @@ import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.space.channel.Tables;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.memory.MemoryStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The workflows of one shard of a backup, in memory. */
 final class ShardImage {
@@ -58,6 +62,22 @@ final class ShardImage {
           return true;
         });
     return ids;
+  }
+
+  /** The stored names of the channels that have tuples, and are outside {@code default}. */
+  Set<String> channelsOfNamespaces() {
+    var names = new HashSet<String>();
+    store.scan(
+        Tables.CHANNELS.bytes(),
+        Tables.CHANNELS.end(),
+        (key, _) -> {
+          var name = Tables.CHANNELS.partsAfter(key).text();
+          if (!Namespace.DEFAULT.owns(name)) {
+            names.add(name);
+          }
+          return true;
+        });
+    return names;
   }
 
   /** A workflow's whole history, as a migration would fetch it. */

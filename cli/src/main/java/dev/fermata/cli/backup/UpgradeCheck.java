@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 
 /**
  * The dry run of an upgrade: replays each running workflow of a backup as this release would, in
@@ -29,7 +30,10 @@ public final class UpgradeCheck {
   /** A workflow that this release would not run, and why. */
   public record Obstacle(String id, String type, String detail) {}
 
-  public record Result(int running, List<Obstacle> obstacles) {}
+  /** Its {@code channels} have names that this release would take for {@code NAMESPACE/NAME}. */
+  public record Result(int running, List<Obstacle> obstacles, List<String> channels) {}
+
+  private static final int FIRST_FORMAT_WITH_NAMESPACES = 9;
 
   private final Store jars = new MemoryStore();
   private final Map<ByteString, LoadResult> programs = new HashMap<>();
@@ -44,17 +48,21 @@ public final class UpgradeCheck {
     var manifest = BackupFile.read(backup, check::keepJars);
     var initial = manifest.getOrigin().getInitialShards();
     var map = new ShardMap(initial == 0 ? manifest.getShards() : initial, manifest.getShards());
+    var channels = new TreeSet<String>();
     for (int shard = 0; shard < manifest.getShards(); shard++) {
       var image = load(backup, shard);
+      if (manifest.getFormat() < FIRST_FORMAT_WITH_NAMESPACES) {
+        image.channelsOfNamespaces().forEach(it -> channels.add(Namespace.DEFAULT.label(it)));
+      }
       for (var id : image.running()) {
         // After a split, a shard still has copies of its other half for a while.
-        if (map.shardOf(id) == shard) {
+        if (map.homeOf(id) == shard) {
           check.replay(image.extract(id));
         }
       }
     }
     check.obstacles.sort(Comparator.comparing(Obstacle::id));
-    return new Result(check.running, List.copyOf(check.obstacles));
+    return new Result(check.running, List.copyOf(check.obstacles), List.copyOf(channels));
   }
 
   private static ShardImage load(Path backup, int shard) throws IOException {

@@ -31,11 +31,16 @@ public final class UpgradeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var result = UpgradeCheck.of(file);
     output.print(result, _ -> text(result));
-    return result.obstacles().isEmpty() ? 0 : 1;
+    return result.obstacles().isEmpty() && result.channels().isEmpty() ? 0 : 1;
   }
 
   private static String text(UpgradeCheck.Result result) {
     var text = new StringBuilder();
+    for (var channel : result.channels()) {
+      text.append(
+          "A channel whose name begins with U+000E would become %s, in another namespace. Move its tuples first.%n"
+              .formatted(channel));
+    }
     for (var obstacle : result.obstacles()) {
       text.append("%s (%s): %s%n".formatted(obstacle.id(), obstacle.type(), obstacle.detail()));
     }

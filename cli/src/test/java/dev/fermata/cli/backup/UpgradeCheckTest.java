@@ -39,6 +39,15 @@ class UpgradeCheckTest {
     assertThat(result.obstacles().getFirst().detail()).contains("conflict");
   }
 
+  /** It also has a name and keys that begin with U+000E, and stay as they are. */
+  @Test
+  void andAChannelThatWouldPassForANamespaces() throws IOException {
+    var result = check("c80dc072-names");
+    assertThat(result.channels()).containsExactly("abc/b");
+    assertThat(result.running()).isOne();
+    assertThat(result.obstacles()).isEmpty();
+  }
+
   private static UpgradeCheck.Result check(String release) throws IOException {
     return UpgradeCheck.of(Path.of("src/test/resources/releases", release, "cluster.backup"));
   }

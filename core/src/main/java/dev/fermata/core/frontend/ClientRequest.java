@@ -50,7 +50,7 @@ final class ClientRequest<T> {
       stopAsking();
       pending =
           router.ask(
-              Groups.ofShard(router.shardOf(workflow)),
+              Groups.ofShard(router.homeOf(workflow)),
               Request.newBuilder().setHome(request).setTimeoutMillis(timeoutMillis()).build(),
               request.getAwait().getWaitMillis(),
               response -> answered.accept(response.getHome()));
@@ -66,7 +66,7 @@ final class ClientRequest<T> {
       request.getArchiveBuilder().getAwaitBuilder().setWorkflow(workflow).setTicket(ticket);
       pending =
           router.ask(
-              Groups.ofShard(router.shardOf(workflow)),
+              Groups.ofShard(router.homeOf(workflow)),
               request.build(),
               loop.timings().shard().awaitCutMillis,
               response -> {
@@ -172,7 +172,7 @@ final class ClientRequest<T> {
     end(
         new Outcome.Unknown<>(
             "No answer came in time; shard %d, the home of '%s', or a shard that it needs may lack"
-                    .formatted(router.shardOf(workflow), workflow)
+                    .formatted(router.homeOf(workflow), workflow)
                 + " a majority. The request may have taken effect. Send it again, to any node."));
   }
 

@@ -68,7 +68,7 @@ public final class ClientService {
 
     private Admitted(String id, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
       this.id = id;
-      this.window = door.to(Namespace.of(id), router.shardOf(id));
+      this.window = door.to(Namespace.of(id), router.homeOf(id));
       this.then = then;
       this.next = next;
     }
@@ -389,7 +389,7 @@ public final class ClientService {
 
   /** Counts a body against its home's bound. If there is no room, this refuses the request. */
   boolean holdAsAnswer(ClientRequest<?> request, String id, int bytes) {
-    var window = door.to(Namespace.of(id), router.shardOf(id));
+    var window = door.to(Namespace.of(id), router.homeOf(id));
     if (window.hasBytesFor(Priority.ANSWER)) {
       request.hold(window, Priority.ANSWER, bytes);
       return true;

@@ -30,7 +30,7 @@ public final class HistoryExporter<T> {
     this.then = then;
     var late =
         "No answer came in time. Shard %d, the home of '%s', may lack a majority."
-            .formatted(router.shardOf(first.getWorkflow()), first.getWorkflow());
+            .formatted(router.homeOf(first.getWorkflow()), first.getWorkflow());
     this.deadline =
         loop.after(
             router.timings().request().longTimeoutMillis, () -> end(new Outcome.Unknown<>(late)));
@@ -58,7 +58,7 @@ public final class HistoryExporter<T> {
     var request = Request.newBuilder().setInspect(InspectRequest.newBuilder().setExtract(extract));
     var pending =
         router.ask(
-            Groups.ofShard(router.shardOf(extract.getWorkflow())),
+            Groups.ofShard(router.homeOf(extract.getWorkflow())),
             request.build(),
             response -> add(response.getInspect().getExtracted(), fetched));
     waitFor(pending::cancel);

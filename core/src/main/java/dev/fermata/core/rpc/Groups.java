@@ -3,7 +3,6 @@ package dev.fermata.core.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fermata.core.schema.View;
-import dev.fermata.core.tuple.Namespace;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -42,18 +41,17 @@ public final class Groups {
     return shards.flatMap(shard -> shard.getReplicasList().stream()).collect(Collectors.toSet());
   }
 
-  /** The shard of a key or an id in a cluster that was never resharded. See {@link ShardMap}. */
+  /**
+   * The shard of a key or a local id in a cluster that was never resharded. See {@link ShardMap}.
+   */
   public static int shardOf(String keyOrId, int shards) {
     return (int) Long.remainderUnsigned(hash(keyOrId), shards);
   }
 
-  /**
-   * FNV-1a with a final mixing step, so that keys which differ in one digit land far apart. It
-   * leaves out a namespace, so that a client can find a home from the id that it knows.
-   */
+  /** FNV-1a with a final mixing step, so that keys which differ in one digit land far apart. */
   static long hash(String text) {
     long hash = 0xcbf29ce484222325L;
-    for (byte b : Namespace.localName(text).getBytes(UTF_8)) {
+    for (byte b : text.getBytes(UTF_8)) {
       hash = (hash ^ (b & 0xff)) * 0x100000001b3L;
     }
     hash = (hash ^ (hash >>> 32)) * 0x9e3779b97f4a7c15L;

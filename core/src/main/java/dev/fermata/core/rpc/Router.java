@@ -125,8 +125,12 @@ public final class Router {
     pinger.see(view);
   }
 
-  public int shardOf(String keyOrId) {
-    return shardMap().shardOf(keyOrId);
+  public int homeOf(String workflow) {
+    return shardMap().homeOf(workflow);
+  }
+
+  public int shardOf(String key) {
+    return shardMap().shardOf(key);
   }
 
   /** The latest map that this lane knows of. A shard reports its split before the view shows it. */
@@ -228,7 +232,7 @@ public final class Router {
   public PendingRequest askHome(
       String workflow, HomeRequest.Builder request, Consumer<HomeResponse> answered) {
     return ask(
-        Groups.ofShard(shardOf(workflow)),
+        Groups.ofShard(homeOf(workflow)),
         Request.newBuilder().setHome(request).build(),
         request.getAwait().getWaitMillis(),
         response -> answered.accept(response.getHome()));

@@ -3,17 +3,25 @@ package dev.fermata.core.rpc;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.Namespace;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the one workflow id or channel key that decides which shard a request is for. */
+/** Finds the one local workflow id or channel key that decides which shard a request is for. */
 public final class RoutingKeys {
   private RoutingKeys() {}
 
   /** The key, or null if the request concerns several keys or a shard as a whole. */
   public static @Nullable String of(Request request) {
+    if (request.hasSpace()) {
+      return of(request.getSpace());
+    }
+    var workflow = workflowOf(request);
+    return workflow == null ? null : Namespace.localName(workflow);
+  }
+
+  private static @Nullable String workflowOf(Request request) {
     return switch (request.getKindCase()) {
       case HOME -> of(request.getHome());
-      case SPACE -> of(request.getSpace());
       case INSPECT ->
           request.getInspect().hasExtract()
               ? request.getInspect().getExtract().getWorkflow()

@@ -1,6 +1,7 @@
 package dev.fermata.core.rpc;
 
 import dev.fermata.core.schema.View;
+import dev.fermata.core.tuple.Namespace;
 
 /**
  * Which shard owns a channel's key or a workflow's id: Litwin's linear hashing. A cluster begins
@@ -20,9 +21,15 @@ public record ShardMap(int initial, int count) {
     return new ShardMap(initial, other);
   }
 
-  public int shardOf(String keyOrId) {
+  /** Leaves out the namespace, so that a client can find a home from the id that it knows. */
+  public int homeOf(String workflow) {
+    return shardOf(Namespace.localName(workflow));
+  }
+
+  /** A key is any text, and has no namespace, whatever it begins with. */
+  public int shardOf(String key) {
     int modulus = modulusBelow(count);
-    int shard = Groups.shardOf(keyOrId, 2 * modulus);
+    int shard = Groups.shardOf(key, 2 * modulus);
     return shard < count ? shard : shard - modulus;
   }
 

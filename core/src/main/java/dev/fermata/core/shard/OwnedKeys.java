@@ -8,6 +8,7 @@ import dev.fermata.core.schema.CopiedEntry;
 import dev.fermata.core.schema.CopyProgress;
 import dev.fermata.core.schema.Ownership;
 import dev.fermata.core.schema.SplitImage;
+import dev.fermata.core.tuple.Namespace;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -56,18 +57,21 @@ final class OwnedKeys {
     return CopiedEntry.newBuilder().setKey(ByteString.copyFrom(KEY)).setValue(value).build();
   }
 
-  boolean owns(String keyOrId) {
+  boolean owns(String key) {
     return ownership == null
-        || new ShardMap(ownership.getInitialShards(), ownership.getShards()).shardOf(keyOrId)
-            == shard;
+        || new ShardMap(ownership.getInitialShards(), ownership.getShards()).shardOf(key) == shard;
+  }
+
+  boolean isHomeOf(String workflow) {
+    return owns(Namespace.localName(workflow));
   }
 
   /**
-   * Whether data that is found in the store belongs to this shard. Once the sweep is over, all of
-   * it does.
+   * Whether a workflow that is found in the store belongs to this shard. Once the sweep is over,
+   * all do.
    */
-  boolean ownsStored(String keyOrId) {
-    return sweepFrom().isEmpty() || owns(keyOrId);
+  boolean ownsStored(String workflow) {
+    return sweepFrom().isEmpty() || isHomeOf(workflow);
   }
 
   /**

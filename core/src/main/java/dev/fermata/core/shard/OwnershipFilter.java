@@ -106,7 +106,7 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
           .getInspectBuilder()
           .getBrowsedBuilder()
           .clearWorkflows()
-          .addAllWorkflows(statuses.filter(it -> owned.owns(it.getWorkflow())).toList());
+          .addAllWorkflows(statuses.filter(it -> owned.isHomeOf(it.getWorkflow())).toList());
     }
     return filtered.build();
   }

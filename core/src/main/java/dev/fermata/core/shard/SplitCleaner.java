@@ -70,7 +70,7 @@ final class SplitCleaner {
     }
     sweep.getSegmentsList().forEach(it -> shard.space.recent.keepOnly(it, shard.owned::owns));
     sweep.getWorkflowsList().forEach(shard.home::discard);
-    sweep.getBatchesList().forEach(it -> shard.home.keepOnly(it, shard.owned::owns));
+    sweep.getBatchesList().forEach(it -> shard.home.keepOnly(it, shard.owned::isHomeOf));
     shard.owned.sweptUpTo(sweep.getNext());
   }
 
@@ -136,7 +136,7 @@ final class SplitCleaner {
       }
       case CHANGES -> sweep.addSegments(Tables.RECENT.partsAfter(key).number());
       case WORKFLOWS -> {
-        if (!shard.owned.owns(WorkflowTable.idOfRecord(key))) {
+        if (!shard.owned.isHomeOf(WorkflowTable.idOfRecord(key))) {
           sweep.addWorkflows(WorkflowTable.idOfRecord(key));
         }
       }

@@ -60,7 +60,17 @@ public final class Namespace {
   }
 
   private static int prefixLength(String stored) {
-    return stored.isEmpty() || stored.charAt(0) != OPEN ? 0 : stored.indexOf(CLOSE) + 1;
+    if (stored.isEmpty() || stored.charAt(0) != OPEN) {
+      return 0;
+    }
+    int close = stored.indexOf(CLOSE);
+    for (int i = 1; i < close; i++) {
+      char c = stored.charAt(i);
+      if ((c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' && c != '_') {
+        return 0;
+      }
+    }
+    return close > 1 ? close + 1 : 0;
   }
 
   public String name() {
@@ -83,7 +93,8 @@ public final class Namespace {
   /** Throws an {@link IllegalArgumentException} for a name that could pass for another's. */
   public static String checkLocal(String name) {
     if (prefixLength(name) > 0) {
-      throw new IllegalArgumentException("A name or an id cannot begin with the character U+000E.");
+      throw new IllegalArgumentException(
+          "A name or an id cannot begin with the character U+000E, a word and U+000F, which mark a namespace.");
     }
     return name;
   }

@@ -56,7 +56,7 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     }
     var parts = run.conflictRetry.parts(execution.claims(), deltas);
     if (parts.isEmpty()) {
-      parts = List.of(Part.newBuilder().setShard(worker.router.shardOf(run.id)).build());
+      parts = List.of(Part.newBuilder().setShard(worker.router.homeOf(run.id)).build());
     }
     int bytes = 0;
     for (var part : parts) {

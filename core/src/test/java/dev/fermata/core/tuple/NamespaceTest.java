@@ -4,6 +4,7 @@ import static dev.fermata.core.tuple.Namespace.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.fermata.core.rpc.ShardMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,23 @@ class NamespaceTest {
     var name = "stock";
     assertThat(Namespace.named("default").stored(name)).isSameAs(name);
     assertThat(Namespace.localName(name)).isSameAs(name);
+  }
+
+  @Test
+  void onlyAWordBetweenTheMarksIsAPrefix() {
+    for (var name : List.of("\u000e\u000f", "\u000eЖ\u000fb", "\u000ea b\u000f")) {
+      assertThat(DEFAULT.stored(name)).isEqualTo(name);
+      assertThat(DEFAULT.owns(name)).isTrue();
+    }
+  }
+
+  /** The shards are those on which earlier releases have stored these keys. */
+  @Test
+  void aKeyThatLooksLikeAStoredIdIsPlacedByAllOfItsText() {
+    var map = new ShardMap(1_000, 1_000);
+    assertThat(map.shardOf(BUY.stored("po"))).isEqualTo(161);
+    assertThat(map.shardOf("po")).isEqualTo(374);
+    assertThat(map.homeOf(BUY.stored("po"))).isEqualTo(374);
   }
 
   @Test

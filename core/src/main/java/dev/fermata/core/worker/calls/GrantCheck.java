@@ -51,7 +51,7 @@ final class GrantCheck {
     long askedAtMillis = loop.millis();
     pending =
         router.ask(
-            Groups.ofShard(router.shardOf(request.getWorkflow())),
+            Groups.ofShard(router.homeOf(request.getWorkflow())),
             Request.newBuilder().setArchive(ArchiveRequest.newBuilder().setAwait(request)).build(),
             loop.timings().shard().awaitCutMillis,
             response -> onAnswer(response.getArchive(), loop.millis() - askedAtMillis));
