@@ -94,7 +94,11 @@ public final class Hashes {
   private static int ofComponents(Record record) {
     int hash = 0;
     for (var component : record.getClass().getRecordComponents()) {
-      hash = 31 * hash + hashCode(Derived.call(component.getAccessor(), record, null));
+      Object part = Derived.call(component.getAccessor(), record, null);
+      // Replays depend on a channel's hash, so a namespace counts only if one is named.
+      if (!component.getName().equals("namespace") || !Optional.empty().equals(part)) {
+        hash = 31 * hash + hashCode(part);
+      }
     }
     return hash;
   }

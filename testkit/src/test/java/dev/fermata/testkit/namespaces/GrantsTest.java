@@ -7,6 +7,7 @@ import static dev.fermata.testkit.namespaces.Shopper.SOURCES;
 import static dev.fermata.testkit.namespaces.Shopper.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.continuations.library.Hashes;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.namespaces.Shopper.Source;
 import dev.fermata.testkit.namespaces.Shopper.Unit;
@@ -136,5 +137,14 @@ class GrantsTest {
     assertThat(OWN_STOCK).hasToString("Channels[name=stock, type=" + Unit.class + "]");
     assertThat(OWN_STOCK.at("i7"))
         .hasToString("Channel[name=stock, key=i7, type=" + Unit.class + ", shared=true]");
+  }
+
+  @Test
+  void norDoesItHashOne() {
+    int type = Hashes.of(Unit.class);
+    int name = "stock".hashCode();
+    assertThat(Hashes.of(OWN_STOCK)).isEqualTo(31 * name + type);
+    int upToType = 31 * (31 * name + "i7".hashCode()) + type;
+    assertThat(Hashes.of(OWN_STOCK.at("i7"))).isEqualTo(31 * upToType + Boolean.hashCode(true));
   }
 }
