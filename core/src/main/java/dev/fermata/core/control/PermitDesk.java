@@ -107,8 +107,9 @@ final class PermitDesk {
     }
   }
 
+  /** The last batch may have been sized for another rate, or for none. */
   private double dueAt() {
-    return lastAt + lastBatch * spacingMillis();
+    return lastAt + Math.min(lastBatch, batch()) * spacingMillis();
   }
 
   private double spacingMillis() {
