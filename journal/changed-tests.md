@@ -789,7 +789,7 @@ The new thief is as strict: no check changed, and a blank node worked out a shar
 
 | Old | New | Why it is as strict |
 | --- | --- | --- |
-| The audit's scene "afterwards a third is lost for good, and the two that missed the splits return" (`lasting-losses`) demanded service within 45 s from two proven and two rebooted replicas. It always failed | The same faults and load. It demands that nothing is served for those 45 s, that the status names the third node and the cure, and service within 45 s of a blank node's start. A second scene has a token store and 30 s more before the third loss, and makes the old demand | No safe system can pass the old one beside the scenes around it ([the proof](limits/T04-three-of-five.md)). What it was written for, that a missed split is no lost disk, is still checked: otherwise three of five would count as lost, and the blank node would cure nothing. **It has had no second reader yet** |
+| The audit's scene "afterwards a third is lost for good, and the two that missed the splits return" (`lasting-losses`) demanded service within 45 s from two proven and two rebooted replicas. It always failed | The same faults and load. It demands that nothing is served for those 45 s, that the status names the third node and the cure, and service within 45 s of a blank node's start. A second scene has a token store and 30 s more before the third loss, and makes the old demand | No safe system can pass the old one beside the scenes around it ([the proof](limits/T04-three-of-five.md)). What it was written for, that a missed split is no lost disk, is still checked: otherwise three of five would count as lost, and the blank node would cure nothing. [A second reader](checks/2027-01-09.md#second-readings) agrees, but the probe shows only that some group waits |
 | `PollingListenerTest`, a known bug | The same, in the test kit's module, without the mark | No other line of it changed |
 | `FullChannelTest.beyondTheLimitOfIndexesTheyAreRefusedInPlainWordsUntilOneIsFree` expected an abort | `…TheyWaitUntilOneIsFree` expects a commit | The workload is the same, and the abort was the bug |
 | `ExtraIndexesTest` allowed "too costly" for a request without a place, in three tests | Each such request must be judged, without being sent again by the test | The same loads and limits. A request with a place is still answered while the other waits |

@@ -15,4 +15,4 @@ Trash is not set aside, since it holds nothing that the database needs.
 
 ## Test
 
-That one, unchanged, which meets the race only rarely. Other tests of its class now leave trash out when they copy a folder, and assert what they did. That change has had no second reader.
+That one, unchanged, which meets the race only rarely. Other tests of its class now leave trash out when they copy a folder, and assert what they did. [A second reader](../checks/2027-01-09.md#second-readings) found that as strict.
