@@ -23,10 +23,25 @@ The host starved the old build's third run, so that pair gives no ratio. Its sec
 | Highest rate within 50 ms | 1.6 times | 3 times | **1.40, 1.50** |
 | CPU a purchase there | 0.65 times | 0.35 times | **0.76, 0.81** |
 | p99 at 2,000 a second | 12 | 8 | 10.9, 11.1, **15.7** |
+| p99 at 70% of the highest rate, over ten minutes with purging | 30 | 20 | 19.95, but over five minutes |
 | Allocated for a purchase | 400 KB | 100 KB | **446** |
 | From a cold start to 1,000 a second within 50 ms | 15 s | 10 s | 14.9, 14.8, **16.0, 16.0**, in [the compilers' trials](jvm.md), before namespaces and not beside the old build |
 
-**Every target of stage 2 is missed, and most of stage 1.** At 2,000 a second both builds take the same CPU, and at 4,000 the new one a tenth less. What was gained is the wait, which is halved, and so the rate that fits within 50 ms.
+**No target of stage 2 is shown to be met, and most of stage 1 are missed.** At 2,000 a second both builds take the same CPU, and at 4,000 the new one a tenth less. What was gained is the wait, which is halved, and so the rate that fits within 50 ms.
+
+## Five minutes with purging
+
+One run of `ba4ad09a`, which has the same nodes as `67ac322a`, at 2,650 a second: 70% of the median above. Journals were kept for 30 s, and outcomes for two minutes. There was no time for ten minutes.
+The p50 was 6.9, the p99 19.95, the p99.9 50 and the longest 124. None of 866,752 purchases was wrong, and none in the window refused. Each took 3.06 ms of CPU, allocated 451 KB, wrote 23.7 KB and left 4.5.
+
+## Against the baseline
+
+In turn, at 1,000 a second on 12 cores, with 25 s of warm-up and a window of 6 s. The baseline had 8 shards, and its driver was given ZGC, as today's has. Nothing was refused.
+
+| | CPU ms | p50 | p99 |
+| --- | --- | --- | --- |
+| The [baseline](baseline.md), `0c13fd8` | 5.55, 5.32, 5.24 | 9.3, 9.2, 8.7 | 40, 41, 33 |
+| `ba4ad09a` | 4.81, 4.88, 4.92 | 3.5, 3.6, 3.5 | 8.7, 8.0, 7.6 |
 
 ## The scenarios
 
