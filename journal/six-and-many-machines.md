@@ -117,3 +117,8 @@ Not tried: two or three shards a lane, so that one more is half or a third as mu
 Then a zone of 12 was killed for 20 s: the p99 by three seconds was 0.8 to 7.9 s, the longest wait 23 s, and 1,721 starts were refused. Again it was the lanes with two shards.
 
 It took 390 core-hours. About half of that was wasted: our script hung for seven minutes when it started stubs twice in a row, and the cluster stood idle between runs.
+
+## Six machines for five minutes
+
+d2ebb70d, on 2 lanes and 12 shards: 85 and 214 ms, with 24,865 refused and all 1,516,904 commits checked. The lanes were 54 to 70% busy, and one machine lost 27% of its time.
+We then cut one machine's power at the peak, but lost the machines before we had judged the history. So that question still has no verdict.
