@@ -50,3 +50,8 @@ Only the last two were built. The others fell to a counterexample on paper.
 - A loop that only polls gets its message late after a rewind, by as many polls as it had made. It used to get it at once.
 - While a run catches up, its other mailboxes and the answers to its new calls wait too.
 - A message has a memo if it was missed and any timer had fired. A call that follows a timeout stores 8 more bytes.
+
+## A hang that the rule brought (760)
+
+A debt held back a moved listener's new timer, while the timer that would pay the debt waited behind that listener's message. A debt now spares the timers that a held message waits for. `CatchingUpTest` has it.
+A reply on a second mailbox that may be for either of two waits (761) does not pause the run at once, since later messages are judged only when it has caught up with the first.

@@ -63,3 +63,8 @@ It ran once, on four cores that a build was using too, so only the comparison me
 | 1,001 | 7.2 ms | 7.1 ms | 7.0 ms |
 
 One from each of the 1,000 namespaces took 7.3 ms. With 20 grants at once, the first hundred took 192 ms each and the last 193. Many namespaces with programs or triggers of their own were not timed.
+
+## Two leaks that a second reader found
+
+Letting a namespace's admin set addresses was wrong: one team gave its service the URL of another's, which asked for no credentials, and read the answer. Now only the cluster's admin sets them.
+And a cancel of a committed workflow wrote its result to the audit log. Now only routes under `/v1/admin` record theirs. `NamespacesIT` has both.

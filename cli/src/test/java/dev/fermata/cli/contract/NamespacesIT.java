@@ -125,6 +125,8 @@ class NamespacesIT {
     assertThat(log).doesNotContainPattern(PREFIX);
     assertThat(audited("teams", "\"holder\":\"buying\"", "DELETE", "/v1/workflows/doomed"))
         .contains("\"namespace\":\"buying\"");
+    assertThat(audited("teams", "answered", "DELETE", "/v1/workflows/doomed"))
+        .doesNotContain("result");
   }
 
   private void deploy(Team team) {
@@ -132,7 +134,13 @@ class NamespacesIT {
     var jar = Program.pack(List.of(Trader.class)).toByteArray();
     var service = "?service=office%3Dhttp://127.0.0.1:" + office.getAddress().getPort();
     team.ask(Role.DEPLOY, 403, "POST /v1/admin/programs", service, jar);
-    team.ask(Role.ADMIN, 200, "POST /v1/admin/programs", service + "&rate=office%3D100/s", jar);
+    team.ask(Role.ADMIN, 403, "POST /v1/admin/programs", service, jar);
+    var byOperator =
+        request(oldToken(Role.ADMIN), "/v1/admin/programs" + service)
+            .header("Fermata-Namespace", team.name)
+            .POST(BodyPublishers.ofByteArray(jar));
+    assertThat(send(byOperator).statusCode()).isEqualTo(200);
+    team.ask(Role.ADMIN, 200, "POST /v1/admin/programs", "?rate=office%3D100/s", jar);
     team.ask(Role.DEPLOY, 200, "POST /v1/admin/programs", "", jar);
     assertThat(team.ask(200, "GET /v1/namespace", "")).contains(team.name, "[\"deal\",\"note\"]");
   }

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.core.schema.Intent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ final class AnswerQueue {
   private final PriorityQueue<KnownCall> queue =
       new PriorityQueue<>(Comparator.comparingInt(call -> call.place));
   private final List<KnownCall> postponed = new ArrayList<>(0);
+  private Collection<Branch> goingFirst = List.of();
   private int nextMessage = Integer.MAX_VALUE;
 
   void add(KnownCall call) {
@@ -46,10 +48,19 @@ final class AnswerQueue {
 
   /** Sets the answers after that place aside, but for those of some branches. */
   void postpone(int place, Collection<Branch> except) {
+    goingFirst = except;
     queue.removeIf(it -> it.place > place && !except.contains(it.waiter) && postponed.add(it));
   }
 
+  /** Whether the postponement lasts until this call or timer is answered. */
+  boolean isPostponedFor(Intent call) {
+    return goingFirst.stream()
+        .map(it -> it.waitingFor == null ? null : it.waitingFor.awaitedCall())
+        .anyMatch(it -> it != null && it.getCall().equals(call.getCall()));
+  }
+
   void endPostponement() {
+    goingFirst = List.of();
     queue.addAll(postponed);
     postponed.clear();
   }

@@ -58,12 +58,17 @@ final class ProgramRoutes {
       var parsed = ServiceLimits.parseRate(equals < 1 ? "" : rate.substring(equals + 1));
       rates.put(rate.substring(0, equals), parsed);
     }
-    boolean setsServices = !services.isEmpty() || !limits.isEmpty() || !rates.isEmpty();
+    if (!services.isEmpty() && !exchange.principal().rulesCluster()) {
+      exchange.refuse(
+          new Problem(403, "Only an admin of the whole cluster sets the addresses of services."));
+      return;
+    }
+    boolean setsServices = !limits.isEmpty() || !rates.isEmpty();
     if (setsServices && exchange.principal().role() != Role.ADMIN) {
       exchange.refuse(
           new Problem(
               403,
-              "Only the role admin sets the addresses, limits and rates of services. Deploy without them."));
+              "Only the role admin sets the limits and rates of services. Deploy without them."));
       return;
     }
     var settings =

@@ -74,17 +74,19 @@ final class RequestAudit {
           record.put("status", response.status());
           // Details are left out for a refusal, whose query may hold a password.
           if (response.status() < 300) {
-            addDetails(record, target, response);
+            addDetails(record, route, target, response);
           }
           log.add(record);
         });
   }
 
-  private static void addDetails(ObjectNode record, String target, Response response) {
+  /** A client's route answers with a workflow's own data, which no record may hold. */
+  private static void addDetails(ObjectNode record, Route route, String target, Response response) {
     if (target.contains("?")) {
       record.put("query", target.substring(target.indexOf('?') + 1));
     }
-    if ("application/json".contentEquals(response.type())
+    if (route.template().startsWith("/v1/admin/")
+        && "application/json".contentEquals(response.type())
         && response.body().size() <= MAX_RESULT_BYTES) {
       record.putRawValue("result", new RawValue(response.body().toStringUtf8()));
     }

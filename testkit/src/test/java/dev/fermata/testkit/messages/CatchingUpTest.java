@@ -1,0 +1,93 @@
+package dev.fermata.testkit.messages;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.api.Mailbox;
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.messages.Rewound.Text;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What else goes on while a rewound run catches up with a message that came after a timeout. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class CatchingUpTest {
+  private final TestCluster cluster;
+  private final Stub<Text, Text> mail;
+
+  CatchingUpTest(boolean checkpoints) {
+    cluster =
+        checkpoints
+            ? TestCluster.resumingAtEveryWait(Rewound.class)
+            : TestCluster.of(Rewound.class);
+    mail = cluster.stub(Rewound.MAIL, Text.class).answer(it -> it);
+  }
+
+  @Test
+  void aNewDeedDoesNotHoldBackTheTimerOfAListenerThatHasMoved() {
+    var run =
+        rewound("sleep 50, deed old; left 30, wait", "sleep 50, deed old; deed new; left 30, wait");
+    skip(120);
+
+    assertThat(requests()).containsExactly("old", "new");
+    assertThat(run.result(Text.class).text()).isEqualTo("none late");
+  }
+
+  @Test
+  void aTimelyReplyOnAnotherMailboxGoesToItsOwnWait() {
+    var run =
+        rewound(
+            "left 30, wait; ask a, right 10", "left 30, wait; ask b, right 10, ask c, right 90");
+    assertThat(requests()).containsExactly("a", "b");
+
+    send(run, Rewound.RIGHT, "to-b");
+    skip(180);
+
+    assertThat(run.result(Text.class).text()).isEqualTo("none late to-b none");
+  }
+
+  @Test
+  void aReplyOnAnotherMailboxThatMayBeForEitherWaitPausesIt() {
+    var run =
+        rewound(
+            "left 30, wait; ask a, right 10, ask c, right 40",
+            "left 30, wait; ask b, right 10, ask c, right 40");
+    assertThat(requests()).containsExactly("a", "c", "b");
+
+    send(run, Rewound.RIGHT, "to-b-or-c");
+    skip(180);
+
+    assertThat(run.status().getPaused().getReason()).isEqualTo("conflict");
+  }
+
+  /** The first plan gets a message after 35 minutes. Its commit finds that the plan has changed. */
+  private Run rewound(String plan, String newPlan) {
+    cluster.put(Rewound.PLANS, new Text(plan));
+    var run = cluster.start("follow", new Text(""));
+    skip(35);
+    send(run, Rewound.LEFT, "late");
+    skip(25);
+    cluster.put(Rewound.PLANS, new Text(newPlan));
+    cluster.take(Rewound.PLANS, new Text(plan), 1);
+    send(run, Rewound.BELL, "ring");
+    skip(1);
+    return run;
+  }
+
+  private static void send(Run run, Mailbox<Text, Text> mailbox, String id) {
+    run.send(mailbox, id, new Text(""));
+  }
+
+  private void skip(int minutes) {
+    cluster.skip(Duration.ofMinutes(minutes));
+  }
+
+  private List<String> requests() {
+    return mail.requests().stream().map(Text::text).toList();
+  }
+}
