@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  */
 final class CredentialsFile {
   private static final Pattern HEADER = Pattern.compile("([A-Za-z0-9_-]+):\\s*([!-~][ -~]*)");
+  private static final Pattern FOR =
+      Pattern.compile("for\\s+(\\S+)\\s+(?!namespaces(?:\\s|$))(\\S.*)");
   private static final Pattern OAUTH = Pattern.compile("oauth\\s+(\\S+)\\s+(.+)");
   private static final Pattern SIGN =
       Pattern.compile("sign\\s+(\\S+)\\s+(secret|secret64|key)=(\\S+)\\s+(.+)");
@@ -79,29 +81,66 @@ final class CredentialsFile {
 
   ServiceCredentials parse() throws IOException {
     var lines = TextFiles.uncommentedLines(read(file));
-    var entries = new LinkedHashMap<String, Entry>();
+    var entries = new LinkedHashMap<Integer, Entry>();
     for (int i = 0; i < lines.size(); i++) {
-      var where = "Line %d of %s".formatted(i + 1, file);
       if (!lines.get(i).isEmpty()) {
-        var parts = (lines.get(i) + " ").split("\\s+", 2);
-        entries.put(
-            where, new Entry(baseUrl(parts[0], where), credential(parts[1].strip(), where)));
+        entries.put(i + 1, entry(lines.get(i), where(i + 1)));
       }
     }
     var credentials = new ServiceCredentials(new ArrayList<>(entries.values()));
+    checkRivals(credentials, entries);
     for (var line : entries.entrySet()) {
-      var under = line.getValue().under();
-      if (line.getValue().credential() instanceof ServiceTls && !under.secure()) {
-        throw new IOException(line.getKey() + " gives 'tls' to a URL that is not https or h2.");
+      check(credentials, line.getValue(), where(line.getKey()));
+    }
+    return credentials;
+  }
+
+  private String where(int line) {
+    return "Line %d of %s".formatted(line, file);
+  }
+
+  private Entry entry(String line, String where) throws IOException {
+    var parts = (line + " ").split("\\s+", 2);
+    var under = baseUrl(parts[0], where);
+    var own = FOR.matcher(parts[1].strip());
+    if (!own.matches()) {
+      return new Entry(under, null, credential(parts[1].strip(), where));
+    }
+    var users = (Users) credential("namespaces " + own.group(1), where);
+    return new Entry(under, users, credential(own.group(2), where));
+  }
+
+  /** The order of lines means nothing, so it must never decide whose secret a call carries. */
+  private void checkRivals(ServiceCredentials credentials, Map<Integer, Entry> entries)
+      throws IOException {
+    for (var line : entries.entrySet()) {
+      for (var earlier : entries.entrySet()) {
+        if (earlier.getKey() < line.getKey()
+            && credentials.areRivals(earlier.getValue(), line.getValue())) {
+          throw new IOException(
+              ("%s contradicts line %d, which is for the same URL. To give each namespace its own"
+                      + " credential, write 'BASE_URL for NAMESPACE NAME: VALUE'.")
+                  .formatted(where(line.getKey()), earlier.getKey()));
+        }
       }
-      boolean signs = credentials.closest(Signer.class, under) != null;
-      if (signs != credentials.of(under).stream().anyMatch(Signer::carriesSignature)) {
+    }
+  }
+
+  private static void check(ServiceCredentials credentials, Entry entry, String where)
+      throws IOException {
+    var under = entry.under();
+    if (entry.credential() instanceof ServiceTls && !under.secure()) {
+      throw new IOException(where + " gives 'tls' to a URL that is not https or h2.");
+    }
+    for (var namespace : credentials.usersOf(entry)) {
+      var usable = credentials.usableBy(namespace);
+      boolean signs = usable.closest(Signer.class, under) != null;
+      if (signs != usable.of(under).stream().anyMatch(Signer::carriesSignature)) {
         throw new IOException(
-            line.getKey()
+            where
                 + " needs both a 'sign' line and a header with {signature.hex} or {signature.base64} for its URL.");
       }
     }
-    return credentials;
   }
 
   private static Target baseUrl(String word, String where) throws IOException {

@@ -28,8 +28,10 @@ public final class HttpCallTransport implements CallTransport {
   /** A pool's key: the endpoint, and the service's name, which is empty for a shared pool. */
   private record Owner(Endpoint endpoint, String service) {}
 
-  private record Route(
-      RequestHeaders requestHeaders, ConnectionPool pool, @Nullable OAuthClient client) {}
+  /** An OAuth client, and the way to its server with the certificate of the calls' namespace. */
+  private record Login(OAuthClient client, Endpoint server) {}
+
+  private record Route(RequestHeaders requestHeaders, ConnectionPool pool, @Nullable Login login) {}
 
   private final Connector connector;
   private final LaneLoop loop;
@@ -40,7 +42,7 @@ public final class HttpCallTransport implements CallTransport {
   private final AnswerGate gate;
   private final Map<Service, Route> routes = new HashMap<>();
   private final Map<Owner, ConnectionPool> pools = new HashMap<>();
-  private final Map<OAuthClient, AccessTokens> tokens = new HashMap<>();
+  private final Map<Login, AccessTokens> tokens = new HashMap<>();
 
   /** These outlive the pools, since a limit is learnt only by losing calls. */
   private final Map<Target, StreamLimit> streamLimits = new HashMap<>();
@@ -96,15 +98,21 @@ public final class HttpCallTransport implements CallTransport {
       loop.soon(() -> then.accept(new Broken(String.valueOf(badUrl.getMessage()), true)));
       return;
     }
-    var client = route.client();
-    if (client == null) {
+    var login = route.login();
+    if (login == null) {
       route
           .pool()
           .send(new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
       return;
     }
     var source =
-        tokens.computeIfAbsent(client, _ -> new AccessTokens(client, loop, this::askForToken));
+        tokens.computeIfAbsent(
+            login,
+            _ ->
+                new AccessTokens(
+                    login.client(),
+                    loop,
+                    (request, result) -> askForToken(login.server(), request, result)));
     if (post.http().getNeedsNewToken()) {
       source.replaceUnlessJustDone();
     }
@@ -131,23 +139,27 @@ public final class HttpCallTransport implements CallTransport {
     if (credentials != latest.get()) {
       credentials = latest.get();
       routes.clear();
-      tokens.keySet().removeIf(client -> !credentials.has(client));
+      tokens
+          .keySet()
+          .removeIf(login -> !credentials.has(login.client()) || !isCurrent(login.server().tls()));
     }
     boolean needsTunnel = post.once() && !NOT_IDEMPOTENT.contains(post.method());
     return routes.computeIfAbsent(
         new Service(post.service(), post.baseUrl(), needsTunnel), this::routeTo);
   }
 
-  private void askForToken(Post post, Consumer<Result> then) {
-    var target = Target.parse(post.baseUrl());
-    var endpoint = endpointOf(target, false, credentials);
+  private boolean isCurrent(@Nullable ServiceTls tls) {
+    return tls == null || credentials.has(tls);
+  }
+
+  private void askForToken(Endpoint endpoint, Post post, Consumer<Result> then) {
     var pool = pools.computeIfAbsent(new Owner(endpoint, ""), this::open);
     pool.send(
         new PendingCall(
             post,
             false,
             loop.millis(),
-            new RequestHeaders(target, List.of(), null, endpoint.forwarder()),
+            new RequestHeaders(endpoint.origin(), List.of(), null, endpoint.forwarder()),
             loop,
             gate,
             then));
@@ -163,7 +175,14 @@ public final class HttpCallTransport implements CallTransport {
         new RequestHeaders(
             target, usable.of(target), usable.closest(Signer.class, target), endpoint.forwarder()),
         pool,
-        usable.closest(OAuthClient.class, target));
+        loginOf(usable.closest(OAuthClient.class, target), usable));
+  }
+
+  private @Nullable Login loginOf(@Nullable OAuthClient client, ServiceCredentials usable) {
+    return client == null
+        ? null
+        : new Login(
+            client, endpointOf(Target.parse(client.tokenRequest().baseUrl()), false, usable));
   }
 
   private Endpoint endpointOf(Target target, boolean needsTunnel, ServiceCredentials usable) {

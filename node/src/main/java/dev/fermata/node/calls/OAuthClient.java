@@ -36,12 +36,14 @@ record OAuthClient(Post tokenRequest) implements ServiceCredentials.Credential {
     }
     var id = form.get("client_id");
     var secret = form.get("client_secret");
-    var _ = Target.parse(tokenUrl);
     var url = URI.create(tokenUrl);
-    if (id == null || secret == null || url.getRawPath().length() < 2) {
+    var origin = url.getScheme() + "://" + url.getRawAuthority();
+    var _ = Target.parse(origin);
+    if (id == null || secret == null) {
       throw new IllegalArgumentException("a part is missing");
     }
-    var http = HttpOptions.newBuilder().setTarget(url.getRawPath().substring(1));
+    var query = url.getRawQuery() == null ? "" : "?" + url.getRawQuery();
+    var http = HttpOptions.newBuilder().setTarget(url.getRawPath().replaceFirst("^/", "") + query);
     http.addHeadersBuilder().setName("content-type").setValue("application/x-www-form-urlencoded");
     http.addHeadersBuilder().setName("accept").setValue("application/json");
     if (!"body".equals(form.remove("auth"))) {
@@ -55,7 +57,6 @@ record OAuthClient(Post tokenRequest) implements ServiceCredentials.Credential {
         form.entrySet().stream()
             .map(it -> encode(it.getKey()) + "=" + encode(it.getValue()))
             .collect(Collectors.joining("&"));
-    var origin = url.getScheme() + "://" + url.getRawAuthority();
     return new OAuthClient(
         new Post(
             "",
@@ -71,8 +72,14 @@ record OAuthClient(Post tokenRequest) implements ServiceCredentials.Credential {
   }
 
   @Override
+  public Object slot() {
+    return "authorization";
+  }
+
+  /** Leaves out the query, which may hold a key. */
+  @Override
   public String toString() {
-    return tokenRequest.baseUrl() + "/" + tokenRequest.target();
+    return tokenRequest.baseUrl() + "/" + tokenRequest.target().replaceFirst("\\?.*", "");
   }
 
   private static String encode(String text) {

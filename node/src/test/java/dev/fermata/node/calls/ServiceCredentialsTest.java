@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport.Post;
+import dev.fermata.core.tuple.Namespace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +41,82 @@ class ServiceCredentialsTest {
     assertThat(read("# old\r\n\r\nhttp://bank.example Api-Key: se#cret\t# since May\r\n").of(BANK))
         .extracting(ServiceCredentials.Header::value)
         .containsExactly("se#cret");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          namespaces buying;          namespaces warehouse
+          Api-Key: s3cr3t;            api-key: other
+          for a,b Api-Key: s3cr3t;    for b Api-Key: other
+          Authorization: Bearer s3cr3t; oauth http://login.example/token client_id=a client_secret=s3cr3t
+          sign hmac-sha256 secret=s3cr3t {body}; sign hmac-sha256 secret=other {body}
+          """)
+  void theOrderOfLinesNeverDecidesWhoseSecretIsSent(String one, String other) {
+    assertThatThrownBy(
+            () -> read("http://bank.example " + one + "\nh2c://BANK.example:80/ " + other))
+        .hasMessageContainingAll("Line 2 of " + folder, "contradicts line 1", "for NAMESPACE")
+        .hasMessageNotContaining("s3cr3t");
+  }
+
+  @Test
+  void eachNamespaceMayHaveItsOwnAccountAtOneUrl() throws IOException {
+    var credentials =
+        read(
+            """
+            http://bank.example for buying,sales Api-Key: of-buying
+            http://bank.example for warehouse Api-Key: of-warehouse
+            http://bank.example Api-Key: of-default
+            """);
+
+    assertThat(values(credentials, "buying", "")).containsExactly("of-buying");
+    assertThat(values(credentials, "sales", "")).containsExactly("of-buying");
+    assertThat(values(credentials, "warehouse", "")).containsExactly("of-warehouse");
+    assertThat(values(credentials, "default", "")).containsExactly("of-default");
+    assertThat(values(credentials, "guests", "")).isEmpty();
+  }
+
+  @Test
+  void ofNestedCredentialsOnlyTheClosestIsSent() throws IOException {
+    var credentials =
+        read(
+            """
+            http://bank.example/cards authorization: Bearer cards
+            http://bank.example Authorization: Bearer all
+            http://bank.example Tenant: shop
+            http://bank.example/loans oauth http://login.example/token client_id=a client_secret=b
+            http://bank.example/loans/old Authorization: Bearer old
+            """);
+
+    assertThat(values(credentials, "default", "/cards")).containsExactly("Bearer cards", "shop");
+    assertThat(values(credentials, "default", "/loans")).containsExactly("shop");
+    assertThat(credentials.closest(OAuthClient.class, bank("/loans"))).isNotNull();
+    assertThat(values(credentials, "default", "/loans/old")).containsExactly("Bearer old", "shop");
+    assertThat(credentials.closest(OAuthClient.class, bank("/loans/old"))).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/b2c/token?p=s3cr3t, b2c/token?p=s3cr3t", "/?p=s3cr3t, ?p=s3cr3t", "'', ''"})
+  void aTokenUrlKeepsItsQueryAndNeverShowsIt(String rest, String target) throws IOException {
+    var line = "http://bank.example oauth http://login.example%s client_id=a client_secret=b";
+
+    var client =
+        Objects.requireNonNull(read(line.formatted(rest)).closest(OAuthClient.class, BANK));
+
+    assertThat(client.tokenRequest().target()).isEqualTo(target);
+    assertThat(client.toString()).startsWith("http://login.example/").doesNotContain("s3cr3t");
+  }
+
+  private static Target bank(String path) {
+    return Target.parse("http://bank.example" + path);
+  }
+
+  private static List<String> values(ServiceCredentials all, String namespace, String path) {
+    return all.usableBy(Namespace.named(namespace)).of(bank(path)).stream()
+        .map(ServiceCredentials.Header::value)
+        .toList();
   }
 
   /** The example in RFC 9421, B.2.5. */
