@@ -6,6 +6,7 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.service.Responses;
 import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.core.workflow.binding.HttpRequests;
 import dev.fermata.memory.SoloCluster;
@@ -89,6 +90,7 @@ public final class Stub<Q extends Record, A extends Record> {
   private final SkippedTime time;
   private final List<Q> requests = new ArrayList<>();
   private final Queue<Held> held = new ArrayDeque<>();
+  private @Nullable Held last;
   private @Nullable Function<Q, A> answerer;
   private final List<String> keys = new ArrayList<>();
   private final Set<String> accepted = new HashSet<>();
@@ -152,6 +154,14 @@ public final class Stub<Q extends Record, A extends Record> {
     return held.remove();
   }
 
+  /** The call whose request came last, so that a test can post its answer after a failure. */
+  public Held last() {
+    if (last == null) {
+      throw new AssertionError("Nobody has called " + name + ".");
+    }
+    return last;
+  }
+
   /** Every request that has arrived, repeats included. */
   public List<Q> requests() {
     return List.copyOf(requests);
@@ -209,12 +219,13 @@ public final class Stub<Q extends Record, A extends Record> {
     var request =
         HttpRequests.decode(name, new HttpRequests.Request(post.http(), post.body()), requestType);
     if (arrives) {
+      last = new Held(request, post.replyToken());
       requests.add(request);
       keys.add(post.idempotencyKey());
       prepares.put(post.call(), request);
     }
     var result = fault != null ? fault : respond(request, post);
-    cluster.scheduler().after(1, () -> then.accept(result));
+    cluster.scheduler().after(1, () -> then.accept(Responses.asReceived(result)));
   }
 
   /** Says whether the notice is about one of this stub's calls. */

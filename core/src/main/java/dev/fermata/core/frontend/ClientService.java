@@ -87,7 +87,11 @@ public final class ClientService {
 
     /** Starts a workflow, and answers once it is durable. */
     public void start(String type, ByteString input, String trace) {
-      start(startOf(id, type, input).setTrace(trace));
+      if (input.size() > Limits.MAX_BODY_BYTES) {
+        then.accept(new Outcome.Refused<>(Why.INVALID, "An input may have 1 MiB at most."));
+      } else {
+        start(startOf(id, type, input).setTrace(trace));
+      }
     }
 
     private void start(Start.Builder start) {
@@ -505,7 +509,7 @@ public final class ClientService {
         HomeRequest.newBuilder().setLookUp(start),
         response -> {
           if (response.hasStatus()) {
-            repeated.accept(response.getStatus());
+            onStatus(clientRequest, start.getWorkflow(), response, repeated);
           } else {
             clientRequest.end(refusal);
           }
@@ -525,7 +529,7 @@ public final class ClientService {
             onStatus(clientRequest, id, response, newer -> awaitEnding(clientRequest, newer)));
   }
 
-  private static void onStatus(
+  private void onStatus(
       ClientRequest<Status> clientRequest,
       String id,
       HomeResponse response,
@@ -546,8 +550,23 @@ public final class ClientService {
       case NO_UNDELIVERED_CALL ->
           clientRequest.refuse(
               Why.NOT_FOUND, "'" + id + "' has no such call that is pending or failed.");
-      case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> found.accept(response.getStatus());
+      case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> {
+        if (response.getStartsChildren() && party == Party.CLIENTS) {
+          awaitChildren(clientRequest, id, found);
+        } else {
+          found.accept(response.getStatus());
+        }
+      }
     }
+  }
+
+  /** A client that hears of a commit may turn to its children at once, so they must be there. */
+  private void awaitChildren(
+      ClientRequest<Status> clientRequest, String id, Consumer<Status> found) {
+    clientRequest.releaseBody();
+    var poll = await(id, clientRequest.timeoutMillis());
+    poll.getAwaitBuilder().setUntilChildrenStart(true);
+    clientRequest.ask(poll, response -> onStatus(clientRequest, id, response, found));
   }
 
   private Start.Builder startOf(String id, String type, ByteString input) {

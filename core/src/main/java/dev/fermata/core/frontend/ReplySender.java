@@ -8,6 +8,7 @@ import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.service.Responses;
 import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import java.util.function.Consumer;
@@ -26,6 +27,10 @@ record ReplySender(ClientService service, Loop loop) {
       then.accept(new Outcome.Refused<>(Why.NOT_FOUND, "That is not a reply token."));
       return;
     }
+    if (Responses.isTooLarge(body.size())) {
+      then.accept(new Outcome.Refused<>(Why.INVALID, "A reply may have 1 MiB at most."));
+      return;
+    }
     var id = parsed.get().workflow();
     var answer = Caller.answer(parsed.get().call(), status, body).toBuilder().setCharset(charset);
     var input =
@@ -34,6 +39,7 @@ record ReplySender(ClientService service, Loop loop) {
             .setArrivedWallMillis(loop.arrivalWallMillis())
             .setByHand(byHand)
             .setPosted(true)
+            .setOutranksFailure(true)
             .setKeepsReceipt(true)
             .addAnswers(answer);
     service.begin(
@@ -69,7 +75,7 @@ record ReplySender(ClientService service, Loop loop) {
       case TOO_LATE ->
           clientRequest.refuse(
               Why.GONE,
-              "The call has timed out, was lost or cancelled, or its workflow has ended.");
+              "The call has failed or timed out, was lost or cancelled, or its workflow has ended.");
       case NO_SUCH_CALL, RECEIPT_UNSPECIFIED, UNRECOGNIZED ->
           clientRequest.refuse(Why.NOT_FOUND, "No call has that reply token.");
     }

@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.service.Compression;
 import dev.fermata.core.service.DeclaredCharsets;
+import dev.fermata.core.service.Responses;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.node.loop.LaneLoop;
@@ -24,14 +25,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a call, from when it is queued for a connection until its single result. */
 final class PendingCall {
-  /** The same limit applies to an answer that is posted to a reply token. */
   static final int MAX_ANSWER_BYTES = Limits.MAX_BODY_BYTES;
 
   private static final String DISK_FAILED = "the node's disk could not hold its answer: ";
@@ -41,10 +40,6 @@ final class PendingCall {
 
   /** A call that waits longer than this is stale, since its answer may be recorded meanwhile. */
   private static final long FRESH_MILLIS = 1_000;
-
-  /** Headers kept out of the journal: cookies are credentials, and the others are hop-by-hop. */
-  private static final Set<String> UNRECORDED =
-      Set.of("set-cookie", "connection", "keep-alive", "transfer-encoding");
 
   final Post post;
   final boolean repeat;
@@ -101,7 +96,7 @@ final class PendingCall {
 
   /** Appends a chunk to the body. Returns false, and ends the call, if no more is wanted. */
   boolean take(ByteBuf chunk) {
-    if (answer.size() - headerBytes + chunk.readableBytes() > MAX_ANSWER_BYTES) {
+    if (Responses.isTooLarge(answer.size() - headerBytes + chunk.readableBytes())) {
       answered(_ -> true);
     } else if (chunk.isReadable()) {
       hold(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
@@ -148,7 +143,7 @@ final class PendingCall {
     var kept = new ArrayList<HttpHeader>();
     for (var header : all) {
       var name = header.getKey().toString().toLowerCase(Locale.ROOT);
-      if (!name.startsWith(":") && !UNRECORDED.contains(name)) {
+      if (Responses.isRecorded(name)) {
         kept.add(
             HttpHeader.newBuilder().setName(name).setValue(header.getValue().toString()).build());
       }

@@ -114,4 +114,63 @@ class RetryByHandTest {
 
     assertThatThrownBy(() -> run.retry(PAY)).hasMessageContaining("no call to retry");
   }
+
+  @Test
+  void anAnswerThatIsPostedDuringThePauseReachesTheProgram() {
+    var run = pausedAfter(ATTEMPTS, "settle");
+
+    assertThat(bank.last().reply(200, "[]")).as("whether a misfit is taken").isFalse();
+    assertThat(bank.last().answer(new Text("posted"))).isTrue();
+    assertThat(bank.last().answer(new Text("posted"))).isTrue();
+    cluster.failOver();
+    assertThat(run.paused().getReason()).isEqualTo("failed");
+    run.retry(PAY);
+
+    assertThat(run.result(Text.class)).isEqualTo(new Text("posted"));
+    assertThat(bank.keys()).hasSize(ATTEMPTS);
+    run.recording().replaysWith(Settlements.class);
+  }
+
+  @Test
+  void soItDoesAfterAPlainResume() {
+    var run = pausedAfter(ATTEMPTS, "settle");
+    var large = new Text("x".repeat(2_000));
+
+    assertThat(bank.last().answer(large)).isTrue();
+    cluster.failOver();
+    run.resume();
+
+    assertThat(run.result(Text.class)).isEqualTo(large);
+  }
+
+  @Test
+  void aDeedThatFollowedTheFailureIsOwedAfterAPostToo() {
+    var run = pausedAfter(ATTEMPTS, "apologize");
+
+    assertThat(bank.last().answer(INVOICE)).isTrue();
+    run.resume();
+
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+  }
+
+  @Test
+  void aPostThatCannotTakeARefusalsPlaceIsToldSo() {
+    bank.failWith(402, 1);
+    var run = cluster.start("settle", INVOICE);
+    assertThat(run.paused().getReason()).isEqualTo("failed");
+
+    assertThat(bank.last().answer(INVOICE)).isFalse();
+  }
+
+  @Test
+  void soIsOneWhoseProgramHasGoneOnWithoutIt() {
+    shop.failWith(503, ATTEMPTS);
+    var run = cluster.start("settle", INVOICE);
+    var payment = bank.next();
+
+    assertThat(shop.last().answer(INVOICE)).isFalse();
+
+    payment.answer(INVOICE);
+    assertThat(run.result(Text.class)).isEqualTo(INVOICE);
+  }
 }

@@ -213,7 +213,8 @@ public final class Home {
   }
 
   static HomeResponse statusOf(WorkflowState workflow) {
-    return HomeResponse.newBuilder().setStatus(workflow.status()).build();
+    var response = HomeResponse.newBuilder().setStatus(workflow.status());
+    return response.setStartsChildren(!workflow.children().isEmpty()).build();
   }
 
   static HomeResponse responseOf(MessageStatus message) {

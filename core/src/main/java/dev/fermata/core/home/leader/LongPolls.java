@@ -105,7 +105,8 @@ final class LongPolls implements LeaderTask {
   private static boolean mustWait(Await await, @Nullable WorkflowState workflow) {
     return await.getWaitMillis() > 0
         && workflow != null
-        && !workflow.hasEnded()
+        && (!workflow.hasEnded()
+            || (await.getUntilChildrenStart() && !workflow.children().isEmpty()))
         && !(await.getUntilPaused() && workflow.isPaused())
         && (await.getMessage().isEmpty()
             || new MessageLog(workflow).awaitsReply(await.getMessage()));

@@ -106,6 +106,14 @@ final class CallEntry {
         && answer().getKind() == Answer.Kind.VALUE;
   }
 
+  boolean isUsedUp() {
+    return delivery != null && delivery.isUsedUp();
+  }
+
+  boolean hasFailed() {
+    return answer != null && answer.getKind() == Answer.Kind.FAILED;
+  }
+
   boolean isCancelled() {
     return answer != null && answer.getKind() == Answer.Kind.CANCELLED;
   }

@@ -8,18 +8,22 @@ import dev.fermata.core.schema.Segment;
 import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * An operator's retry of keyed calls that have used up their attempts. It is a rewind to before
  * their failures, after which they count as given up. So the next run sends them again under their
- * keys, and owes any deed that had followed.
+ * keys, and owes any deed that had followed. An answer that is posted meanwhile takes a failure's
+ * place by the same rewind.
  *
  * <p>Invariant: no event of the journal has delivered a failure that is taken back.
  */
 public final class CallRetries {
+  private static final String FAILED = "failed";
+
   /** Any other pause waits for another decision, which a retry must not make in passing. */
-  private static final Set<String> PAUSES = Set.of("failed", "operator");
+  private static final Set<String> PAUSES = Set.of(FAILED, "operator");
 
   private CallRetries() {}
 
@@ -32,7 +36,7 @@ public final class CallRetries {
     }
     for (int i = 0; i < progress.getGivenFailuresCount(); i++) {
       var entry = calls.find(progress.getGivenFailures(i).getCall());
-      if (entry != null && isUsedUp(entry)) {
+      if (entry != null && entry.isUsedUp()) {
         setGivenAt(calls, entry, progress.getGivenFailures(i).getEvent());
       }
     }
@@ -48,11 +52,49 @@ public final class CallRetries {
     var calls = workflow.calls();
     var named = usedUp(calls).stream().filter(it -> goesBy(it.delivery().report(), name)).toList();
     long operations = named.stream().map(it -> nameOf(it.delivery().report())).distinct().count();
-    if (named.isEmpty()
-        || (name.isEmpty() && operations > 1)
+    if ((name.isEmpty() && operations > 1)
         || !PAUSES.contains(workflow.status().getPaused().getReason())) {
       return false;
+    } else if (named.isEmpty()) {
+      return calls.answers.unseen().stream()
+          .anyMatch(it -> isAnsweredLate(it) && goesBy(it.delivery().report(), name));
     }
+    rewindToBefore(workflow, named);
+    for (var entry : named) {
+      var givenUp = Answers.of(entry.call, Answer.Kind.CANCELLED);
+      calls.answers.put(
+          entry, entry.answer().getWithdrawn() ? Answers.withdrawn(givenUp) : givenUp);
+    }
+    return true;
+  }
+
+  /**
+   * Whether a post can still become the answer of this call, though its attempts are used up. A
+   * program that has gone on from the failure is not rewound unasked, but one that has failed is.
+   */
+  public static boolean awaitsPost(WorkflowState workflow, ByteString call) {
+    var entry = workflow.calls().find(call);
+    return entry != null
+        && entry.isUsedUp()
+        && !entry.answer().getWithdrawn()
+        && workflow.phase() instanceof Phase.Held(var paused)
+        && (!entry.seen || paused.getReason().equals(FAILED));
+  }
+
+  /** Puts a post in the place of the failure of a call that {@link #awaitsPost}. */
+  static void replaceFailure(WorkflowState workflow, Answer post) {
+    var entry = Objects.requireNonNull(workflow.calls().find(post.getCall()));
+    rewindToBefore(workflow, List.of(entry));
+    entry.delivery().noteLateAnswer();
+    workflow.calls().answers.put(entry, entry.delivery().qualify(post));
+  }
+
+  private static boolean isAnsweredLate(CallEntry entry) {
+    return entry.delivery != null && entry.delivery.isAnsweredLate();
+  }
+
+  private static void rewindToBefore(WorkflowState workflow, List<CallEntry> named) {
+    var calls = workflow.calls();
     long events = workflow.journal().length();
     long cut = named.stream().mapToLong(it -> it.delivery().givenAt()).reduce(events, Math::min);
     workflow
@@ -61,11 +103,7 @@ public final class CallRetries {
     workflow.chronicle().retried(cut, events);
     leaveOrderOfDeeds(calls, Set.copyOf(named));
     calls.answers.noteRewind();
-    for (var entry : named) {
-      entry.delivery().takeBackFailure();
-      calls.answers.put(entry, Answers.of(entry.call, Answer.Kind.CANCELLED));
-    }
-    return true;
+    named.forEach(entry -> entry.delivery().takeBackFailure());
   }
 
   /**
@@ -93,11 +131,7 @@ public final class CallRetries {
   }
 
   private static List<CallEntry> usedUp(CallTable calls) {
-    return calls.answers.all().stream().filter(CallRetries::isUsedUp).toList();
-  }
-
-  private static boolean isUsedUp(CallEntry entry) {
-    return entry.delivery != null && entry.delivery.isUsedUp();
+    return calls.answers.all().stream().filter(CallEntry::isUsedUp).toList();
   }
 
   private static void setGivenAt(CallTable calls, CallEntry entry, long event) {

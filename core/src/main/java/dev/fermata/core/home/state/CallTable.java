@@ -183,10 +183,10 @@ public final class CallTable {
         && (entry.delivery == null || entry.delivery.qualify(answer).equals(answer));
   }
 
-  /** The name of the class that an open call's answer is read as, or empty. */
+  /** The name of the class that a post to this call would be read as, or empty. */
   public String answerType(ByteString call) {
     var entry = find(call);
-    return entry == null || entry.delivery == null || !entry.isOpen()
+    return entry == null || entry.delivery == null || !(entry.isOpen() || entry.isUsedUp())
         ? ""
         : entry.delivery.answerType();
   }
@@ -446,10 +446,12 @@ public final class CallTable {
     return entry.delivery == null ? answer : entry.delivery.withDetails(answer);
   }
 
-  /** Marks a call that was cancelled or has timed out as one whose service knows that. */
+  /**
+   * Marks a call that was given up, or has used up its attempts, as one whose service knows that.
+   */
   void withdraw(ByteString call) {
     var entry = find(call);
-    if (entry != null && (entry.isCancelled() || entry.hasTimedOut())) {
+    if (entry != null && (entry.isCancelled() || entry.hasTimedOut() || entry.isUsedUp())) {
       entry.answer = Answers.withdrawn(entry.answer());
       changed(entry);
     }

@@ -226,6 +226,14 @@ final class Delivery {
     past = past.usedUp(false);
   }
 
+  void noteLateAnswer() {
+    past = past.answeredLate();
+  }
+
+  boolean isAnsweredLate() {
+    return past.state().getAnsweredLate();
+  }
+
   boolean hasFailedAttempts() {
     return past.failures() > 0;
   }

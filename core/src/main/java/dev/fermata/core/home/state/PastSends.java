@@ -72,6 +72,10 @@ record PastSends(DeliveryState state, long firstWallMillis) {
     return with(state.toBuilder().setUsedUp(isUsedUp).clearGivenAt());
   }
 
+  PastSends answeredLate() {
+    return with(state.toBuilder().setAnsweredLate(true));
+  }
+
   PastSends givenAt(long event) {
     return with(state.toBuilder().setGivenAt(event));
   }

@@ -337,7 +337,10 @@ public final class WorkflowState {
   public Receipt record(Input input, long time, Consumer<Answer> repeated) {
     var receipt = Receipt.RECEIPT_UNSPECIFIED;
     for (var answer : input.getAnswersList()) {
-      receipt = isPurged() ? receiptAfterPurge(answer) : record(answer, time);
+      receipt =
+          isPurged()
+              ? receiptAfterPurge(answer)
+              : input.getOutranksFailure() ? recordPost(answer, time) : record(answer, time);
       if (receipt == Receipt.TOO_LATE && input.getPosted() && !hasEnded()) {
         calls.withdraw(answer.getCall());
       } else if (receipt == Receipt.REPEATED && input.getKeepsReceipt()) {
@@ -352,6 +355,23 @@ public final class WorkflowState {
       }
     }
     return receipt;
+  }
+
+  /**
+   * A failure in a response may be a proxy's, so a post that differs from it is no repeat. It
+   * either reaches the program, or is too late.
+   */
+  private Receipt recordPost(Answer post, long time) {
+    var entry = calls.find(post.getCall());
+    if (entry == null || !entry.hasFailed() || calls.hasAnswer(post)) {
+      return record(post, time);
+    } else if (CallRetries.awaitsPost(this, entry.call) && calls.answers.hasRoomFor(post)) {
+      CallRetries.replaceFailure(this, post);
+      enter(phase);
+      return Receipt.RECORDED;
+    }
+    var asPosted = calls.answerOf(entry).toBuilder().clearAfterUnknownOutcome().build();
+    return receipts.has(asPosted) ? record(post, time) : Receipt.TOO_LATE;
   }
 
   /** After the workflow's end, any answer but the recorded one is too late. */

@@ -1,0 +1,21 @@
+# A child was 404 just after its parent's commit
+
+**Found by** a model that wrote none of the code, on real nodes: 28 to 39 of 600 requests.
+
+**How it showed.** A parent returned its child's id. A client that saw `committed` and at once sent the child a message or a cancel got 404, which is final, while the child ran on.
+
+**Cause.** The ack left when the ending was applied. `ChildStarter` began only then.
+
+**Fix.** A home says with a status that children are still to be started. The client's node then waits for that before it answers, be the request a poll, a cancel or a repeated start.
+If it cannot in time, the answer is 503, never `running`, which would contradict the commit's visible tuples. Triggers do not wait.
+
+| Option | Why not |
+| --- | --- |
+| A hold on each child's id, in the commit's prepare | It is the whole cure, but makes up to thousands of homes parties to a commit. Not built. |
+| A home that knows no such id asks the parent | An id does not name its parent. |
+
+**What is left.** Whoever learns the id from one of the commit's tuples or after-commit calls, and not from its ack, can still be early. Asking for the parent's status first closes that.
+
+**Test.** `ChildrenAfterTheAckTest`. The simulation only checked that each child ran in the end.
+
+**Cost.** The ack of a commit with children takes two more replicated writes, and waits while a child's home has no majority or is read-only. Other commits pay nothing.
