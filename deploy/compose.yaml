@@ -8,7 +8,7 @@ x-node: &node
     dockerfile: deploy/Dockerfile
   restart: unless-stopped
   # A node takes up to 25 s to hand over its work. Docker's default would kill it after 10.
-  stop_grace_period: 30s
+  stop_grace_period: 10m
   ulimits:
     nofile: 262144
   healthcheck:

@@ -25,7 +25,7 @@ spec:
       annotations: {{- toYaml .Values.podAnnotations | nindent 8 }}
     spec:
       # A node takes up to 25 s to hand over its work and to leave its stop token.
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 600
       serviceAccountName: {{ .Release.Name }}
       automountServiceAccountToken: false
       # They would set variables that begin with FERMATA_.

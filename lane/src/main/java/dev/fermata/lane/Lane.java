@@ -22,6 +22,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.port.timing.ControlTimings;
+import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.rpc.RelayNetwork;
 import dev.fermata.core.rpc.Router;
@@ -30,6 +31,7 @@ import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Party;
+import dev.fermata.core.schema.Stopping;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.worker.Worker;
@@ -231,10 +233,30 @@ public final class Lane implements Network.Receiver {
   }
 
   /**
-   * Call it when the node is about to stop and has handed over its leads. See {@link Worker#leave}.
+   * Call it when the node is about to stop and has handed over its leads. After {@link
+   * Worker#leave} it waits for the nodes that are stopping too, since their answers need a
+   * majority.
    */
   public void finishCalls(Runnable then) {
-    worker.leave(then);
+    worker.leave(() -> loop.after(RequestTimings.LINGER_MILLIS, () -> outwaitPeers(then)));
+  }
+
+  private void outwaitPeers(Runnable then) {
+    if (router.pinger().isNeededByStoppingNode()) {
+      loop.after(ControlTimings.TICK_MILLIS, () -> outwaitPeers(then));
+    } else {
+      then.run();
+    }
+  }
+
+  private void announceStop() {
+    var notice = Stopping.newBuilder().setAwaitsAnswers(worker.awaitsAnswers());
+    var packet = Packet.newBuilder().setLane(0).setStopping(notice).build();
+    for (var node : router.view().getNodesList()) {
+      if (!node.getId().equals(nodeState.self().getNode())) {
+        router.send(node.getId(), packet);
+      }
+    }
   }
 
   /** The last step of a clean stop. See {@link Logs#prepareToStop}. */
@@ -364,6 +386,9 @@ public final class Lane implements Network.Receiver {
     followView();
     localReplicas.tick();
     counter.enrolIfNeeded();
+    if (nodeState.isStopping()) {
+      announceStop();
+    }
   }
 
   private void seeNewestView() {

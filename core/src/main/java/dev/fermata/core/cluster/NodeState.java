@@ -332,7 +332,7 @@ public final class NodeState {
     return actingLeaders.getOrDefault(group, view.getGroups(group).getPreferredLeader());
   }
 
-  boolean isStopping() {
+  public boolean isStopping() {
     return stopping;
   }
 

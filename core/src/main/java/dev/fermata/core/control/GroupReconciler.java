@@ -276,6 +276,7 @@ public final class GroupReconciler {
 
   private boolean isHealthy(String other) {
     return answers(other)
+        && router.pinger().takesWork(other)
         && Views.node(router.view(), other).filter(Views::isInService).isPresent();
   }
 

@@ -7,6 +7,7 @@ import dev.fermata.core.port.timing.DetectorTimings;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Ping;
+import dev.fermata.core.schema.Stopping;
 import dev.fermata.core.schema.View;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -43,6 +44,7 @@ public final class Pinger {
   private final Network network;
   private final FailureDetector detector;
   private final Measurements measurements;
+  private final StoppingNodes stopping;
   private final Map<String, Interest> interests = new LinkedHashMap<>();
   private SampledPeers peers = SampledPeers.NONE;
   private Set<String> suspects = Set.of();
@@ -60,6 +62,7 @@ public final class Pinger {
     this.network = network;
     this.detector = shared.detector();
     this.measurements = shared.measurements();
+    this.stopping = shared.stopping();
     this.tickedAtMillis = loop.millis();
     loop.every(DetectorTimings.TICK_MILLIS, this::tick);
   }
@@ -73,6 +76,20 @@ public final class Pinger {
   /** Whether the node has been silent for long enough to try another, where a mistake is cheap. */
   public boolean isSuspect(String node) {
     return watch(node) && detector.isSuspect(node);
+  }
+
+  /** Whether the node is neither suspect nor stopping. */
+  public boolean takesWork(String node) {
+    return !isSuspect(node) && !stopping.has(node, loop.millis());
+  }
+
+  /** Whether another node is stopping, and needs its peers to record answers first. */
+  public boolean isNeededByStoppingNode() {
+    return stopping.awaitAnswers(loop.millis());
+  }
+
+  void onStopping(String node, Stopping notice) {
+    stopping.heard(node, notice, loop.millis());
   }
 
   public boolean suspectsAnyNode() {

@@ -32,9 +32,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router {
   /** What the routers of one node's lanes share. */
-  public record Shared(FailureDetector detector, Measurements measurements, Monitor monitor) {
+  public record Shared(
+      FailureDetector detector,
+      Measurements measurements,
+      StoppingNodes stopping,
+      Monitor monitor) {
     public Shared(Timings timings, Monitor monitor) {
-      this(new FailureDetector(timings), new Measurements(timings.detector()), monitor);
+      this(
+          new FailureDetector(timings),
+          new Measurements(timings.detector()),
+          new StoppingNodes(),
+          monitor);
     }
   }
 
@@ -291,6 +299,7 @@ public final class Router {
       case ELECTED -> onElected(node, packet.getElected());
       case LEADING -> requests.onLeading(node, packet.getLeading());
       case PING -> pinger.onPing(node, packet);
+      case STOPPING -> pinger.onStopping(node, packet.getStopping());
       case PONG -> pinger.onPong(node, packet.getPong());
       default -> {
         return false;

@@ -210,15 +210,12 @@ public final class Worker {
     leaving = true;
     caller.beginToStop();
     runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
-    awaitCalls(loop.millis(), then);
+    caller.drain(then);
   }
 
-  private void awaitCalls(long sinceMillis, Runnable then) {
-    if (caller.isDrained(sinceMillis, loop.timings().workflow().callDrainMillis)) {
-      then.run();
-    } else {
-      loop.after(loop.timings().rpc().localPollMillis, () -> awaitCalls(sinceMillis, then));
-    }
+  /** See {@link Caller#awaitsAnswers}. */
+  public boolean awaitsAnswers() {
+    return caller.awaitsAnswers();
   }
 
   /** The workflows whose continuations are in memory here. */

@@ -27,8 +27,10 @@ import java.util.stream.Stream;
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
-  /** A node ends within 30 s of SIGTERM. One that is killed sooner leaves no stop token. */
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(40);
+  /** A node ends within 30 s of its last once call. One that is killed sooner loses that call. */
+  private static final Duration STOP_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(40);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final int LOG_LINES_SHOWN = 5;
@@ -302,7 +304,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private static void destroy(List<ProcessHandle> processes) {
     processes.forEach(ProcessHandle::destroyForcibly);
-    var survivor = awaitEnd(processes, STOP_TIMEOUT);
+    var survivor = awaitEnd(processes, KILL_TIMEOUT);
     if (survivor.isPresent()) {
       throw new IllegalStateException("Process " + survivor.get() + " does not end on SIGKILL.");
     }

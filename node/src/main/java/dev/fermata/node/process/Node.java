@@ -66,12 +66,6 @@ final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long MAX_HAND_OVER_MILLIS = 4_000;
 
-  /** The wait for calls in flight at shutdown. Most of it allows for slow recording of answers. */
-  private static final long MAX_CALL_MILLIS = 20_000;
-
-  /** The wait at shutdown for responses that are still being sent after the leadership transfer. */
-  private static final long LINGER_MILLIS = 200;
-
   /** The pause between scrubs, so that a small folder is not read continuously. */
   private static final Duration BETWEEN_SCRUBS = Duration.ofSeconds(20);
 
@@ -352,17 +346,17 @@ final class Node {
 
   /**
    * Shuts down gracefully: transfers leadership to avoid elections, lets outside calls finish, and
-   * stops the replicas. Each step has a timeout.
+   * stops the replicas. Only once calls can make it take long.
    */
   void shutDown() {
     if (refusal.isDone()) {
       return;
     }
     await(MAX_HAND_OVER_MILLIS, Stream.of(on(0, lanes.getFirst().admin()::handOverLeads)));
-    await(
-        MAX_CALL_MILLIS,
-        IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::finishCalls)));
-    LockSupport.parkNanos(MILLISECONDS.toNanos(LINGER_MILLIS));
+    IntStream.range(0, lanes.size())
+        .mapToObj(i -> on(i, lanes.get(i)::finishCalls))
+        .toList()
+        .forEach(CompletableFuture::join);
     await(
         MAX_REPLICA_STOP_MILLIS,
         IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::stopReplicas)));

@@ -4,6 +4,7 @@ import dev.fermata.core.home.state.MessageLog;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Await;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
@@ -125,6 +126,13 @@ final class LongPolls implements LeaderTask {
   }
 
   private static HomeResponse responseTo(Await await, @Nullable WorkflowState workflow) {
+    if (await.hasGivenBy()) {
+      var open = Appended.newBuilder();
+      if (workflow != null) {
+        workflow.calls().givenBy(await.getGivenBy()).forEach(it -> open.addCalls(it.getCall()));
+      }
+      return HomeResponse.newBuilder().setAppended(open).build();
+    }
     if (workflow == null) {
       return Home.refusal(Refusal.NO_SUCH_WORKFLOW);
     }

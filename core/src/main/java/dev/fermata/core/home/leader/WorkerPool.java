@@ -90,7 +90,7 @@ final class WorkerPool {
     } else {
       chosen = slowStart.workerFor(hash, loop.millis());
     }
-    return chosen == null || router.pinger().isSuspect(chosen) ? router.self().getNode() : chosen;
+    return chosen == null || !router.pinger().takesWork(chosen) ? router.self().getNode() : chosen;
   }
 
   void send(String worker, Wake.Builder wake) {

@@ -392,7 +392,7 @@ final class WorkflowScheduler implements LeaderTask {
     var suspected = new HashSet<String>();
     workers.forEach(
         (worker, lostLinks) -> {
-          if (pinger.isSuspect(worker) || pinger.lostLinks(worker) != lostLinks) {
+          if (!pinger.takesWork(worker) || pinger.lostLinks(worker) != lostLinks) {
             suspected.add(worker);
           }
         });

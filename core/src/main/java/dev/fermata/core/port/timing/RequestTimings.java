@@ -62,6 +62,9 @@ public final class RequestTimings extends TimingGroup {
   /** For how long a restarted node names its suspect workflows to all nodes, without an answer. */
   public final long announceMillis = vary(30_000);
 
+  /** A stopping node's wait for its last responses to leave, and for word of other stops. */
+  public static final long LINGER_MILLIS = 2 * ControlTimings.TICK_MILLIS;
+
   /** How long a stopping node tries to hand over its leads. */
   public final long handOverAllMillis = vary(3_000);
 

@@ -11,6 +11,9 @@ public final class RpcTimings extends TimingGroup {
   /** The step in which the router and the relays count time. */
   public static final long TICK_MILLIS = 50;
 
+  /** How long a node's word that it is stopping counts. It repeats that ten times as often. */
+  public static final long STOPPING_NOTICE_MILLIS = 10 * ControlTimings.TICK_MILLIS;
+
   /** When a request without an answer is sent again. */
   public final Backoff resend = new Backoff(vary(1_000), 3);
 

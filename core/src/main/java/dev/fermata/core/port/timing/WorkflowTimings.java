@@ -89,10 +89,16 @@ public final class WorkflowTimings extends TimingGroup {
   public final long callTimeoutSlackMillis = vary(5_000);
 
   /**
-   * A worker that is shutting down waits for responses for this long after it began to, and after
-   * its last send.
+   * A worker that is shutting down waits for responses to keyed calls for this long after it began
+   * to, and after its last send.
    */
   public final long callDrainMillis = vary(4_000);
+
+  /** After its last once call, it waits for this long at most for homes to record answers. */
+  public final long recordingMillis = vary(20_000);
+
+  /** How often it asks whether its once calls are still wanted, and logs those that are. */
+  public final long wantedPollMillis = vary(2_000);
 
   /**
    * How long calls to a service must keep failing before it counts as down, so that a short outage

@@ -130,6 +130,7 @@ public final class Caller {
   private final Loop loop;
   private final CallTransport callTransport;
   private final MemoryBudget.Account unlogged;
+  private final OnceCalls onceCalls;
 
   /** The number of unanswered requests to homes and to the control group. */
   private int openRequests;
@@ -149,6 +150,7 @@ public final class Caller {
     this.router = router;
     this.loop = loop;
     this.callTransport = callTransport;
+    this.onceCalls = new OnceCalls(router, loop);
   }
 
   /** Takes an append to its home, and sends the calls that the home gives to this process. */
@@ -356,13 +358,38 @@ public final class Caller {
     awaitingChecks.clear();
   }
 
+  /** Calls back once it is drained, or once the homes have had their time to record answers. */
+  public void drain(Runnable then) {
+    onceCalls.watch();
+    drain(loop.millis(), then);
+  }
+
+  private void drain(long sinceMillis, Runnable then) {
+    var timings = loop.timings().workflow();
+    boolean inVain =
+        loop.millis() > sinceMillis + timings.recordingMillis && !onceCalls.areRecent();
+    if (inVain || isDrained(sinceMillis, timings.callDrainMillis)) {
+      then.run();
+    } else {
+      loop.after(loop.timings().rpc().localPollMillis, () -> drain(sinceMillis, then));
+    }
+  }
+
+  /** Whether a once call is out, or its answer may still be on its way to its home. */
+  public boolean awaitsAnswers() {
+    return !onceCalls.isEmpty() || (onceCalls.areRecent() && openRequests + arrived.size() > 0);
+  }
+
   /**
-   * Whether this process could stop without losing a call. Calls in flight are ignored once {@code
-   * slowMillis} have passed since both the last first send and the beginning of the stop.
+   * Whether this process could stop without losing a call. Keyed calls in flight are ignored once
+   * {@code slowMillis} have passed since both the last first send and the beginning of the stop.
    */
   public boolean isDrained(long stopBeganAtMillis, long slowMillis) {
     long waitedMillis = loop.millis() - Math.max(lastFirstSendAt, stopBeganAtMillis);
-    return openRequests == 0 && arrived.isEmpty() && (inFlight == 0 || waitedMillis > slowMillis);
+    return openRequests == 0
+        && arrived.isEmpty()
+        && onceCalls.isEmpty()
+        && (inFlight == 0 || waitedMillis > slowMillis);
   }
 
   private void post(Grant grant, String baseUrl) {
@@ -385,7 +412,9 @@ public final class Caller {
             intent.getKind() == Intent.Kind.ONCE,
             call);
     var then = reporting(grant);
-    if (grant.repeat) {
+    if (stopping && post.once()) {
+      then.accept(CallTransport.Broken.STALE);
+    } else if (grant.repeat) {
       callTransport.repeat(post, then);
     } else {
       lastFirstSendAt = loop.millis();
@@ -396,8 +425,13 @@ public final class Caller {
   /** Counts a call as in flight until its result is reported. */
   private Consumer<CallTransport.Result> reporting(Grant grant) {
     inFlight++;
+    Runnable ended =
+        grant.intent.getKind() == Intent.Kind.ONCE
+            ? onceCalls.add(grant.group.workflow, grant.intent, grant.nonce)
+            : () -> {};
     return result -> {
       inFlight--;
+      ended.run();
       grant.group.report(grant.intent, answerOf(grant, result));
     };
   }

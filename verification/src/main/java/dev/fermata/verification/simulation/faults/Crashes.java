@@ -5,6 +5,7 @@ import dev.fermata.verification.simulation.world.Computer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Faults of processes and machines. Each returns whether it could be injected. */
 final class Crashes {
@@ -46,8 +47,19 @@ final class Crashes {
             victim.crash();
           }
         };
-    victim.runOnLane(
-        lane -> lane.admin().handOverLeads(() -> active.fleet.world.scheduler.after(0, exit)));
+    var lanes = victim.lanes();
+    int[] busy = {lanes.size()};
+    Runnable laneDone =
+        () -> {
+          if (--busy[0] == 0) {
+            active.fleet.world.scheduler.after(0, exit);
+          }
+        };
+    Runnable finishCalls =
+        () ->
+            IntStream.range(0, lanes.size())
+                .forEach(i -> loops.get(i).soon(() -> lanes.get(i).finishCalls(laneDone)));
+    victim.runOnLane(lane -> lane.admin().handOverLeads(finishCalls));
     active.atEnd(exit);
     active.atEnd(victim::start);
     return victim.isUp();
