@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With fewer shards than nodes, followers run workflows too. */
 class CallsInCleanStopsTest {
@@ -58,9 +59,17 @@ class CallsInCleanStopsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"n1, n2", "n2, n3", "n3, n1"})
-  void newWorkflowsDoNotWaitForANodeThatStopsSlowly(String stopping, String other) {
+  @ValueSource(booleans = {true, false})
+  void newWorkflowsDoNotWaitForANodeThatStopsSlowly(boolean leads) {
     found(1, 3, 1);
+    // The control group's leader runs no workflows here, so it would stop at once.
+    var other = fleet.view().getGroups(0).getPreferredLeader();
+    var leader = fleet.view().getGroups(1).getPreferredLeader();
+    var stopping =
+        fleet.machines.keySet().stream()
+            .filter(it -> !it.equals(other) && it.equals(leader) == leads)
+            .findFirst()
+            .orElseThrow();
     leastMillis = SLOWEST_MILLIS - 1;
     startSome(other);
     beginToStop(stopping);
