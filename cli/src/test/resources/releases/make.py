@@ -4,7 +4,7 @@
 Usage: make.py COMMIT [FOLDER_WITH_ITS_BUILD]
 
 Without a folder, the commit is exported from this repository and built. README.md says what the
-fixture holds. It needs Linux, and JAVA_HOME must name a JDK 25.
+fixture holds. It needs Linux and libfaketime, and JAVA_HOME must name a JDK 25.
 """
 
 import json
@@ -23,7 +23,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 # A cluster remembers its addresses, so each fixture has a loopback address of its own.
-HOSTS = {"d5e6845": "127.77.2.1", "ed741bd2": "127.77.6.1", "c80dc072": "127.77.8.1"}
+HOSTS = {"d5e6845": "127.77.2.1", "ed741bd2": "127.77.6.1", "c80dc072": "127.77.8.1", "5ddb48be": "127.77.9.1"}
 PORT, SERVICE_PORT = 15100, 15110
 # They take long enough for each replica to flush its state.
 LATE_TUPLES = 100
@@ -31,10 +31,12 @@ LATE_TUPLES = 100
 commit = sys.argv[1]
 host = HOSTS[commit]
 has_all_features = commit != "d5e6845"
+has_namespaces = commit not in ("d5e6845", "ed741bd2", "c80dc072")
 url = f"http://{host}:{PORT}"
 scratch = Path(tempfile.mkdtemp(prefix="fermata-release-"))
 build = Path(sys.argv[2]).resolve() if len(sys.argv) > 2 else scratch / "build"
 cluster = scratch / "cluster"
+archive = scratch / "archive"
 fixture = HERE / commit
 tokens, keys = {}, {}
 
@@ -67,10 +69,12 @@ def fermata(*arguments):
     run(build / "fermata", *arguments, "--cluster", url)
 
 
-def ask(method, path, body=None):
+def ask(method, path, body=None, namespace=None):
     data = None if body is None else json.dumps(body).encode()
     request = urllib.request.Request(url + path, data, {"Content-Type": "application/json"})
     request.method = method
+    if namespace:
+        request.add_header("Fermata-Namespace", namespace)
     with urllib.request.urlopen(request, timeout=60) as response:
         return json.loads(response.read() or "null")
 
@@ -112,15 +116,42 @@ def rewind(workflow):
     until(lambda: status(workflow)["rewinds"] == 1)
 
 
-def deploy():
-    tools, classes = Path(os.environ["JAVA_HOME"]) / "bin", scratch / "classes"
-    run(tools / "javac", "-cp", build / "api/target/classes", "-d", classes, HERE / "Stored.java")
+def deploy(program, service, *options):
+    tools, classes = Path(os.environ["JAVA_HOME"]) / "bin", scratch / program
+    run(tools / "javac", "-cp", build / "api/target/classes", "-d", classes, HERE / f"{program}.java")
     run(tools / "jar", "cf", scratch / "stored.jar", "-C", classes, ".")
-    fermata("deploy", scratch / "stored.jar", "--service", f"shop=http://{host}:{SERVICE_PORT}/shop")
+    fermata("deploy", scratch / "stored.jar", "--service", f"{service}=http://{host}:{SERVICE_PORT}/shop", *options)
+
+
+def book():
+    deploy("Booking", "bank", "--namespace", "buying")
+    ask("PUT", "/v1/transactions/seat", {"put": [put("seats", "show", {"text": "a1"})]}, "buying")
+    ask("PUT", "/v1/workflows/booking", {"type": "book", "input": {"text": "ann"}}, "buying")
+    reply = ask("PUT", "/v1/workflows/booking/mailboxes/amend/first?wait=30s", {"text": "aisle"}, "buying")
+    assert reply == {"text": "a1 old-authorize aisle"}, reply
+
+
+def keep_archive():
+    """Packs it as the cluster's loss would leave it. The folders must not name a store that is gone."""
+    fermata("archive", f"file:{archive}")
+    shutil.copytree(archive, scratch / "kept")
+    run("tar", "-czf", fixture / "archive.tar.gz", "--owner=0", "--group=0", "-C", scratch / "kept", ".")
+    run(build / "fermata", "archive", f"file:{scratch / 'kept'}", "--verify")
+    fermata("archive", "--stop")
+
+
+def set_clocks_back():
+    """Keys last a day by the wall clock. So the fixture is born older, and tests the same on every day."""
+    os.environ["LD_PRELOAD"] = str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")))
+    os.environ.update(FAKETIME="-2d", FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_FORCE_MONOTONIC_FIX="0")
 
 
 def fill():
-    deploy()
+    if has_namespaces:
+        archive.mkdir()
+        fermata("archive", f"file:{archive}")
+        book()
+    deploy("Stored", "shop")
     stock = [put("stock", f"i{n}", {"size": n, "note": "größe"}, n + 1) for n in range(30)]
     transact("stock", put=stock)
     transact("sale", take=[{"channel": "stock", "key": "i7", "match": {"size": 7}, "count": 3}])
@@ -204,11 +235,15 @@ def main():
     fixture.mkdir()
     shop = ThreadingHTTPServer((host, SERVICE_PORT), Shop)
     threading.Thread(target=shop.serve_forever, daemon=True).start()
+    if has_namespaces:
+        set_clocks_back()
     try:
         run(build / "fermata", "up", "--dir", cluster, "--shards", 3, "--hosts", host, "--port", PORT)
         fill()
         (fixture / "facts.json").write_text(json.dumps(describe(), sort_keys=True) + "\n")
         fermata("backup", fixture / "cluster.backup")
+        if has_namespaces:
+            keep_archive()
         if has_all_features:
             stop_unevenly()
     finally:

@@ -14,11 +14,18 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that an earlier release has left at different indexes end with one state. */
+@ParameterizedClass
+@ValueSource(longs = {0, 1})
 class LineageTest {
+  /** What the earlier release stored as the lineage. Those before format 9 stored none. */
+  @Parameter long oldLineage;
+
   /** Stands for what the earlier release stored differently. It holds the state's index. */
   private static final byte[] TRACE = {9};
 
@@ -96,7 +103,7 @@ class LineageTest {
     servers().forEach(server -> server.loop.stop());
     for (var server : servers().toList()) {
       var disk = server.disk.mount(s.scheduler.newLoop());
-      var head = headOf(server).toBuilder().clearLineage().build();
+      var head = headOf(server).toBuilder().clearFormat().setLineage(oldLineage).build();
       byte[] index = {(byte) head.getApplied().getIndex()};
       disk.writeState(
           List.of(

@@ -1,5 +1,6 @@
 package dev.fermata.cli.durability;
 
+import static dev.fermata.cli.contract.Cli.fermata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -10,6 +11,8 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.fermata.cli.backup.Restore;
 import dev.fermata.client.Client;
+import dev.fermata.client.Credentials;
+import dev.fermata.client.Filter;
 import dev.fermata.client.Query;
 import dev.fermata.client.Status;
 import dev.fermata.client.Transaction;
@@ -20,6 +23,7 @@ import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Member;
 import dev.fermata.node.local.Plan;
 import dev.fermata.node.storage.Storage;
+import dev.fermata.replication.store.Lineage;
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Commands;
 import java.io.IOException;
@@ -68,7 +72,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"d5e6845", "ed741bd2", "c80dc072"})
+  @ValueSource(strings = {"d5e6845", "ed741bd2", "c80dc072", "5ddb48be"})
   void aBackupIsRestored(String release) throws IOException {
     openShop(release);
     var restore = Restore.of(FIXTURES.resolve(release).resolve("cluster.backup"));
@@ -81,7 +85,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ed741bd2", "c80dc072"})
+  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be"})
   void itsFoldersOpenInPlace(String release) throws IOException {
     unpack(release);
 
@@ -90,12 +94,29 @@ class OldReleasesIT {
 
   /** A state is durable only once it is flushed, so a stop can leave any part of a log to apply. */
   @ParameterizedTest
-  @ValueSource(strings = {"ed741bd2", "c80dc072"})
+  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be"})
   void soDoItsLogsAlone(String release) throws IOException {
     unpack(release);
     List.of("n1", "n2", "n3").forEach(it -> Commands.run("rm", "-r", dir + "/" + it + "/state"));
 
     openInPlace(release);
+  }
+
+  /** Its images are of empty shards, so this build applies all that the release had logged. */
+  @ParameterizedTest
+  @ValueSource(strings = "5ddb48be")
+  void itsArchiveIsPromoted(String release) throws IOException {
+    openShop(release);
+    var archive = Files.createDirectory(dir.resolve("archive")).toString();
+    Commands.run("tar", "-xzf", FIXTURES + "/" + release + "/archive.tar.gz", "-C", archive);
+    var nodes = dir.resolve("nodes");
+    var promotion =
+        fermata("promote", "file:" + archive, "--never-forced", "--dir", nodes, "--port", 0);
+    cluster = LocalCluster.up(Plan.of(nodes));
+    client = Client.of(cluster.urls());
+    promotion.succeeds();
+
+    expectEverything(release);
   }
 
   private void unpack(String release) throws IOException {
@@ -114,6 +135,7 @@ class OldReleasesIT {
           .as("an old build's refusal")
           .isPresent();
     }
+    assertThat(Lineage.FORMAT).as("the format that begins new lineages").isEqualTo(Formats.OLDEST);
     assertThat(client.read(Query.of("late")).count(0)).isEqualTo(100);
 
     expectEverything(release);
@@ -128,10 +150,16 @@ class OldReleasesIT {
     expectRewindsToRepeatNothing();
     expectAnOwedDeedToPause();
     expectOtherBytesToPause(release);
+    if (release.equals("5ddb48be")) {
+      expectAnExpiredKeyToWaitForAnOperator();
+    }
     expectAfterCommitCallsToBeDelivered();
     if (facts.has("changes")) {
       expectTheFeed();
       expectTriggersToGoOn();
+    }
+    if (release.equals("5ddb48be")) {
+      expectTheBookingToGoOn();
     }
     assertThat(calls).extracting(Call::operation).doesNotContain("quote", "pay");
   }
@@ -203,6 +231,12 @@ class OldReleasesIT {
   }
 
   private void expectAnOwedDeedToPause() {
+    if (facts.at("/statuses/owing").has("paused")) {
+      // That release had paused it before its second payment.
+      client.admin().resume("owing");
+      assertThat(settled("owing").paused().reason()).isEqualTo("conflict");
+      return;
+    }
     approve("owing");
     assertThat(settled("owing").paused().reason()).isEqualTo("conflict");
 
@@ -213,7 +247,7 @@ class OldReleasesIT {
   /** It keeps the answer that woke it, and goes on under code that makes the old bytes. */
   private void expectOtherBytesToPause(String release) {
     approve("misquoted");
-    if (!release.equals("c80dc072")) {
+    if (Set.of("d5e6845", "ed741bd2").contains(release)) {
       assertThat(settled("misquoted").paused().reason()).isEqualTo("upgrade");
       client.admin().resume("misquoted");
       assertThat(settled("misquoted").paused().reason()).isEqualTo("upgrade");
@@ -226,6 +260,13 @@ class OldReleasesIT {
     }
     assertThat(result("misquoted")).isEqualTo("yes");
     assertThat(calls).extracting(Call::workflow).doesNotContain("misquoted", "owing");
+  }
+
+  private void expectAnExpiredKeyToWaitForAnOperator() {
+    Await.require(
+        "the parcel to fail, like the letter",
+        () -> client.inspect("shipped").at("/afterCommit/failed").asInt() == 2);
+    assertThat(calls).extracting(Call::operation).doesNotContain("ship");
   }
 
   private void expectAfterCommitCallsToBeDelivered() {
@@ -264,6 +305,25 @@ class OldReleasesIT {
     Await.require("both jobs", () -> client.read(Query.of("jobs")).count(0) == 0);
     Await.require("the expiry", () -> client.read(Query.of("lapsed")).count(0) == 1);
     assertThat(calls).filteredOn(call -> call.workflow.startsWith("jobs")).hasSize(1);
+  }
+
+  private void expectTheBookingToGoOn() {
+    try (var buying = Client.of(cluster.urls(), new Credentials(null, null, "buying"))) {
+      var inbox = buying.workflows(Filter.running().withLabel("guest", "ann"), 10, null);
+      assertThat(inbox.workflows()).extracting(Status::id).containsExactly("booking");
+      var rival = buying.transact("rival", new Transaction().take("seats", "show", Map.of(), 1));
+      assertThat(rival.reason()).isEqualTo("reserved");
+
+      var repeated = buying.ask("booking", "amend", "first", said("aisle"), PATIENCE);
+      assertThat(repeated.orElseThrow().get("text").asText()).isEqualTo("a1 old-authorize aisle");
+      buying.ask("booking", "amend", "second", said("vegan"), PATIENCE);
+      assertThat(buying.result("booking", String.class)).isEqualTo("a1 old-authorize aisle vegan");
+    }
+    Await.require("its ending", () -> calls.stream().anyMatch(it -> it.workflow.equals("booking")));
+    assertThat(calls)
+        .filteredOn(call -> call.workflow.equals("booking"))
+        .extracting(Call::operation)
+        .containsOnly("capture");
   }
 
   private void approve(String id) {

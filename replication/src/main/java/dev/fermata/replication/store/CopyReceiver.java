@@ -123,10 +123,9 @@ public final class CopyReceiver {
     }
     if (chunk.getLast()) {
       complete.accept(
-          StateHead.newBuilder()
+          Lineage.head(lineage)
               .setGeneration(generation)
               .setApplied(chunk.getApplied())
-              .setLineage(lineage)
               .setCopied(true)
               .build());
     } else {

@@ -78,9 +78,8 @@ public final class StateStore implements Store {
 
   /** The head of a state to which nothing has been applied. */
   public static StateHead genesis(Host host, List<String> initialMembers) {
-    return StateHead.newBuilder()
+    return Lineage.head(GENESIS)
         .setGeneration(host.uniqueNumber())
-        .setLineage(GENESIS)
         .setApplied(
             Point.newBuilder()
                 .setIndex(GENESIS)
@@ -275,12 +274,7 @@ public final class StateStore implements Store {
     if (closed) {
       return;
     }
-    var head =
-        StateHead.newBuilder()
-            .setGeneration(generation)
-            .setLineage(lineage)
-            .setApplied(applied)
-            .build();
+    var head = Lineage.head(lineage).setGeneration(generation).setApplied(applied).build();
     changes.add(new Change.Put(Keys.head(group), Checksummed.seal(head)));
     Runnable readable =
         () -> {
