@@ -11,6 +11,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -44,7 +45,21 @@ final class JsonAnnotations {
         }
       };
 
+  /** On a supertype these are about its own variants, and say nothing of a subtype's fields. */
+  private static final Set<String> OF_VARIANTS = Set.of("JsonTypeInfo", "JsonSubTypes");
+
+  /** An annotation on an accessor, or with an empty member on the class itself. */
+  private record Placed(String member, Annotation annotation) {
+    boolean overrides(Placed other) {
+      return member.equals(other.member) && nameOf(annotation).equals(nameOf(other.annotation));
+    }
+  }
+
   private final Class<?> type;
+
+  /** Those that Jackson would apply to subtypes too. */
+  private final List<Placed> inheritable = new ArrayList<>();
+
   private final Map<String, String> names = new HashMap<>();
   private final Map<String, Set<String>> aliases = new HashMap<>();
   private final Map<ClassDesc, String> variantNames = new HashMap<>();
@@ -62,6 +77,9 @@ final class JsonAnnotations {
       retired.addAll(List.of(own.value()));
     }
     classFile(type).ifPresent(this::read);
+    if (!type.isInterface()) {
+      supertypesOf(type).forEach(this::refuseInherited);
+    }
   }
 
   static JsonAnnotations of(Class<?> type) {
@@ -102,7 +120,66 @@ final class JsonAnnotations {
     return List.copyOf(unsupported);
   }
 
+  /**
+   * Where another interface than this sealed one would have Jackson name a variant otherwise. Only
+   * the declared type's own annotations are obeyed.
+   */
+  List<String> unsupportedFor(Class<?> variant) {
+    var found = new ArrayList<String>();
+    var descriptor = ClassDesc.ofDescriptor(variant.descriptorString());
+    for (var other : supertypesOf(variant)) {
+      boolean isAbove = other.type.isAssignableFrom(type);
+      var name = other.variantNames.getOrDefault(descriptor, variantName(variant));
+      if ((isAbove || type.isAssignableFrom(other.type))
+          && !variantNames.containsKey(descriptor)
+          && !name.equals(variantName(variant))) {
+        found.add("@JsonSubTypes on " + other.type.getSimpleName() + inPlaceOf(type));
+      }
+      if (isAbove && !hasOwn("JsonTypeInfo") && !other.discriminator.equals(discriminator)) {
+        found.add("@JsonTypeInfo on " + other.type.getSimpleName() + inPlaceOf(type));
+      }
+    }
+    return found;
+  }
+
+  private void refuseInherited(JsonAnnotations supertype) {
+    for (var placed : supertype.inheritable) {
+      if (wouldChangeFields(placed) && inheritable.stream().noneMatch(placed::overrides)) {
+        var member = placed.member.isEmpty() ? "" : "." + placed.member;
+        var place = supertype.type.getSimpleName() + member;
+        unsupported.add("@" + nameOf(placed.annotation) + " on " + place + inPlaceOf(type));
+      }
+    }
+  }
+
+  private boolean wouldChangeFields(Placed inherited) {
+    var name = nameOf(inherited.annotation);
+    return switch (name) {
+      case "JsonIgnore" -> components().contains(inherited.member);
+      case "JsonIgnoreProperties" -> !strings(inherited.annotation, "value").isEmpty();
+      default ->
+          !HARMLESS.contains(name) && !(inherited.member.isEmpty() && OF_VARIANTS.contains(name));
+    };
+  }
+
+  private boolean hasOwn(String name) {
+    return inheritable.stream()
+        .anyMatch(it -> it.member.isEmpty() && nameOf(it.annotation).equals(name));
+  }
+
+  private static String inPlaceOf(Class<?> type) {
+    return ", and not on " + type.getSimpleName() + " itself,";
+  }
+
+  private static List<JsonAnnotations> supertypesOf(Class<?> type) {
+    return Stream.of(type.getInterfaces())
+        .flatMap(it -> Stream.concat(Stream.of(of(it)), supertypesOf(it).stream()))
+        .distinct()
+        .toList();
+  }
+
   private void read(ClassModel model) {
+    on(model).forEach(annotation -> inheritable.add(new Placed("", annotation)));
     on(model).forEach(this::onClass);
     for (var field : model.fields()) {
       var name = field.fieldName().stringValue();
@@ -118,6 +195,9 @@ final class JsonAnnotations {
   private void read(MethodModel method) {
     var name = method.methodName().stringValue();
     var parameters = method.methodTypeSymbol().parameterList();
+    if (parameters.isEmpty() && !method.flags().has(AccessFlag.STATIC)) {
+      on(method).forEach(annotation -> inheritable.add(new Placed(name, annotation)));
+    }
     if (parameters.isEmpty() && components().contains(name)) {
       on(method).forEach(annotation -> onMember(name, annotation));
     } else if (name.equals("<init>") && type.isRecord() && parameters.equals(componentTypes())) {
@@ -163,6 +243,9 @@ final class JsonAnnotations {
 
   private void onSubType(AnnotationValue value) {
     if (value instanceof AnnotationValue.OfAnnotation nested) {
+      if (!strings(nested.annotation(), "names").isEmpty()) {
+        unsupported.add("@JsonSubTypes with `names` on " + type.getSimpleName());
+      }
       for (var variant : values(nested.annotation(), "value")) {
         if (variant instanceof AnnotationValue.OfClass named) {
           strings(nested.annotation(), "name")

@@ -129,6 +129,7 @@ public final class TypeCheck {
     var records = sealed.records();
     checkDistinct(records.stream().map(it -> sealed.nameOf(it.type())).toList(), "variants", path);
     for (var variant : records) {
+      refuse(JsonAnnotations.of(sealed.type()).unsupportedFor(variant.type()), path);
       if (decoded && variant.shape().names().contains(sealed.discriminator())) {
         report(
             path,
@@ -139,7 +140,11 @@ public final class TypeCheck {
   }
 
   private void checkAnnotations(Class<?> type, String path) {
-    for (var annotation : JsonAnnotations.of(type).unsupported()) {
+    refuse(JsonAnnotations.of(type).unsupported(), path);
+  }
+
+  private void refuse(List<String> annotations, String path) {
+    for (var annotation : annotations) {
       report(
           path,
           annotation
