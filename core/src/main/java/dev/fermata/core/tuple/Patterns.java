@@ -96,9 +96,14 @@ public final class Patterns {
 
   /** Throws an {@link IllegalArgumentException} if a condition is malformed. */
   public static void checkConditions(Pattern pattern) {
-    for (var condition : pattern.getConditionsList()) {
-      var _ = test(condition);
-      Outlines.check(condition.getOutline());
+    pattern.getConditionsList().forEach(Patterns::check);
+  }
+
+  private static void check(Condition condition) {
+    var _ = test(condition);
+    Outlines.check(condition.getOutline());
+    for (var alternative : condition.getAnyOf().getAlternativesList()) {
+      alternative.getConditionsList().forEach(Patterns::check);
     }
   }
 
@@ -107,11 +112,15 @@ public final class Patterns {
    * parsed only once a tuple has met those before it.
    */
   public static Predicate<Json> conditions(Pattern pattern) {
+    return allOf(pattern.getConditionsList());
+  }
+
+  private static Predicate<Json> allOf(List<Condition> conditions) {
     var tests = new ArrayList<Predicate<Json>>();
     return tuple -> {
-      for (int i = 0; i < pattern.getConditionsCount(); i++) {
+      for (int i = 0; i < conditions.size(); i++) {
         if (i == tests.size()) {
-          tests.add(test(pattern.getConditions(i)));
+          tests.add(test(conditions.get(i)));
         }
         if (!tests.get(i).test(tuple)) {
           return false;
@@ -149,6 +158,11 @@ public final class Patterns {
           case FIELD_COUNT ->
               value ->
                   value instanceof Json.Fields(var all) && all.size() == condition.getFieldCount();
+          case ANY_OF -> {
+            var alternatives = condition.getAnyOf().getAlternativesList().stream();
+            var tests = alternatives.map(it -> allOf(it.getConditionsList())).toList();
+            yield value -> tests.stream().anyMatch(it -> it.test(value));
+          }
           case TEST_NOT_SET -> _ -> true;
         };
     return tuple -> {

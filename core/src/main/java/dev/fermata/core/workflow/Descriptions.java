@@ -213,6 +213,11 @@ public final class Descriptions {
       case ONE_OF -> field + " is one of " + values(condition.getOneOf());
       case SAME_ITEMS -> field + " = " + values(condition.getSameItems());
       case FIELD_COUNT -> (field + " no other fields").strip();
+      case ANY_OF ->
+          "one of "
+              + some(
+                  condition.getAnyOf().getAlternativesList(),
+                  it -> "{" + some(it.getConditionsList(), Descriptions::condition) + "}");
       case EQUAL, TEST_NOT_SET -> field + " = " + clip(condition.getEqual());
     };
   }

@@ -3,6 +3,7 @@ package dev.fermata.core.workflow.binding;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Is;
+import dev.fermata.core.schema.AnyOf;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Range;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,10 @@ public final class Conditions {
     Field inner(
         String title, String name, JsonType type, Outline.@Nullable Part part, Outline.Step step) {
       return new Field(title, append(path, name), type, part, append(steps, step), guards);
+    }
+
+    Field guardedBy(Condition guard) {
+      return new Field(title, path, type, part, steps, append(guards, guard));
     }
 
     /** Whether the value is found under the written names alone. */
@@ -108,15 +114,48 @@ public final class Conditions {
     return all.size() == 1 && all.getFirst().hasEqual() && !hasNumber(json) ? List.of() : all;
   }
 
-  /** Returns conditions for the tuples whose field passes the test. The name is a dotted path. */
+  /**
+   * Returns conditions for the tuples whose field passes the test. The name is a dotted path. Where
+   * the variants of a sealed type declare it differently, each is tested as it declares it.
+   */
   public static List<Condition> where(Channel<?> channel, String name, Is test) {
-    var builder = new Conditions(channel);
-    var field = builder.find(channel.type(), name);
-    var conditions = new ArrayList<>(builder.passing(channel, field, test));
-    if (hasOutlines(channel)) {
-      conditions.addAll(field.guards);
+    var alternatives =
+        wherePossible(
+            new Conditions(channel).find(channel.type(), name),
+            field -> {
+              var all = new ArrayList<>(new Conditions(channel).passing(channel, field, test));
+              all.addAll(field.guards);
+              return all;
+            });
+    // What all alternatives share stands apart, so that an index can serve it.
+    var conditions = new ArrayList<>(alternatives.getFirst());
+    alternatives.forEach(conditions::retainAll);
+    if (alternatives.size() > 1) {
+      var anyOf = AnyOf.newBuilder();
+      for (var alternative : alternatives) {
+        alternative.removeAll(conditions);
+        anyOf.addAlternativesBuilder().addAllConditions(alternative);
+      }
+      conditions.add(Condition.newBuilder().setAnyOf(anyOf).build());
     }
     return conditions;
+  }
+
+  /** Leaves out each declaration that is refused, and throws if all are. */
+  private static <T> List<T> wherePossible(List<Field> declarations, Function<Field, T> function) {
+    var results = new ArrayList<T>();
+    var refusals = new ArrayList<IllegalArgumentException>();
+    for (var declaration : declarations) {
+      try {
+        results.add(function.apply(declaration));
+      } catch (IllegalArgumentException refusal) {
+        refusals.add(refusal);
+      }
+    }
+    if (results.isEmpty()) {
+      throw refusals.getFirst();
+    }
+    return results;
   }
 
   /** Returns conditions that every stored tuple meets which its constructors make equal to this. */
@@ -134,7 +173,8 @@ public final class Conditions {
       return List.of();
     }
     var builder = new Conditions(channel);
-    var field = builder.find(channel.type(), name);
+    // A coarse outline passes through no sealed type, so there is one declaration.
+    var field = builder.find(channel.type(), name).getFirst();
     var tuple = builder.operand(field, value);
     for (var step : field.path.reversed()) {
       tuple = new Json.Fields(new TreeMap<>(Map.of(step, tuple)));
@@ -148,7 +188,9 @@ public final class Conditions {
           List.of(readAs(List.of(), field.outline(), operand(field, value)));
       case Is.Within within when needsSteps(field) ->
           List.of(within(field, within).setOutline(field.outline()).build());
-      case Is.Equal(var value) when hasOutlines(channel) && field.part != null ->
+      case Is.Equal(var value)
+          when field.part != null
+              && (hasOutlines(channel) || operand(field, value) == Json.Literal.NULL) ->
           readAs(field, field.part, operand(field, value));
       case Is.Equal(var value) -> equalTo(field.path, field.type, operand(field, value));
       case Is.Within within -> {
@@ -203,75 +245,77 @@ public final class Conditions {
     return component;
   }
 
-  private Field find(Class<?> record, String name) {
-    var field =
-        new Field(
-            record.getSimpleName(), List.of(), JsonType.of(record), null, List.of(), List.of());
+  /** The field's declarations. There are several only inside a sealed type. */
+  private List<Field> find(Class<?> record, String name) {
+    var fields =
+        List.of(
+            new Field(
+                record.getSimpleName(),
+                List.of(),
+                JsonType.of(record),
+                null,
+                List.of(),
+                List.of()));
     for (var step : name.split("\\.", -1)) {
-      field = inside(field, step);
+      fields =
+          wherePossible(fields, it -> inside(it, step)).stream().flatMap(List::stream).toList();
+      if (fields.size() > MAX_CONDITIONS) {
+        throw new IllegalArgumentException(
+            "Variants declare \"%s\" in over %d different ways.".formatted(name, MAX_CONDITIONS));
+      }
     }
-    return field;
+    return fields;
   }
 
-  private Field inside(Field outer, String name) {
+  private List<Field> inside(Field outer, String name) {
     var title = outer.title + "." + name;
     return switch (outer.type) {
-      case RecordOf record -> {
-        var component = component(record.type(), name);
-        var type = present(record.typeOf(component));
-        yield outer.inner(title, component.jsonName(), type, OutlineBuilder.partOf(component));
-      }
+      case RecordOf record -> List.of(inRecord(outer, record, name));
       case MapOf(var key, var value) -> {
         var part = Outline.Part.newBuilder().addNames(name).build();
-        yield outer.inner(title, name, present(value), part, OutlineBuilder.toEntry(name, key));
+        yield List.of(
+            outer.inner(title, name, present(value), part, OutlineBuilder.toEntry(name, key)));
       }
       case SealedOf sealed when name.equals(sealed.discriminator()) ->
-          outer.inner(title, name, JsonType.of(String.class), null);
+          List.of(discriminator(outer, sealed));
       case SealedOf sealed -> inVariants(outer, sealed, name);
-      case JsonType.Unsupported _ -> outer.inner(title, name, JsonType.UNKNOWN, null);
+      case JsonType.Unsupported _ -> List.of(outer.inner(title, name, JsonType.UNKNOWN, null));
       default -> throw new IllegalArgumentException(outer.title + " has no fields.");
     };
   }
 
-  private Field inVariants(Field outer, SealedOf sealed, String name) {
-    var variants =
-        sealed.records().stream().filter(it -> it.shape().component(name) != null).toList();
-    if (variants.isEmpty()) {
+  private static Field inRecord(Field outer, RecordOf record, String name) {
+    var component = component(record.type(), name);
+    var type = present(record.typeOf(component));
+    var title = outer.title + "." + name;
+    return outer.inner(title, component.jsonName(), type, OutlineBuilder.partOf(component));
+  }
+
+  private static Field discriminator(Field outer, SealedOf sealed) {
+    var name = sealed.discriminator();
+    return outer.inner(outer.title + "." + name, name, JsonType.of(String.class), null);
+  }
+
+  /** One field for each group of variants that declare it alike. */
+  private List<Field> inVariants(Field outer, SealedOf sealed, String name) {
+    var groups = new LinkedHashMap<Field, Values.Builder>();
+    for (var variant : sealed.records()) {
+      if (variant.shape().component(name) != null) {
+        groups
+            .computeIfAbsent(inRecord(outer, variant, name), _ -> Values.newBuilder())
+            .addValues(new Json.Text(sealed.nameOf(variant.type())).canonical());
+      }
+    }
+    if (groups.isEmpty()) {
       throw new IllegalArgumentException(
           "No variant of %s has a field \"%s\".".formatted(outer.title, name));
     }
-    var names = Values.newBuilder();
-    variants.forEach(it -> names.addValues(new Json.Text(sealed.nameOf(it.type())).canonical()));
-    var guards = new ArrayList<>(outer.guards);
-    var kind = inside(outer, sealed.discriminator());
-    var guard = Condition.newBuilder().setOneOf(names);
-    guards.add(
-        (needsSteps(kind) ? guard.setOutline(kind.outline()) : guard.addAllPath(kind.path))
-            .build());
-    var fields =
-        variants.stream()
-            .map(
-                it ->
-                    inside(new Field(outer.title, outer.path, it, null, outer.steps, guards), name))
-            .toList();
-    var first = fields.getFirst();
-    boolean sameType =
-        fields.stream().allMatch(it -> it.path.equals(first.path) && it.type.equals(first.type));
-    return fields.stream().allMatch(first::equals)
-        ? first
-        : new Field(
-            first.title,
-            first.path,
-            sameType ? first.type : JsonType.UNKNOWN,
-            null,
-            append(outer.steps, anyOf(fields)),
-            guards);
-  }
-
-  /** The last step to a field that the variants name in different ways. */
-  private static Outline.Step anyOf(List<Field> fields) {
-    var names = fields.stream().flatMap(it -> it.steps.getLast().getNamesList().stream());
-    return Outline.Step.newBuilder().addAllNames(names.distinct().toList()).build();
+    var kind = discriminator(outer, sealed);
+    var guard = Condition.newBuilder();
+    var isKind = needsSteps(kind) ? guard.setOutline(kind.outline()) : guard.addAllPath(kind.path);
+    var fields = new ArrayList<Field>();
+    groups.forEach((field, names) -> fields.add(field.guardedBy(isKind.setOneOf(names).build())));
+    return fields;
   }
 
   /**
