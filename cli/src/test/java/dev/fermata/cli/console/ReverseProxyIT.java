@@ -134,6 +134,13 @@ class ReverseProxyIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/health/ready", "/v1/workflows/none", "/v1/workflows", "/metrics", "/"})
+  void noProxyMayKeepAResponse(String path) throws Exception {
+    assertThat(send(request("GET", url + path)).headers().allValues("cache-control"))
+        .containsExactly("no-store");
+  }
+
   private static HttpRequest.Builder request(String method, String target) {
     return HttpRequest.newBuilder(URI.create(target)).method(method, BodyPublishers.noBody());
   }

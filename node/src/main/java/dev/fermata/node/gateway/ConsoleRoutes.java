@@ -42,7 +42,6 @@ final class ConsoleRoutes {
   private static void send(Exchange exchange, Asset asset) {
     exchange.addHeader("content-security-policy", Asset.POLICY);
     exchange.addHeader("x-content-type-options", "nosniff");
-    exchange.addHeader("cache-control", "no-cache");
     exchange.answer(200, asset.type(), ByteString.copyFrom(asset.content()));
   }
 }

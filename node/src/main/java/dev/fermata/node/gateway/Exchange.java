@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
 
 /** One request, and its one response. */
 final class Exchange {
+  /** A proxy may keep any response that does not forbid it, and show it to another token. */
+  private static final List<Response.Header> NOT_FOR_CACHES =
+      List.of(new Response.Header("cache-control", "no-store"));
+
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final CharSequence JSON = AsciiString.cached("application/json");
   private static final CharSequence PROBLEM = AsciiString.cached("application/problem+json");
@@ -30,7 +34,7 @@ final class Exchange {
   private final Request request;
   private final IntConsumer answered;
   private ByteString body = ByteString.EMPTY;
-  private List<Response.Header> headers = List.of();
+  private List<Response.Header> headers = NOT_FOR_CACHES;
   private Consumer<Response> observer = _ -> {};
   private boolean over;
   private Principal principal = Principal.STRANGER;
