@@ -34,8 +34,13 @@ public record Activity(
 
   public record Latency(long p50, long p99, long max) {}
 
-  /** A channel, and how often a commit tries to change it. */
-  public record HotChannel(String channel, String key, double attemptsPerSecond) {}
+  /**
+   * A channel, and how often a commit tries to change it.
+   *
+   * @param namespace its owner, if it is {@linkplain #seenFrom seen from} another
+   */
+  public record HotChannel(
+      @Nullable String namespace, String channel, String key, double attemptsPerSecond) {}
 
   static Activity of(ScatterGather.Result result) {
     var pulses = result.answers().values().stream().map(InspectResponse::getPulse).toList();
@@ -58,7 +63,12 @@ public record Activity(
         hottest.stream()
             .filter(hot -> withOthers || namespace.owns(hot.channel))
             .map(
-                hot -> new HotChannel(namespace.label(hot.channel), hot.key, hot.attemptsPerSecond))
+                hot ->
+                    new HotChannel(
+                        namespace.owns(hot.channel) ? null : Namespace.of(hot.channel).name(),
+                        namespace.label(hot.channel),
+                        hot.key,
+                        hot.attemptsPerSecond))
             .toList();
     return new Activity(
         running,
@@ -110,7 +120,9 @@ public record Activity(
     return rates.entrySet().stream()
         .sorted(Map.Entry.<ChannelId, Double>comparingByValue().reversed())
         .limit(HOTTEST)
-        .map(hot -> new HotChannel(hot.getKey().getName(), hot.getKey().getKey(), hot.getValue()))
+        .map(
+            hot ->
+                new HotChannel(null, hot.getKey().getName(), hot.getKey().getKey(), hot.getValue()))
         .toList();
   }
 }

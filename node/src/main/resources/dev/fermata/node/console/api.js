@@ -16,7 +16,12 @@ export class Silence extends Error {
 
 // One proxy may serve several clusters, each under a path of its own.
 const TOKEN = `token ${location.pathname}`;
-const NAMESPACE = `namespace ${location.pathname}`;
+
+/**
+ * The namespace that this page acts in, or null for the token's own. It stands in the address before the `#`, so every
+ * link, bookmark and entry of the history has it, and it cannot change while the page is open.
+ */
+const NAMESPACE = new URLSearchParams(location.search).get('namespace');
 
 /** Longer than a node works on any request, so that none waits for ever on a dead connection. */
 const TIMEOUT_MILLIS = 75_000;
@@ -24,12 +29,6 @@ const TIMEOUT_MILLIS = 75_000;
 /** Keeps a token for as long as this tab is open. An empty one signs out. */
 export function useToken(token) {
   sessionStorage.setItem(TOKEN, token.trim());
-  useNamespace('');
-}
-
-/** Acts in this namespace for as long as this tab is open. An empty one is the token's own. */
-export function useNamespace(name) {
-  sessionStorage.setItem(NAMESPACE, name);
 }
 
 export const hasToken = () => Boolean(sessionStorage.getItem(TOKEN));
@@ -50,12 +49,11 @@ export async function send(method, path, body, timeoutMillis = TIMEOUT_MILLIS) {
 
 function headers() {
   const token = sessionStorage.getItem(TOKEN);
-  const namespace = sessionStorage.getItem(NAMESPACE);
   try {
     return new Headers({
       'content-type': 'application/json',
       ...(token && { authorization: `Bearer ${token}` }),
-      ...(namespace && { 'fermata-namespace': namespace }),
+      ...(NAMESPACE && { 'fermata-namespace': encodeURIComponent(NAMESPACE) }),
     });
   } catch {
     throw new Unauthorized(401, 'That is not a token: it has a character that no token has.');

@@ -1,7 +1,7 @@
 // Outside calls with their attempts: those of one workflow, and all that are not delivered.
 
 import { change, get } from './api.js';
-import { badge, button, card, code, div, field, filterForm, h, link, note, silence, span, table, time, view } from './dom.js';
+import { agreed, badge, button, card, code, div, field, filterForm, h, link, note, silence, span, table, time, view } from './dom.js';
 
 const REFRESH_MILLIS = 2000;
 const STATES = ['pending', 'failed'];
@@ -48,7 +48,7 @@ export function callTable(calls, refresh, { withWorkflow, retry }) {
 function actions({ workflow, key, kind, state, service }, refresh) {
   const send = (method) => change(method, `/v1/admin/calls/${encodeURIComponent(workflow)}?${new URLSearchParams({ key })}`)
     .then(refresh).catch((failure) => alert(failure.message));
-  const discard = () => confirm(`Discard this call? ${service} will never get it.`) && send('DELETE');
+  const discard = () => agreed(`Discard this call? ${service} will never get it.`) && send('DELETE');
   const isOwed = ['after-commit', 'on-end', 'cancellation', 'confirm', 'release'].includes(kind) && ['waiting', 'sending', 'failed'].includes(state);
   return isOwed && div('actions',
     state === 'failed' && h('button', { className: 'plain', onclick: () => send('POST') }, 'Resend'),

@@ -3,7 +3,7 @@
 import { get, send } from './api.js';
 import { Series } from './chart.js';
 import { outage } from './condition.js';
-import { badge, card, count, div, link, note, silence, span, table, view } from './dom.js';
+import { address, badge, card, count, div, h, inNamespace, link, note, silence, span, table, view } from './dom.js';
 
 const REFRESH_MILLIS = 1000;
 
@@ -40,7 +40,7 @@ function tiles({ commitsPerSecond, abortsPerSecond, conflictsPerSecond, running,
     tile('Commits a second', count(commitsPerSecond), `${count(abortsPerSecond)} aborts`, series.commits.add(commitsPerSecond)),
     tile('Answer to ack, p99', latency ? `${count(latency.p99)} ms` : '–', latency && `p50 ${count(latency.p50)} ms`,
       series.latency.add(latency?.p99 ?? 0)),
-    tile('Running workflows', count(unpaused),
+    tile('Running workflows, in all namespaces', count(unpaused),
       [link('workflows', { state: 'running' }, 'list'), paused > 0 && [' and ', link('workflows', { state: 'paused' }, `${count(paused)} paused`)]],
       series.running.add(unpaused)),
     tile('Conflicts a second', count(conflictsPerSecond), '', series.conflicts.add(conflictsPerSecond)));
@@ -103,8 +103,11 @@ function hottestCard(hottest) {
     bar.style.width = `${(100 * rate) / hottest[0].attemptsPerSecond}%`;
     return div('gauge', bar);
   };
-  const rows = hottest.map(({ channel, key, attemptsPerSecond: rate }) =>
-    [link('tuples', { channel, key }, `${channel}/${key}`), meter(rate), count(rate)]);
+  const href = ({ namespace, channel, key }) => (namespace
+    ? inNamespace(namespace, address('tuples', { channel: channel.slice(namespace.length + 1), key }))
+    : address('tuples', { channel, key }));
+  const rows = hottest.map((hot) =>
+    [h('a', { href: href(hot) }, `${hot.channel}/${hot.key}`), meter(hot.attemptsPerSecond), count(hot.attemptsPerSecond)]);
   return card('Hottest channels',
     rows.length > 0 ? table(['Channel', '', 'Changes/s#'], rows) : note('Nothing has changed in the last few seconds.'));
 }

@@ -3,11 +3,11 @@
 // A page is a function of its address's parameters. It returns its element, and a `refresh` that
 // fills the element in and says after how many milliseconds it would like to be called again.
 
-import { Silence, Unauthorized, get, hasToken, useNamespace, useToken } from './api.js';
+import { Silence, Unauthorized, get, hasToken, useToken } from './api.js';
 import { callsPage } from './calls.js';
 import { clusterPage } from './cluster.js';
 import { watchCondition } from './condition.js';
-import { card, field, form, h } from './dom.js';
+import { card, field, form, h, inNamespace } from './dom.js';
 import { metricsPage } from './metrics.js';
 import { triggersPage } from './triggers.js';
 import { tuplesPage } from './tuples.js';
@@ -33,7 +33,7 @@ const waiting = document.querySelector('#waiting');
 const signOut = document.querySelector('#sign-out');
 const namespace = document.querySelector('#namespace');
 
-/** The pages of the latest entries of the browser's history, so that Back finds a list as it was left. */
+/** The pages of the latest entries of the browser's history, so that Back finds the same place in a list. */
 const visits = new Map();
 
 /** A new object for each showing of a page, so that the refreshes of an earlier one stop. */
@@ -95,7 +95,7 @@ function signIn(token) {
 function showAfresh() {
   visits.clear();
   show();
-  get('/v1/namespace').then(({ name }) => (namespace.placeholder = name), () => (namespace.placeholder = ''));
+  get('/v1/namespace').then(({ name }) => (namespace.textContent = name), () => (namespace.textContent = ''));
 }
 
 function askForToken() {
@@ -107,12 +107,13 @@ function askForToken() {
 
 history.scrollRestoration = 'manual';
 signOut.onclick = () => signIn('');
-namespace.form.onsubmit = (event) => {
+document.querySelector('header form').onsubmit = (event) => {
   event.preventDefault();
-  useNamespace(namespace.value);
-  namespace.value = '';
-  showAfresh();
+  // An id or a filter would mean something else there, so only the kind of page is kept.
+  location.assign(inNamespace(event.target.namespace.value, document.querySelector('nav [aria-current]')?.hash ?? ''));
 };
+// The first click of a double one may put another button under the pointer.
+main.addEventListener('click', (event) => event.detail > 1 && event.target.closest('button') && event.stopPropagation(), true);
 addEventListener('hashchange', show);
 addEventListener('reopen', () => {
   visits.delete(history.state);

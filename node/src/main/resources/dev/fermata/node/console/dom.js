@@ -31,6 +31,11 @@ export function address(page, parameters) {
   return `#/${page}?${new URLSearchParams(given)}`;
 }
 
+export const inNamespace = (namespace, hash) => `?${new URLSearchParams({ namespace })}${hash}`;
+
+/** Asks before an action, and says where it would act. */
+export const agreed = (question) => confirm(`${question}\n\nNamespace: ${document.querySelector('#namespace').textContent}`);
+
 export const link = (page, parameters, ...children) => h('a', { href: address(page, parameters) }, ...children);
 
 /** A heading that ends in # is over numbers. A row is a list of cells, or an element. */

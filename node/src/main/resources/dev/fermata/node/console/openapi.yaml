@@ -1555,6 +1555,7 @@ components:
             required: [channel, key, attemptsPerSecond]
             properties:
               channel: { type: string }
+              namespace: { type: [string, 'null'], description: 'Only for a channel of another namespace, whose `channel` is then NAMESPACE/NAME.' }
               key: { type: string }
               attemptsPerSecond: { type: number }
         silent: { $ref: '#/components/schemas/Silent' }

@@ -1,7 +1,7 @@
 // What an operator can do to one workflow.
 
 import { ask, change, parse, send } from './api.js';
-import { button, code, div, field, fill, form, h, warning } from './dom.js';
+import { agreed, button, code, div, field, fill, form, h, warning } from './dom.js';
 
 export function repairs(id, refresh) {
   const path = (route, query = {}) => `/v1/${route}/${encodeURIComponent(id)}?${new URLSearchParams(query)}`;
@@ -16,15 +16,15 @@ export function repairs(id, refresh) {
     .catch((failure) => alert(failure.message));
 
   return {
-    cancel: () => confirm(`Cancel ${id}? Nothing that it has staged will take effect.`)
+    cancel: () => agreed(`Cancel ${id}? Nothing that it has staged will take effect.`)
       && act(ask('DELETE', path('workflows')), ({ state, reason }) => reason !== 'cancelled' && `Too late: ${id} had ${state} already.`),
     pause: () => act(change('PUT', path('admin/pauses')), ({ paused }) => !paused && `Too late: ${id} has ended or is committing.`),
     resume: ({ reason }) => act(change('DELETE', path('admin/pauses', { reason }))),
-    waive: () => confirm(`Let ${id} go on without the deeds that it owes? They stay done, so settle them with their services.`)
+    waive: () => agreed(`Let ${id} go on without the deeds that it owes? They stay done, so settle them with their services.`)
       && act(change('DELETE', path('admin/pauses', { reason: 'conflict', waive: true }))),
-    retry: ({ service, operation, key }) => confirm(`Send ${service}/${operation} again under its key? What followed its failure is run again.`)
+    retry: ({ service, operation, key }) => agreed(`Send ${service}/${operation} again under its key? What followed its failure is run again.`)
       && act(change('POST', path('admin/retries', { call: key }))),
-    migrate: () => confirm(`Move ${id} to the latest deploy, if that follows its journal?`)
+    migrate: () => agreed(`Move ${id} to the latest deploy, if that follows its journal?`)
       && act(change('POST', '/v1/admin/migrations', { ids: [id] }), ({ results: [{ outcome, detail }] }) =>
         (outcome === 'current' ? 'It runs the latest deploy already.' : outcome !== 'migrated' && `Not migrated: ${detail ?? outcome}`)),
     answer: (need) => askForAnswer(need, async ({ body, status }) => {

@@ -48,7 +48,7 @@ export function tuplesPage({ channel = '', key = '', match = '' }) {
         field('Fields that must be equal', h('input', { name: 'match', value: match, size: 36, placeholder: '{"order": "po-17"}' })),
         h('button', {}, 'Read')),
       results),
-    refresh: async () => channel && rows.length === 0 && read(null, ROWS),
+    refresh: async () => channel && read(null, Math.max(ROWS, rows.length)),
   };
 }
 

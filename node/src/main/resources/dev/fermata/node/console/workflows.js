@@ -1,44 +1,52 @@
 // Workflows, newest first, by state, labels, type, reason, age and the beginning of their ids.
 
 import { get } from './api.js';
-import { badge, button, card, code, div, field, fill, filterForm, h, link, note, silence, span, table } from './dom.js';
+import { badge, button, card, code, div, field, fill, filterForm, h, link, note, silence, span, table, view } from './dom.js';
 
 const STATES = ['running', 'paused', 'committed', 'aborted'];
 const AGE_MINUTES = { '5 minutes': 5, '1 hour': 60, '1 day': 24 * 60, '1 week': 7 * 24 * 60 };
 const ROWS = 50;
+const MOST_ROWS_A_PAGE = 200;
 const RETRY_MILLIS = 2000;
+const NOTHING = { rows: [], silent: [], after: '' };
 
 /** A page may be empty and still have a next one. After so many, the reader decides. */
 const MOST_PAGES_A_CLICK = 20;
 
 export function workflowsPage(filter) {
   const types = h('select', { name: 'type' });
-  const results = div('view');
-  const rows = [];
+  const results = view(({ rows, silent, after }) => [
+    silence(silent),
+    rows.length > 0
+      ? table(['Id', 'Type', 'State', 'Labels and progress', 'Started', 'Program', 'Worker', 'Events#', 'Resumes#', 'Rewinds#'], rows.map(row))
+      : note(after === null && silent.length === 0 ? 'There are none.' : 'None so far.'),
+    rows.length === 0 && labelsOf(filter).some((label) => label !== label.trim()) && note('A blank at the end of a label is part of it.'),
+    after !== null && button('plain', 'Look further', onMore),
+  ]);
   const query = toQuery(filter);
-  const silent = new Set();
-  let after = '';
+  let shown = NOTHING;
 
-  async function more() {
-    const goal = rows.length + ROWS;
+  /** Reads on from an earlier result until there are so many rows. */
+  async function read(from, goal) {
+    const [rows, silent] = [[...from.rows], new Set(from.silent)];
+    let { after } = from;
     for (let pages = 0; pages < MOST_PAGES_A_CLICK && after !== null && rows.length < goal; pages++) {
-      const page = await get(`/v1/workflows?${query}&${new URLSearchParams({ after, limit: goal - rows.length })}`);
-      rows.push(...page.workflows.map(row));
+      const limit = Math.min(goal - rows.length, MOST_ROWS_A_PAGE);
+      const page = await get(`/v1/workflows?${query}&${new URLSearchParams({ after, limit })}`);
+      rows.push(...page.workflows);
       page.silent.forEach((shard) => silent.add(shard));
       after = page.next;
       if (page.silent.length > 0) break; // Each further page would wait for them again.
     }
-    fill(results,
-      silence([...silent]),
-      rows.length > 0
-        ? table(['Id', 'Type', 'State', 'Labels and progress', 'Started', 'Program', 'Worker', 'Events#', 'Resumes#', 'Rewinds#'], rows)
-        : note(after === null && silent.size === 0 ? 'There are none.' : 'None so far.'),
-      after !== null && button('plain', 'Look further', onMore));
+    shown = { rows, silent: [...silent], after };
+    results.show(shown);
   }
 
   function onMore({ target }) {
     target.disabled = true;
-    more().catch((failure) => Object.assign(target, { disabled: false, textContent: `${failure.message} Try again` }));
+    read(shown, shown.rows.length + ROWS)
+      .catch((failure) => (target.textContent = `${failure.message} Try again`))
+      .finally(() => (target.disabled = false));
   }
 
   return {
@@ -54,12 +62,10 @@ export function workflowsPage(filter) {
         h('button', {}, 'Show')),
       results),
     async refresh() {
-      if (rows.length > 0 && results.hasChildNodes()) return 0; // The reader has come back to it.
-      [rows.length, after] = [0, ''];
-      silent.clear();
-      fill(types, options([...(await get('/v1/namespace')).types, 'transaction'], filter.type));
-      await more();
-      return silent.size > 0 ? RETRY_MILLIS : 0;
+      const known = [...(await get('/v1/namespace')).types, 'transaction', filter.type];
+      fill(types, options(new Set(known.filter(Boolean)), filter.type));
+      await read(NOTHING, Math.max(ROWS, shown.rows.length)); // A reader who comes back finds as many rows.
+      return shown.silent.length > 0 ? RETRY_MILLIS : 0;
     },
   };
 }
