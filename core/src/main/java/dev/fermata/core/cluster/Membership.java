@@ -199,7 +199,10 @@ public final class Membership {
     nodeState.setInTouch(true);
     nodeState.setActingLeaders(response.getActingLeadersMap());
     offer(response.getView());
-    nodeState.renewViewLease(sentAtMillis);
+    // A later leader outwaits only the leases of the nodes in its view.
+    if (Views.node(newest, nodeState.self().getNode()).isPresent()) {
+      nodeState.renewViewLease(sentAtMillis);
+    }
     sendHeartbeat();
   }
 

@@ -21,6 +21,10 @@ import java.util.function.Consumer;
 /**
  * The control group's leader for one term. It commits one new view at a time, and each includes all
  * requests and observations since the last.
+ *
+ * <p>Invariant: a lease, on the view or on permits, is granted only if a majority has confirmed this
+ * leader since it was asked for. So it began before any later leader's election, and that one can
+ * outwait it.
  */
 final class ControlLeader implements Server {
   private record OpenRequest(ControlRequest request, Consumer<ControlResponse> reply) {}
@@ -70,7 +74,7 @@ final class ControlLeader implements Server {
       case ENROL -> enrol(reply);
       case REFRESH -> log.confirm(() -> reply.accept(viewUnless(request.getRefresh())));
       case HEARTBEAT -> onHeartbeat(request.getHeartbeat(), reply);
-      case PERMITS -> askForPermits(request.getPermits(), reply);
+      case PERMITS -> log.confirm(() -> askForPermits(request.getPermits(), reply));
       case MOVED, CREATED, CLOSE_PROGRAMS -> edits.add(new OpenRequest(request, reply));
       case DEPLOY,
           DRAIN,
@@ -133,12 +137,13 @@ final class ControlLeader implements Server {
                   .formatted(duplicate.getId(), duplicate.getPeer())));
       return;
     }
-    Runnable answer =
+    Runnable grantLease =
         () ->
             reply.accept(
                 viewUnless(heartbeat.getVersion()).toBuilder()
                     .putAllActingLeaders(actingLeaders)
                     .build());
+    Runnable answer = () -> log.confirm(grantLease);
     if (heartbeat.getSaving()) {
       heartbeats.noteMeasurements(heartbeat);
       answer.run();

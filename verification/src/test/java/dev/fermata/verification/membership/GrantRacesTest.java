@@ -1,4 +1,5 @@
 package dev.fermata.verification.membership;
+import dev.fermata.memory.MemoryLoop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +94,26 @@ class GrantRacesTest {
   void aNodeThatHasMissedARevocationFetchesItBeforeItAllows() {
     change(false);
     assertForbidden(transact(changeBehindTheBackOfANode(true), "put", PUT));
+  }
+
+  /** It wakes before its network does, and for a moment takes itself for the leader. */
+  @Test
+  void soDoesASuspendedLeaderOfTheControlGroup() {
+    change(false);
+    var node = fleet.overview().sequencer().leader();
+    var other = fleet.admin(node.equals("n1") ? "n2" : "n1");
+    fleet.cutOff.add(node);
+    fleet.node(node).loops().forEach(MemoryLoop::pause);
+    region.<Grant>done(then -> other.grant(ALL, true, Stamps.NONE, then));
+    fleet.node(node).loops().forEach(MemoryLoop::resume);
+
+    var allowed = new ArrayList<Integer>();
+    for (int millis = 0; millis < 3_000; millis += 20) {
+      int at = millis;
+      clients(node).grants().read(SHOP, Stream.of(BINS), _ -> allowed.add(at), _ -> {});
+      fleet.scheduler.runFor(20);
+    }
+    assertThat(allowed).isEmpty();
   }
 
   private String changeBehindTheBackOfANode(boolean revoke) {
