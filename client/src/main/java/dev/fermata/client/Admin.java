@@ -188,7 +188,8 @@ public final class Admin {
     var path =
         "/v1/admin/answers/%s?key=%s&status=%s"
             .formatted(encode(id), encode(idempotencyKey), status);
-    return !requests.ask("POST", path, answer, TO_WORK, JsonNode.class).path("repeat").asBoolean();
+    var request = AnswerBody.of(answer, status).postTo(path, TO_WORK, null);
+    return !Futures.block(requests.askAsync(request, JsonNode.class)).path("repeat").asBoolean();
   }
 
   /** Founds a cluster of blank nodes, given by their peer addresses, and returns its id. */

@@ -12,7 +12,6 @@ import dev.fermata.client.json.JsonValues;
 import dev.fermata.client.json.Spellings;
 import java.net.HttpURLConnection;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -62,8 +61,13 @@ public final class AsyncClient {
 
   private final Requests requests;
 
+  /** Makes every request of a call but its first. */
+  private final AsyncClient later;
+
   AsyncClient(Requests requests) {
     this.requests = requests;
+    this.later =
+        requests.continues() ? this : new AsyncClient(new Requests(requests.nodes(), true));
   }
 
   /** Starts a workflow, and completes once it is durable. See {@link Client#start}. */
@@ -75,11 +79,7 @@ public final class AsyncClient {
   /** Starts a workflow, and completes with its result. See {@link Client#run}. */
   public <T> CompletableFuture<T> run(
       String id, String type, @Nullable Object input, Class<T> result) {
-    var steps = new ArrayDeque<>(List.of(start(id, type, input)));
-    var ended =
-        Futures.repeat(
-            () -> steps.isEmpty() ? await(id, LONG_POLL) : steps.remove(),
-            status -> !status.running());
+    var ended = untilItEnds(id, start(id, type, input));
     return Futures.map(ended, status -> status.result(result));
   }
 
@@ -96,7 +96,11 @@ public final class AsyncClient {
 
   /** Completes when the workflow ends, however long that takes. */
   public CompletableFuture<Status> await(String id) {
-    return Futures.repeat(() -> await(id, LONG_POLL), status -> !status.running());
+    return untilItEnds(id, await(id, LONG_POLL));
+  }
+
+  private CompletableFuture<Status> untilItEnds(String id, CompletableFuture<Status> first) {
+    return Futures.repeat(first, () -> later.await(id, LONG_POLL), status -> !status.running());
   }
 
   /** Completes with the workflow's result, or fails with a {@link WorkflowAbortedException}. */
@@ -123,7 +127,10 @@ public final class AsyncClient {
   /** Sends a message, and completes once it is durable. See {@link Client#send}. */
   public <I extends Record> CompletableFuture<?> send(
       String id, Mailbox<I, ?> mailbox, String messageId, I body) {
-    return ask(id, mailbox.name(), messageId, body, Duration.ZERO);
+    return Futures.orElse(
+        ask(id, mailbox.name(), messageId, body, Duration.ZERO),
+        failure -> failure instanceof RefusedException refused && refused.isOfARecordedMessage(),
+        () -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /**
@@ -133,7 +140,10 @@ public final class AsyncClient {
   public <I extends Record, O extends Record> CompletableFuture<O> ask(
       String id, Mailbox<I, O> mailbox, String messageId, I body) {
     var answered =
-        Futures.repeat(() -> ask(id, mailbox, messageId, body, LONG_POLL), Optional::isPresent);
+        Futures.repeat(
+            ask(id, mailbox, messageId, body, LONG_POLL),
+            () -> later.ask(id, mailbox, messageId, body, LONG_POLL),
+            Optional::isPresent);
     return Futures.map(answered, Optional::orElseThrow);
   }
 
@@ -154,7 +164,7 @@ public final class AsyncClient {
     var json = JsonValues.print(JsonValues.toJson(body));
     var request = new Request("PUT", path, "application/json", json, TO_ANSWER.plus(wait), id);
     return Futures.map(
-        requests.nodes().askForResponse(request),
+        requests.askForResponse(request),
         response ->
             response.statusCode() == HttpURLConnection.HTTP_ACCEPTED
                 ? Optional.empty()
@@ -173,7 +183,7 @@ public final class AsyncClient {
   }
 
   private CompletableFuture<Status> confirmed(Status noMatch, MissCheck check) {
-    var snapshot = read(check.queries(), noMatch.position());
+    var snapshot = later.read(check.queries(), noMatch.position());
     CompletableFuture<Status> checked =
         snapshot.handle(
             (found, failure) -> {
@@ -235,7 +245,10 @@ public final class AsyncClient {
           }
           return new Snapshot(page.position(), results);
         };
-    return Futures.repeat(() -> Futures.map(pages.next(), collect), all -> !pages.hasNext());
+    return Futures.repeat(
+        Futures.map(pages.next(), collect),
+        () -> Futures.map(pages.next(), collect),
+        all -> !pages.hasNext());
   }
 
   Pages pages(Query... queries) {
@@ -269,18 +282,19 @@ public final class AsyncClient {
 
   /** Answers a call that a service had accepted with 202. See {@link Client#reply}. */
   public CompletableFuture<?> reply(String token, Object answer) {
-    return reply(token, "", answer);
+    return reply(token, HttpURLConnection.HTTP_OK, answer);
   }
 
   /** Answers such a call with a failure, which has this HTTP status. */
   public CompletableFuture<?> replyFailure(String token, int status, Object answer) {
-    return reply(token, "?status=" + status, answer);
+    return reply(token, status, answer);
   }
 
-  private CompletableFuture<?> reply(String token, String query, Object answer) {
-    var path = "/v1/replies/" + encode(token) + query;
+  private CompletableFuture<?> reply(String token, int status, Object answer) {
+    var path = "/v1/replies/" + encode(token) + "?status=" + status;
     var workflow = Homes.workflowOf(token).orElse(null);
-    return requests.askAsync(workflow, "POST", path, answer, TO_ANSWER, JsonNode.class);
+    return requests.askAsync(
+        AnswerBody.of(answer, status).postTo(path, TO_ANSWER, workflow), JsonNode.class);
   }
 
   private static String workflow(String id) {
@@ -308,7 +322,8 @@ public final class AsyncClient {
           at == null || after != null
               ? new Read(queries, PAGE_ROWS, after)
               : new ReadAt(queries, PAGE_ROWS, at);
-      var page = requests.askAsync(null, "POST", "/v1/reads", read, TO_ANSWER, Page.class);
+      var sender = after == null ? requests : later.requests;
+      var page = sender.askAsync(null, "POST", "/v1/reads", read, TO_ANSWER, Page.class);
       return Futures.map(page, this::turn);
     }
 

@@ -45,7 +45,7 @@ public final class Client implements AutoCloseable {
 
   private Client(Nodes nodes) {
     this.nodes = nodes;
-    this.requests = new Requests(nodes);
+    this.requests = new Requests(nodes, false);
     this.async = new AsyncClient(requests);
   }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -61,9 +62,11 @@ final class Futures {
   }
 
   /** Takes one step after another until a step's result is the last, and gives that result. */
-  static <T> CompletableFuture<T> repeat(Supplier<CompletableFuture<T>> step, Predicate<T> isLast) {
+  static <T> CompletableFuture<T> repeat(
+      CompletableFuture<T> first, Supplier<CompletableFuture<T>> step, Predicate<T> isLast) {
     var result = new CompletableFuture<T>();
-    repeat(step, isLast, stepsOf(result), result);
+    var begun = new AtomicBoolean();
+    repeat(() -> begun.getAndSet(true) ? step.get() : first, isLast, stepsOf(result), result);
     return result;
   }
 

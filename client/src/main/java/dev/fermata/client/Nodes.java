@@ -43,6 +43,7 @@ final class Nodes implements AutoCloseable {
   private static final Pattern URL = Pattern.compile("https?://[^/\\s?#]+(/[^\\s?#]*)?");
 
   private final Duration patience;
+  private final int maxOpenCalls;
   private final Transport transport;
   private final Endpoints endpoints;
   private final Set<Call> open = ConcurrentHashMap.newKeySet();
@@ -50,6 +51,11 @@ final class Nodes implements AutoCloseable {
   private volatile boolean closed;
 
   Nodes(List<String> urls, Duration patience, Credentials credentials) {
+    this(urls, patience, credentials, MAX_OPEN_CALLS);
+  }
+
+  Nodes(List<String> urls, Duration patience, Credentials credentials, int maxOpenCalls) {
+    this.maxOpenCalls = maxOpenCalls;
     if (urls.isEmpty() || !urls.stream().allMatch(URL.asMatchPredicate())) {
       throw new IllegalArgumentException(
           "Give the URL of at least one node, such as http://127.0.0.1:7100, not " + urls + ".");
@@ -75,6 +81,11 @@ final class Nodes implements AutoCloseable {
 
   /** The same, for a caller who needs the status too. */
   CompletableFuture<HttpResponse<byte[]>> askForResponse(Request request) {
+    return admit(new Call(request, System.nanoTime(), false));
+  }
+
+  /** The same for a later request of a call. That has had effects, so it never ends as unsent. */
+  CompletableFuture<HttpResponse<byte[]>> continueWith(Request request) {
     return begin(new Call(request, System.nanoTime(), false));
   }
 
@@ -83,20 +94,27 @@ final class Nodes implements AutoCloseable {
    * is final only if no earlier try can still take effect.
    */
   CompletableFuture<byte[]> change(Request request, long beganNanos) {
-    return Futures.map(begin(new Call(request, beganNanos, true)), HttpResponse::body);
+    return Futures.map(admit(new Call(request, beganNanos, true)), HttpResponse::body);
   }
 
-  private CompletableFuture<HttpResponse<byte[]>> begin(Call call) {
-    if (open.size() >= MAX_OPEN_CALLS) {
+  private CompletableFuture<HttpResponse<byte[]>> admit(Call call) {
+    if (closed) {
+      return CompletableFuture.failedFuture(new IllegalStateException("This client is closed."));
+    }
+    if (open.size() >= maxOpenCalls) {
       return CompletableFuture.failedFuture(
           new RejectedExecutionException(
               "This client has %s calls open, and did not send another. Wait for some to end."
-                  .formatted(MAX_OPEN_CALLS)));
+                  .formatted(maxOpenCalls)));
     }
+    return begin(call);
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> begin(Call call) {
     open.add(call);
     Futures.whenDone(call.answer, call::end);
     if (closed) {
-      call.answer.completeExceptionally(new IllegalStateException("This client is closed."));
+      call.abandon();
     } else {
       call.begin();
     }
@@ -106,10 +124,7 @@ final class Nodes implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    open.forEach(
-        call ->
-            call.answer.completeExceptionally(
-                new UnknownOutcomeException("The client was closed.")));
+    open.forEach(Call::abandon);
     transport.close();
   }
 
@@ -149,6 +164,10 @@ final class Nodes implements AutoCloseable {
           .begin(request.workflow())
           .ifPresentOrElse(
               home -> follow(home, home.sendShortcut(withinPatience())), this::tryNext);
+    }
+
+    void abandon() {
+      answer.completeExceptionally(new UnknownOutcomeException("The client was closed."));
     }
 
     void end() {
@@ -216,15 +235,22 @@ final class Nodes implements AutoCloseable {
         answer.completeExceptionally(new UnknownOutcomeException(detail(response)));
       } else if (status / 100 == 4 && status != 429) {
         answer.completeExceptionally(
-            isChange && inDoubt
+            inDoubt && !rulesOutEarlierTries(response)
                 ? new UnknownOutcomeException(
                     detail(response) + " But an earlier try got no answer, and may take effect.")
-                : new RefusedException(status, detail(response)));
+                : new RefusedException(status, detail(response), says(response, "recorded")));
       } else {
         inDoubt |= status != 429;
         lastSaid = node.url + ": " + detail(response);
         retry(node, detail(response), status == 429 ? retryAfter(response) : Duration.ZERO);
       }
+    }
+
+    /** A token or a grant may have lapsed since an earlier try, and so may the record of it. */
+    private boolean rulesOutEarlierTries(HttpResponse<byte[]> refusal) {
+      boolean isUnjudged =
+          refusal.statusCode() == 401 || refusal.statusCode() == 403 || says(refusal, "forgotten");
+      return !isChange && (request.onlyReads() || !isUnjudged);
     }
 
     private void retry(Endpoint node, String why, Duration retryAfter) {
@@ -267,6 +293,14 @@ final class Nodes implements AutoCloseable {
   private static Duration retryAfter(HttpResponse<?> response) {
     var seconds = response.headers().firstValue("Retry-After").filter(s -> s.matches("[0-9]{1,4}"));
     return Duration.ofSeconds(Long.parseLong(seconds.orElse("1")));
+  }
+
+  private static boolean says(HttpResponse<byte[]> response, String flag) {
+    try {
+      return JsonValues.parse(response.body()).path(flag).asBoolean();
+    } catch (IllegalArgumentException notJson) {
+      return false;
+    }
   }
 
   private static String detail(HttpResponse<byte[]> response) {

@@ -1,18 +1,25 @@
 package dev.fermata.client;
 
 /**
- * A node said no, and changed nothing. If another node had been tried before and gave no answer,
- * that try may still have taken effect.
+ * A node said no, and this call has changed nothing. The exception is a message that its workflow
+ * has refused or left unanswered: that was recorded, and may have been acted on.
  */
 public final class RefusedException extends IllegalArgumentException {
   /** The status of a message that its workflow has read and refused. The text is its reason. */
   public static final int BY_THE_WORKFLOW = 422;
 
   private final int status;
+  private final boolean recorded;
 
-  RefusedException(int status, String detail) {
+  RefusedException(int status, String detail, boolean recorded) {
     super(detail);
     this.status = status;
+    this.recorded = recorded;
+  }
+
+  /** Whether this is the 410 of a message that came in time, but never got a reply. */
+  public boolean isOfARecordedMessage() {
+    return recorded;
   }
 
   /**

@@ -25,6 +25,10 @@ record Request(
     return new Request("GET", path, "application/json", new byte[0], timeout, null);
   }
 
+  boolean onlyReads() {
+    return method.equals("GET") || path.equals("/v1/reads") || path.equals("/v1/stamps");
+  }
+
   /** How long a node may hold this request, which is zero unless it is a poll. */
   Duration pollWait() {
     var wait = WAIT.matcher(path);

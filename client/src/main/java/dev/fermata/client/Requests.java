@@ -7,12 +7,17 @@ import dev.fermata.client.json.JsonValues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Writes requests and reads answers, as the HTTP API has them. */
-record Requests(Nodes nodes) {
+/**
+ * Writes requests and reads answers, as the HTTP API has them.
+ *
+ * @param continues whether these belong to calls that have begun, and so cannot be turned away
+ */
+record Requests(Nodes nodes, boolean continues) {
   /** How long one node may take over a usual request. */
   static final Duration TO_ANSWER = Duration.ofSeconds(15);
 
@@ -38,7 +43,15 @@ record Requests(Nodes nodes) {
       Class<T> answer) {
     var bytes = body == null ? new byte[0] : JsonValues.print(JsonValues.toJson(body));
     var request = new Request(method, path, "application/json", bytes, timeout, workflow);
-    return Futures.map(nodes.ask(request), response -> parse(response, answer));
+    return askAsync(request, answer);
+  }
+
+  <T> CompletableFuture<T> askAsync(Request request, Class<T> answer) {
+    return Futures.map(askForResponse(request), response -> parse(response.body(), answer));
+  }
+
+  CompletableFuture<HttpResponse<byte[]>> askForResponse(Request request) {
+    return continues ? nodes.continueWith(request) : nodes.askForResponse(request);
   }
 
   /** Like {@link #ask}, for an operator's request that must not undo a later one. */

@@ -3,6 +3,7 @@ package dev.fermata.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -35,21 +36,31 @@ final class Transport implements AutoCloseable {
   /** Bounds the addresses that come and go over the years. */
   private static final int MAX_LINKS = 8_192;
 
+  /** To one URL. That is room for all open calls, at the 100 streams that HTTP/2 recommends. */
+  private static final int MAX_CONNECTIONS = Nodes.MAX_OPEN_CALLS / 100;
+
   /**
    * The HTTP client through which a node is reached, and when that node last sent anything.
    *
    * @param renewals how many new clients it has had since then
    */
-  private record Link(HttpClient http, AtomicLong heardAtNanos, AtomicInteger renewals) {
+  private record Link(
+      HttpClient http, AtomicLong heardAtNanos, AtomicInteger renewals, Streams streams) {
     Link(HttpClient http, int renewals) {
-      this(http, new AtomicLong(System.nanoTime()), new AtomicInteger(renewals));
+      this(http, new AtomicLong(System.nanoTime()), new AtomicInteger(renewals), new Streams());
     }
   }
+
+  /**
+   * One of the connections to a URL. An HTTP client opens just one over HTTP/2, however few streams
+   * a proxy allows on it. So all first ones share a client, and each further one has its own.
+   */
+  private record Place(String url, int number) {}
 
   private final Credentials credentials;
   private final Backoff untilReconnecting;
   private final HttpClient.Builder builder;
-  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Map<Place, Link> links = new ConcurrentHashMap<>();
   private volatile HttpClient newest;
   private boolean closed;
 
@@ -84,29 +95,54 @@ final class Transport implements AutoCloseable {
       if (credentials.namespace() != null) {
         built.header("Fermata-Namespace", credentials.namespace());
       }
-      var heardAtNanos = new AtomicLong(System.nanoTime());
-      var link = linkTo(url);
-      var response = link.http.sendAsync(built.build(), headers -> collecting(heardAtNanos, link));
-      Futures.whenDone(
-          response,
-          () -> {
-            if (hasTimedOut(response, heardAtNanos, request.timeout())) {
-              reconnectIfSilent(url, link);
-            }
-          });
-      // The JDK's timeout ends when the headers arrive.
-      cancelOnceStalled(response, heardAtNanos, request.timeout());
-      return response;
+      return sendFrom(new Place(url, 0), built.build(), request.timeout());
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
-  private Link linkTo(String url) {
+  /** Uses the first connection from here on that has room. */
+  private CompletableFuture<HttpResponse<byte[]>> sendFrom(
+      Place first, HttpRequest request, Duration timeout) {
+    for (int number = first.number; number < MAX_CONNECTIONS; number++) {
+      var place = new Place(first.url, number);
+      var link = linkAt(place);
+      if (link.streams.tryOpen()) {
+        return Futures.orElse(
+            sendOver(place, link, request, timeout),
+            link.streams::isRefusal,
+            () -> sendFrom(new Place(place.url, place.number + 1), request, timeout));
+      }
+    }
+    return CompletableFuture.failedFuture(new IOException("all its connections are full"));
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> sendOver(
+      Place place, Link link, HttpRequest request, Duration timeout) {
+    var heardAtNanos = new AtomicLong(System.nanoTime());
+    var response = link.http.sendAsync(request, headers -> collecting(heardAtNanos, link));
+    Futures.whenDone(
+        response,
+        () -> {
+          link.streams.close();
+          if (hasTimedOut(response, heardAtNanos, timeout)) {
+            reconnectIfSilent(place, link);
+          }
+        });
+    // The JDK's timeout ends when the headers arrive.
+    cancelOnceStalled(response, heardAtNanos, timeout);
+    return response;
+  }
+
+  private Link linkAt(Place place) {
     if (links.size() >= MAX_LINKS) {
       links.clear();
     }
-    return links.computeIfAbsent(url, any -> new Link(newest, 0));
+    return links.computeIfAbsent(place, any -> newLink(place, 0));
+  }
+
+  private Link newLink(Place place, int renewals) {
+    return new Link(place.number == 0 ? newest : builder.build(), renewals);
   }
 
   /** The JDK's timer may be a little early, and a stalled response is cancelled. */
@@ -121,16 +157,16 @@ final class Transport implements AutoCloseable {
    * the node is reached through a client that has none to it. The old one ends with its last
    * request.
    */
-  private synchronized void reconnectIfSilent(String url, Link link) {
+  private synchronized void reconnectIfSilent(Place place, Link link) {
     int renewals = link.renewals.get();
     long silentNanos = System.nanoTime() - link.heardAtNanos.get();
     if (!closed
-        && link.equals(links.get(url))
+        && link.equals(links.get(place))
         && silentNanos >= untilReconnecting.after(renewals).toNanos()) {
       if (link.http.equals(newest)) {
         newest = builder.build();
       }
-      links.put(url, new Link(newest, renewals + 1));
+      links.put(place, newLink(place, renewals + 1));
       if (links.values().stream().noneMatch(other -> other.http.equals(link.http))) {
         shutDown(link.http, "shutdown");
       }

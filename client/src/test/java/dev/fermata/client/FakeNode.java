@@ -6,15 +6,22 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node that answers every request about a workflow alike, and can be made to misbehave. */
 final class FakeNode implements AutoCloseable {
+  static final String NEVER_ANSWERED = "/never";
+
   final String url;
   final AtomicInteger asked = new AtomicInteger();
   volatile String cluster = "{}";
+  final Queue<Integer> nextCodes = new ConcurrentLinkedQueue<>();
+  volatile String lastRequest = "";
   volatile String status;
   volatile boolean ready = true;
   volatile boolean frozen;
@@ -31,8 +38,13 @@ final class FakeNode implements AutoCloseable {
         "/",
         exchange -> {
           asked.incrementAndGet();
-          answer(exchange, 200, status);
+          lastRequest =
+              exchange.getRequestURI()
+                  + " "
+                  + new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          answer(exchange, Objects.requireNonNullElse(nextCodes.poll(), 200), status);
         });
+    server.createContext(NEVER_ANSWERED, exchange -> {});
     server.setExecutor(threads);
     server.start();
     url = "http://127.0.0.1:" + server.getAddress().getPort();

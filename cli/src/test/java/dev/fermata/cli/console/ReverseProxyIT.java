@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.fermata.client.Client;
+import dev.fermata.client.Credentials;
+import dev.fermata.client.Query;
 import dev.fermata.client.Transaction;
 import dev.fermata.node.local.LocalCluster;
+import dev.fermata.verification.driver.Commands;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -17,8 +21,10 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +42,8 @@ class ReverseProxyIT {
   private static LocalCluster cluster;
   private static Process nginx;
   private static String url;
+  private static String http2Url;
+  private static Path certificate;
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
@@ -46,16 +54,24 @@ class ReverseProxyIT {
     var alias = "--node-flag=--allow-host=shop.example";
     fermata("up", "--dir", nodes, "--port", 0, "--nodes", 1, "--shards", 1, alias).succeeds();
     cluster = LocalCluster.open(nodes);
-    String address;
-    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + free.getLocalPort();
-    }
+    var address = freeAddress();
     url = "http://" + address + "/fermata";
+    var http2Address = freeAddress();
+    http2Url = "https://" + http2Address + "/fermata";
+    certificate = dir.resolve("proxy.pem");
+    var key = dir.resolve("proxy.key");
+    var selfSigned =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=proxy -addext subjectAltName=IP:127.0.0.1";
+    var files = Stream.of("-out", certificate.toString(), "-keyout", key.toString());
+    Commands.run(Stream.concat(Stream.of(selfSigned.split(" ")), files).toArray(String[]::new));
+    var alsoHttp2 =
+        "; listen %s ssl http2; ssl_certificate %s; ssl_certificate_key %s; http2_max_concurrent_streams 16"
+            .formatted(http2Address, certificate, key);
     var http =
         new StringBuilder(
             Files.readString(Path.of("../docs/security.md"))
                 .replaceAll("(?s).*```nginx\n(.*?)```.*", "$1")
-                .replace("127.0.0.1:8080", address)
+                .replace("127.0.0.1:8080", address + alsoHttp2)
                 .replace("http://127.0.0.1:7100", cluster.urls().getFirst()));
     for (var use : List.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi")) {
       http.append(use).append("_temp_path temp;");
@@ -67,6 +83,12 @@ class ReverseProxyIT {
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     assertThat(fermata("status", "--cluster", url).succeeds()).contains("n1");
+  }
+
+  private static String freeAddress() throws IOException {
+    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return "127.0.0.1:" + free.getLocalPort();
+    }
   }
 
   @AfterAll
@@ -86,6 +108,21 @@ class ReverseProxyIT {
 
       assertThat(client.transact(id, put).id()).isEqualTo(id);
       assertThat(client.status(id).committed()).isTrue();
+    }
+  }
+
+  @Test
+  void waitsBeyondTheProxysStreamsStarveNothing() {
+    try (var client = Client.of(List.of(http2Url), new Credentials(certificate, null))) {
+      var before = client.read(Query.of("bells")).position();
+      var waits =
+          Stream.generate(() -> client.async().changes("bells", before, Duration.ofMinutes(1)))
+              .limit(60)
+              .toList();
+
+      client.transact("ring", new Transaction().put("bells", "door", Map.of(), 1));
+
+      assertThat(waits).allSatisfy(wait -> assertThat(wait.join().changes()).hasSize(1));
     }
   }
 

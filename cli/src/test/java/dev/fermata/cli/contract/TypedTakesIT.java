@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -149,6 +150,17 @@ class TypedTakesIT {
     // A repeat is judged by what was there when it ran.
     assertThatIllegalArgumentException().isThrownBy(() -> takes(guests, ann));
     assertThat(client.transact("typed-changed-bob", other).reason()).isEqualTo("no-match");
+  }
+
+  @Test
+  void aUuidIsFoundInEachSpellingThatIsRead() {
+    record Voucher(UUID id) {}
+    var id = "123E4567-E89B-12D3-A456-426614174000";
+    var vouchers = filled("typed-vouchers", Voucher.class, "{'id': '" + id + "'}");
+
+    var other = new Transaction().take(vouchers, new Voucher(new UUID(1, 2)), 1);
+    assertThat(client.transact("typed-vouchers-other", other).reason()).isEqualTo("no-match");
+    assertThat(takes(vouchers, new Voucher(UUID.fromString(id)))).isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.fermata.client.json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.io.IOException;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,15 @@ public final class JsonValues {
    */
   public static JsonNode toJson(@Nullable Object value, Type declared) {
     return ValueWriter.write(value, TypeFactory.defaultInstance().constructType(declared), 0);
+  }
+
+  /**
+   * The JSON of one component of a record.
+   *
+   * @throws IllegalArgumentException if the record has no JSON
+   */
+  public static JsonNode componentToJson(Record record, RecordComponent component) {
+    return toJson(record).required(JsonNames.of(record.getClass()).nameOf(component.getName()));
   }
 
   /**

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /** Describes to a node which spellings the {@link ValueReader} reads as one value. */
 public final class OutlineWriter {
@@ -53,6 +54,7 @@ public final class OutlineWriter {
           Map.entry(OffsetTime.class, "OFFSET_TIME"),
           Map.entry(OffsetDateTime.class, "OFFSET_DATE_TIME"),
           Map.entry(ZonedDateTime.class, "ZONED_DATE_TIME"),
+          Map.entry(UUID.class, "UUID"),
           Map.entry(ZoneId.class, "ZONE"),
           Map.entry(ZoneOffset.class, "ZONE"));
 

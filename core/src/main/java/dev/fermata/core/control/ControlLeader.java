@@ -22,9 +22,9 @@ import java.util.function.Consumer;
  * The control group's leader for one term. It commits one new view at a time, and each includes all
  * requests and observations since the last.
  *
- * <p>Invariant: a lease, on the view or on permits, is granted only if a majority has confirmed this
- * leader since it was asked for. So it began before any later leader's election, and that one can
- * outwait it.
+ * <p>Invariant: a lease, on the view or on permits, is granted only if a majority has confirmed
+ * this leader since it was asked for. So it began before any later leader's election, and that one
+ * can outwait it.
  */
 final class ControlLeader implements Server {
   private record OpenRequest(ControlRequest request, Consumer<ControlResponse> reply) {}

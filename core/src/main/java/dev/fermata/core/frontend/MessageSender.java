@@ -102,8 +102,9 @@ public final class MessageSender {
         }
         case UNREAD -> onUnanswered(status, "has ended without reading this message.");
         case READ -> onUnanswered(status, "has read this message, and has ended without a reply.");
-        case TOO_LATE -> gone("has ended. The message was not recorded, and is not read.");
-        case FORGOTTEN -> gone("has ended, and its messages are no longer kept.");
+        case TOO_LATE ->
+            gone(Why.GONE, "has ended. The message was not recorded, and is not read.");
+        case FORGOTTEN -> gone(Why.FORGOTTEN, "has ended, and its messages are no longer kept.");
         case ID_TAKEN ->
             request.refuse(Why.CONFLICT, "That id was used for another message. Choose a new one.");
         case FULL -> request.refuseForOverload(FULL);
@@ -118,7 +119,7 @@ public final class MessageSender {
     private void onUnanswered(MessageStatus status, String ifEnded) {
       long leftMillis = untilMillis - loop.millis();
       if (status.getEnded()) {
-        gone(ifEnded);
+        gone(Why.UNANSWERED, ifEnded);
       } else if (leftMillis <= 0) {
         request.done(status);
       } else {
@@ -132,8 +133,8 @@ public final class MessageSender {
       }
     }
 
-    private void gone(String how) {
-      request.refuse(Why.GONE, "The workflow '" + workflow + "' " + how);
+    private void gone(Why why, String how) {
+      request.refuse(why, "The workflow '" + workflow + "' " + how);
     }
   }
 }

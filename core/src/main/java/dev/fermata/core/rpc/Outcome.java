@@ -10,6 +10,10 @@ public sealed interface Outcome<T> {
     NOT_FOUND,
     CONFLICT,
     GONE,
+    /** A message was recorded, and its workflow has ended without a reply. */
+    UNANSWERED,
+    /** It is too late, and whether an earlier try took effect is no longer known. */
+    FORGOTTEN,
     OVERLOADED,
     /** A later request came first. An earlier try of this one may have taken effect before that. */
     OVERTAKEN

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +160,9 @@ public final class Outlines {
   }
 
   private static String text(String text, Outline.Type type) {
-    if (type.getKind() != Kind.ENUM) {
+    if (type.getKind() == Kind.UUID) {
+      return uuid(text);
+    } else if (type.getKind() != Kind.ENUM) {
       return Times.normal(text, type.getKind());
     }
     for (var constant : type.getPartsList()) {
@@ -168,6 +171,14 @@ public final class Outlines {
       }
     }
     return text;
+  }
+
+  private static String uuid(String text) {
+    try {
+      return UUID.fromString(text).toString();
+    } catch (IllegalArgumentException _) {
+      return text;
+    }
   }
 
   private static Json number(Json.Decimal exact, Kind kind) {

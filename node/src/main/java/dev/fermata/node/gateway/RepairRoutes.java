@@ -103,7 +103,7 @@ record RepairRoutes(InspectionExecutor inspectionExecutor, Supplier<Guard> guard
     }
     int status = Parameters.replyStatus(exchange.parameter("status"));
     var body = exchange.body();
-    if (status / 100 == 2 && !body.isEmpty()) {
+    if (status / 100 == 2 && !body.isEmpty() && !"text".equals(exchange.parameter("format"))) {
       var _ = Json.parse(body);
     }
     exchange

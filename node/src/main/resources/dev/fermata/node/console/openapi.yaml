@@ -5,7 +5,7 @@ info:
   description: |
     Any node answers any request, over HTTP/1.1 or HTTP/2. JSON bodies may have 1 MiB, and a match 1,000 fields.
 
-    A 4xx means that the request changed nothing; 429 comes with `Retry-After`. A 5xx or a lost
+    A 4xx means that the request changed nothing, except a message's 422 or 410; 429 comes with `Retry-After`. A 5xx or a lost
     connection means that the outcome is **unknown**: send the same request again, to any node.
 
     A secured cluster answers 401 without a valid token, and 403 if its role is too low. Under `/v1/admin`
@@ -871,6 +871,7 @@ paths:
           description: The call's `Fermata-Call`, or its start as an inspection shows it.
           schema: { type: string }
         - { name: status, in: query, schema: { type: integer, minimum: 200, maximum: 599, default: 200 } }
+        - { name: format, in: query, description: 'The body is a text, and is recorded as it is.', schema: { type: string, enum: [text] } }
       requestBody:
         content:
           application/json: { schema: {} }
@@ -1236,6 +1237,8 @@ components:
               title: { type: string }
               status: { type: integer }
               detail: { type: string }
+              recorded: { type: boolean, description: 'In the 410 of a message that came in time, but got no reply.' }
+              forgotten: { type: boolean, description: In the 410 of a message whose earlier tries are no longer known. }
 
   schemas:
     Grant:

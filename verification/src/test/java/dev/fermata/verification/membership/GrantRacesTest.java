@@ -1,5 +1,4 @@
 package dev.fermata.verification.membership;
-import dev.fermata.memory.MemoryLoop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.ChannelUse.Right;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.memory.MemoryLoop;
 import dev.fermata.triggers.Triggers;
 import java.util.ArrayList;
 import java.util.List;

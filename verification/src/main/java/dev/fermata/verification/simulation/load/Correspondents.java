@@ -131,7 +131,11 @@ final class Correspondents {
       }
       case Outcome.Refused<MessageStatus>(var why, _) when why == Why.NOT_FOUND ->
           clients.later("an early letter", 50, () -> send(letter, 0));
-      case Outcome.Refused<MessageStatus>(var why, var detail) when why == Why.GONE ->
+      case Outcome.Refused<MessageStatus>(var why, _) when why == Why.GONE ->
+          finish(letter, Fate.TOO_LATE, "");
+      case Outcome.Refused<MessageStatus>(var why, _) when why == Why.FORGOTTEN ->
+          finish(letter, Fate.FORGOTTEN, "");
+      case Outcome.Refused<MessageStatus>(var why, var detail) when why == Why.UNANSWERED ->
           finish(letter, fateIn(detail), "");
       default ->
           world.fail(Check.HONEST_ANSWERS, "%s was met with %s".formatted(letter.id(), outcome));
@@ -143,10 +147,7 @@ final class Correspondents {
       world.reach(CoveragePoint.MESSAGE_UNREAD);
       return Fate.UNREAD;
     }
-    if (detail.contains("no longer kept")) {
-      return Fate.FORGOTTEN;
-    }
-    return detail.contains("has read") ? Fate.UNANSWERED : Fate.TOO_LATE;
+    return Fate.UNANSWERED;
   }
 
   private static String textOf(MessageStatus answered) {
